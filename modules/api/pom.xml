@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.tidewell.tideq</groupId>
+    <artifactId>tideq</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tideq-api</artifactId>
+  <description>What the gateway, the cluster and the queue engine say to each other.</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-base</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,129 @@
+package com.tidewell.tideq.base;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Writes the binary form used in logs, pages and peer messages. {@link Decoder} reads it. */
+@CanIgnoreReturnValue
+public final class Encoder {
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** Room left after a large field, so that the small ones behind it cause no second copy. */
+  private static final int SLACK_BYTES = 64;
+
+  private byte[] array;
+  private int size;
+
+  public Encoder(int expectedBytes) {
+    array = new byte[expectedBytes];
+  }
+
+  public Encoder u8(int value) {
+    reserve(1);
+    array[size++] = (byte) value;
+    return this;
+  }
+
+  public Encoder bool(boolean value) {
+    return u8(value ? 1 : 0);
+  }
+
+  public Encoder fixed32(int value) {
+    reserve(Integer.BYTES);
+    INT.set(array, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
+  public Encoder fixed64(long value) {
+    reserve(Long.BYTES);
+    LONG.set(array, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  /** Seven bits a byte: short for small values, ten bytes for negative ones. */
+  public Encoder number(long value) {
+    reserve(10);
+    while ((value & ~0x7FL) != 0) {
+      array[size++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    array[size++] = (byte) value;
+    return this;
+  }
+
+  /** Short for values near zero, of either sign. */
+  public Encoder signed(long value) {
+    return number((value << 1) ^ (value >> 63));
+  }
+
+  /** The length, then the bytes. */
+  public Encoder bytes(Bytes value) {
+    return number(value.length()).raw(value);
+  }
+
+  public Encoder raw(Bytes value) {
+    reserve(value.length());
+    System.arraycopy(value.array(), value.offset(), array, size, value.length());
+    size += value.length();
+    return this;
+  }
+
+  public Encoder text(String value) {
+    return bytes(Bytes.utf8(value));
+  }
+
+  public Encoder value(Encodable value) {
+    value.encode(this);
+    return this;
+  }
+
+  /** Writes the ordinal, so an enum that is stored or sent may only gain constants at its end. */
+  @SuppressWarnings("EnumOrdinal")
+  public Encoder choice(Enum<?> value) {
+    return u8(value.ordinal());
+  }
+
+  public Encoder list(Collection<? extends Encodable> values) {
+    return list(values, Encoder::value);
+  }
+
+  public <T> Encoder list(Collection<T> values, BiConsumer<Encoder, T> element) {
+    number(values.size());
+    for (T value : values) element.accept(this, value);
+    return this;
+  }
+
+  /** Overwrites four bytes written earlier, such as a length that was not yet known. */
+  public void patch32(int position, int value) {
+    INT.set(array, position, value);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** What has been written, without a copy. It stays valid until {@link #clear()}. */
+  public Bytes toBytes() {
+    return Bytes.wrap(array, 0, size);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  private void reserve(int count) {
+    if (count > array.length - size) {
+      array = Arrays.copyOf(array, Math.max(2 * array.length, size + count + SLACK_BYTES));
+    }
+  }
+}

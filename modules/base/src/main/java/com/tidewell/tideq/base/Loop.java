@@ -1,0 +1,34 @@
+package com.tidewell.tideq.base;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread's tasks, timers, clock and randomness. State belongs to one loop and needs no locks.
+ *
+ * <p>Only {@link #execute} and the clocks may be called from another thread. A task that throws
+ * stops the node.
+ */
+public interface Loop extends Executor {
+  /** A task that is waiting for its time. */
+  @FunctionalInterface
+  interface Timer {
+    void cancel();
+  }
+
+  /** A clock that never jumps and has no meaning outside this process. */
+  long nowMillis();
+
+  /** The time of day. It may jump, so it is for display and never for a decision about data. */
+  long wallMillis();
+
+  @CanIgnoreReturnValue
+  Timer schedule(long delayMillis, Runnable task);
+
+  /** Runs the task once the input and tasks now waiting are done. This is how work is batched. */
+  void atEndOfTurn(Runnable task);
+
+  /** Not for secrets. */
+  RandomGenerator random();
+}

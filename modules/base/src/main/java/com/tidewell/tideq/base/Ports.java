@@ -1,0 +1,37 @@
+package com.tidewell.tideq.base;
+
+/** The addresses within a node at which peer messages arrive. */
+public final class Ports {
+  /** Node-wide service: reads and changes of the catalog. */
+  public static final int CATALOG = port(0, 0);
+
+  /** Node-wide service: keeps this node's copy of the catalog current. */
+  public static final int CATALOG_COPY = port(0, 1);
+
+  /** Node-wide service: status, and commands from operators. */
+  public static final int CONTROL = port(0, 2);
+
+  private Ports() {}
+
+  public static int raft(int group) {
+    return port(1, group);
+  }
+
+  /** Where replicas of a stream ask each other for bodies. */
+  public static int bodies(int group) {
+    return port(2, group);
+  }
+
+  public static int shard(int shard) {
+    return port(3, shard);
+  }
+
+  /** Where the replies to one loop's calls arrive. */
+  public static int replies(int loop) {
+    return port(4, loop);
+  }
+
+  private static int port(int kind, int index) {
+    return index << 3 | kind;
+  }
+}

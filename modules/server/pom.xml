@@ -1,0 +1,41 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.tidewell.tideq</groupId>
+    <artifactId>tideq</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tideq-server</artifactId>
+  <description>The node process and the tideq command.</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>
