@@ -299,6 +299,7 @@
         <version>3.12.0</version>
         <configuration>
           <java>
+            <removeUnusedImports/>
             <googleJavaFormat><version>2.0.0</version></googleJavaFormat>
           </java>
         </configuration>

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.base;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -9,7 +8,6 @@ import java.util.Collection;
 import java.util.function.BiConsumer;
 
 /** Writes the binary form used in logs, pages and peer messages. {@link Decoder} reads it. */
-@CanIgnoreReturnValue
 public final class Encoder {
   static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);

@@ -1,0 +1,36 @@
+package com.tidewell.tideq.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's keys and queues, from one loop. Futures complete on that loop, and fail with {@link
+ * RefusedException}. A change holds on every node once its future has completed.
+ */
+public interface Directory {
+  /** Answers from this node's copy if it can. Only a quorum can say NO_SUCH_KEY. */
+  CompletableFuture<AccessKey> key(String id);
+
+  /**
+   * Answers from this node's copy if it can, so the route may be stale until a shard has accepted a
+   * call under it. Only a quorum can say NO_SUCH_QUEUE.
+   */
+  CompletableFuture<Queue> queue(long account, String name);
+
+  /** The queue that has this subject, as far as this node's copy knows. */
+  @Nullable Queue queueOf(long subject);
+
+  /** Gives the new queue, or the one that has the name already. */
+  CompletableFuture<Queue> create(long account, String name, QueueSettings settings);
+
+  /** Applies the change to the current settings, again if it loses a race. It may throw. */
+  CompletableFuture<Queue> update(long account, String name, UnaryOperator<QueueSettings> change);
+
+  /** Gives the queue that was deleted. */
+  CompletableFuture<Queue> delete(long account, String name);
+
+  /** The account's queues whose names have the prefix and sort after {@code afterName}. */
+  CompletableFuture<List<Queue>> list(long account, String prefix, String afterName, int max);
+}

@@ -1,0 +1,17 @@
+package com.tidewell.tideq.api;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+
+/** A subject on a shard. A queue has one part unless it is wide. Subject IDs are never reused. */
+public record Part(int shard, long subject) implements Encodable {
+  @Override
+  public void encode(Encoder out) {
+    out.number(shard).number(subject);
+  }
+
+  public static Part decode(Decoder in) {
+    return new Part(in.smallNumber(), in.number());
+  }
+}

@@ -1,0 +1,17 @@
+package com.tidewell.tideq.api;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Carries calls to shards, from one loop. Futures complete on that loop, and fail with {@link
+ * RefusedException}.
+ */
+public interface Queues {
+  /**
+   * Finds the shard's leader, and holds and repeats the call through a failover. After 10 seconds,
+   * not counting a receive's wait, it fails as UNAVAILABLE. When it fails as STALE_ROUTE, the
+   * {@link Directory} already gives a newer route or none. Cancelling the future ends a waiting
+   * receive.
+   */
+  <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call);
+}

@@ -1,0 +1,16 @@
+package com.tidewell.tideq.api;
+
+/** Why a call was not done. */
+public enum Refusal {
+  /** The queue has changed, or has been deleted, since the caller looked it up. */
+  STALE_ROUTE,
+  NO_SUCH_QUEUE,
+  NO_SUCH_KEY,
+  NO_SUCH_TENANT,
+  TENANT_EXISTS,
+  TOO_MANY_IN_FLIGHT,
+  DISK_FULL,
+  OVERLOADED,
+  /** No majority answered in time. The call may or may not have taken effect. */
+  UNAVAILABLE
+}

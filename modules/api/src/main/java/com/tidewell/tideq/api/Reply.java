@@ -1,0 +1,45 @@
+package com.tidewell.tideq.api;
+
+import java.util.List;
+
+/** A shard's answer to a {@link Call}. */
+public sealed interface Reply {
+  record Done() implements Reply {}
+
+  /** A sequence number for each message, in order. A duplicate has its original's. */
+  record Sent(List<Long> sequences) implements Reply {}
+
+  record Messages(List<Message> messages) implements Reply {}
+
+  /** A verdict for each receipt, in order. */
+  record Verdicts(List<Verdict> verdicts) implements Reply {}
+
+  enum Verdict {
+    OK,
+    /** A later claim, a purge or a move has voided the receipt. */
+    STALE_RECEIPT,
+    /** A visibility change after the delete with this receipt. */
+    ALREADY_DELETED,
+    /** The receipt's timeout is over, in a FIFO queue. */
+    LAPSED,
+    /** The change would hide the message for more than 12 hours from its receive. */
+    PAST_LIMIT
+  }
+
+  record Counts(long visible, long inFlight, long delayed, long oldestAgeMillis) implements Reply {}
+
+  /**
+   * A page of a listing.
+   *
+   * @param resumeAfter where the next page starts, or 0 after the last page
+   */
+  record Listing(List<Listed> messages, long resumeAfter) implements Reply {}
+
+  record Listed(long sequence, Message.State state, int receiveCount, int payloadBytes) {}
+
+  /** Any call may get this. */
+  record Refused(Refusal refusal) implements Reply {}
+
+  /** Any call may get this: try again, at that node if it is not 0. It may have taken effect. */
+  record Retry(int leader) implements Reply {}
+}

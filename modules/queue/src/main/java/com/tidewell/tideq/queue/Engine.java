@@ -1,0 +1,31 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.api.ShardTime;
+import java.util.function.Consumer;
+
+/** The queues of one shard, on one of its replicas. It belongs to the shard's loop. */
+public interface Engine {
+  /** How an engine reaches other shards, to move messages there. */
+  @FunctionalInterface
+  interface Courier {
+    /** Tries for some seconds, under no route's version. The reply is never a {@code Retry}. */
+    void call(Part part, Call<?> call, Consumer<Reply> done);
+  }
+
+  /**
+   * Answers exactly once unless cancelled, perhaps inside this call. A replica that does not lead
+   * the state store answers {@code Retry}.
+   *
+   * @return what ends the call if it is a receive that is still waiting
+   */
+  Runnable handle(Request request, Consumer<Reply> done);
+
+  /** The shard's log clocks, from which callers work out their deadlines. */
+  ShardTime time();
+
+  void close();
+}

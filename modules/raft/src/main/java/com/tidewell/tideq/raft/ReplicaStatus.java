@@ -1,0 +1,23 @@
+package com.tidewell.tideq.raft;
+
+import java.util.List;
+
+/**
+ * A replica's view of its group, for operators and for steering leaders.
+ *
+ * @param members with their lag and health, which only the leader knows
+ */
+public record ReplicaStatus(
+    int leader,
+    long term,
+    long commitIndex,
+    long appliedIndex,
+    boolean suspect,
+    List<Member> members) {
+  /**
+   * One replica of the group.
+   *
+   * @param active whether it has answered the leader lately
+   */
+  public record Member(int node, boolean voter, long lagEntries, boolean active, boolean suspect) {}
+}

@@ -1,0 +1,40 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.PageReader;
+import com.tidewell.tideq.storage.Pages;
+
+/**
+ * What a group replicates. The same entries must yield the same results and pages on every replica.
+ * It is called on the group's loop only, and applying never waits.
+ */
+public interface StateMachine<R> {
+  /** Drops all state in memory and starts from these pages: at start, and after a snapshot. */
+  void load(Pages pages);
+
+  /**
+   * Applies a committed command.
+   *
+   * @param timeMillis log time, which never falls from one entry to the next
+   * @param location the entry's record, whose body is the command; retain it to keep it
+   */
+  R apply(long index, long timeMillis, Bytes command, Location location);
+
+  /**
+   * Puts all that has been applied into the pages. They are shipped as snapshots and hashed to
+   * compare replicas, so they must now depend on the applied entries alone: not on this node, and
+   * not on when earlier saves happened.
+   */
+  void save();
+
+  /**
+   * Fetches whatever a received snapshot needs beyond its pages, before it is loaded.
+   *
+   * @return what cancels the work, should the snapshot be abandoned
+   */
+  default Runnable prepare(PageReader snapshot, int donorNode, Runnable done) {
+    done.run();
+    return () -> {};
+  }
+}

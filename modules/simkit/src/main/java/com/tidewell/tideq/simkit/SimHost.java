@@ -1,0 +1,143 @@
+package com.tidewell.tideq.simkit;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Greeter;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Switchboard;
+import com.tidewell.tideq.simkit.SimNetwork.Parcel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One process's place on the simulated network. */
+public final class SimHost {
+  /** What has come from one process of a peer. It is held back until the greeting is done. */
+  private final class Connection {
+    private final int peer;
+    private final Bytes greeting;
+    private final List<Runnable> held = new ArrayList<>();
+    private boolean greeted;
+
+    Connection(int peer, Bytes greeting) {
+      this.peer = peer;
+      this.greeting = greeting;
+    }
+
+    void take(long stamp, List<Parcel> parcels) {
+      if (!greeted) {
+        held.add(() -> take(stamp, parcels));
+        return;
+      }
+      greeter.stamped(peer, greeting, stamp);
+      deliver(peer, parcels);
+    }
+
+    void proceed() {
+      greeted = true;
+      held.forEach(Runnable::run);
+      held.clear();
+    }
+  }
+
+  private final SimNetwork network;
+  private final int node;
+  private final SimProcess process;
+  private final Greeter greeter;
+  private final Loop reader;
+  private final Switchboard switchboard = new Switchboard();
+  private final Map<SimHost, Connection> connections = new HashMap<>();
+
+  SimHost(SimNetwork network, int node, SimProcess process, Greeter greeter) {
+    this.network = network;
+    this.node = node;
+    this.process = process;
+    this.greeter = greeter;
+    this.reader = process.newLoop();
+  }
+
+  /** The view of the network for one of the process's loops. */
+  public Peers peers(Loop loop) {
+    return new SimPeers(loop);
+  }
+
+  int node() {
+    return node;
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
+  long stamp() {
+    return greeter.stamp();
+  }
+
+  void arrive(SimHost from, long stamp, List<Parcel> parcels) {
+    reader.execute(() -> connection(from).take(stamp, parcels));
+  }
+
+  void deliver(int fromNode, List<Parcel> parcels) {
+    for (var parcel : parcels)
+      switchboard.deliver(reader, fromNode, parcel.port(), parcel.message());
+  }
+
+  void linkLost(int peer) {
+    switchboard.linkLost(peer);
+  }
+
+  private Connection connection(SimHost from) {
+    var known = connections.get(from);
+    if (known != null) return known;
+    var connection = new Connection(from.node, from.greeter.greeting(node));
+    connections.put(from, connection);
+    greeter.greeted(from.node, connection.greeting, () -> reader.execute(connection::proceed));
+    return connection;
+  }
+
+  private final class SimPeers extends Switchboard.Line {
+    private final Loop loop;
+    private final Map<Integer, List<Parcel>> bulk = new TreeMap<>();
+    private final Map<Integer, List<Parcel>> urgent = new TreeMap<>();
+
+    SimPeers(Loop loop) {
+      super(switchboard, loop);
+      this.loop = loop;
+    }
+
+    @Override
+    public int self() {
+      return node;
+    }
+
+    @Override
+    public void send(int to, int port, Encodable message) {
+      enqueue(bulk, to, port, message);
+    }
+
+    @Override
+    public void sendUrgent(int to, int port, Encodable message) {
+      enqueue(urgent, to, port, message);
+    }
+
+    @Override
+    public boolean isCongested(int to) {
+      return false;
+    }
+
+    private void enqueue(Map<Integer, List<Parcel>> channel, int to, int port, Encodable message) {
+      if (bulk.isEmpty() && urgent.isEmpty()) loop.atEndOfTurn(this::flush);
+      channel.computeIfAbsent(to, _ -> new ArrayList<>()).add(new Parcel(port, message.toBytes()));
+    }
+
+    private void flush() {
+      urgent.forEach((to, parcels) -> network.carry(SimHost.this, to, true, parcels));
+      bulk.forEach((to, parcels) -> network.carry(SimHost.this, to, false, parcels));
+      urgent.clear();
+      bulk.clear();
+    }
+  }
+}

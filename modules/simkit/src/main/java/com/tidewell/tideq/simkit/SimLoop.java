@@ -1,0 +1,88 @@
+package com.tidewell.tideq.simkit;
+
+import com.tidewell.tideq.base.Loop;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A loop whose turns come after short random delays, so that loops interleave in many ways. */
+final class SimLoop implements Loop {
+  private static final int MAX_WAKE_MICROS = 60;
+
+  private final SimProcess process;
+  private final Simulation simulation;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private boolean turnDue;
+
+  SimLoop(SimProcess process) {
+    this.process = process;
+    this.simulation = process.simulation();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!process.isAlive()) return;
+    tasks.add(task);
+    wake();
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable task) {
+    endOfTurn.add(task);
+    wake();
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    var timer = new SimTimer(task);
+    simulation.afterMillis(Math.max(0, delayMillis), () -> execute(timer));
+    return timer;
+  }
+
+  @Override
+  public long nowMillis() {
+    return process.monotonicMillis();
+  }
+
+  @Override
+  public long wallMillis() {
+    return process.wallMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return simulation.random();
+  }
+
+  void wake() {
+    if (turnDue) return;
+    turnDue = true;
+    simulation.afterMicros(random().nextInt(1, MAX_WAKE_MICROS), this::turn);
+  }
+
+  private void turn() {
+    for (int n = tasks.size(); n > 0 && process.isRunning(); n--) tasks.remove().run();
+    while (!endOfTurn.isEmpty() && process.isRunning()) endOfTurn.remove().run();
+    turnDue = false;
+    if (!tasks.isEmpty() && process.isRunning()) wake();
+  }
+
+  private static final class SimTimer implements Timer, Runnable {
+    private @Nullable Runnable task;
+
+    SimTimer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) task.run();
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package com.tidewell.tideq.simkit;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Greeter;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A network that delays, loses, duplicates and reorders, and can be cut in either direction. */
+public final class SimNetwork {
+  /**
+   * How batches of messages fare.
+   *
+   * @param stragglers the share that take up to {@code straggleMillis} longer, and so are overtaken
+   */
+  public record Weather(
+      int minMicros,
+      int maxMicros,
+      double loss,
+      double duplicates,
+      double stragglers,
+      int straggleMillis) {
+    public static final Weather FAIR = new Weather(100, 400, 0, 0, 0, 0);
+    public static final Weather FOUL = new Weather(100, 5_000, 0.02, 0.02, 0.02, 500);
+  }
+
+  record Parcel(int port, Bytes message) {}
+
+  private record Link(int from, int to) {}
+
+  private final Simulation simulation;
+  private final Map<Integer, SimHost> hosts = new TreeMap<>();
+  private final Set<Link> cuts = new HashSet<>();
+  private final Map<Link, Long> extraMillis = new HashMap<>();
+
+  /** When the last batch of each ordered channel arrives. */
+  private final Map<Link, long[]> lastArrivalMicros = new HashMap<>();
+
+  private Weather weather = Weather.FAIR;
+
+  public SimNetwork(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** Connects a process as that node. When it dies, the nodes that it can reach see a reset. */
+  public SimHost join(int node, SimProcess process, Greeter greeter) {
+    var host = new SimHost(this, node, process, greeter);
+    hosts.put(node, host);
+    process.onDeath(() -> hosts.values().forEach(other -> reportLost(node, other)));
+    return host;
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Loses what {@code from} sends to {@code to}, and leaves the other direction alone. */
+  public void cut(int from, int to) {
+    cuts.add(new Link(from, to));
+  }
+
+  public void isolate(int node) {
+    for (int other : hosts.keySet()) {
+      cut(node, other);
+      cut(other, node);
+    }
+  }
+
+  public void delay(int from, int to, long millis) {
+    extraMillis.put(new Link(from, to), millis);
+  }
+
+  /** Ends all cuts and delays. The weather stays. */
+  public void heal() {
+    cuts.clear();
+    extraMillis.clear();
+  }
+
+  void carry(SimHost from, int node, boolean urgent, List<Parcel> parcels) {
+    var to = hosts.get(node);
+    var link = new Link(from.node(), node);
+    if (to == from) {
+      from.deliver(node, parcels);
+    } else if (to == null || !to.isAlive()) {
+      reportLost(node, from);
+    } else if (!cuts.contains(link) && !chance(weather.loss)) {
+      long stamp = from.stamp();
+      var arrivals = lastArrivalMicros.computeIfAbsent(link, _ -> new long[2]);
+      int channel = urgent ? 0 : 1;
+      long now = simulation.nowMicros();
+      arrivals[channel] = Math.max(arrivals[channel], now + latencyMicros(link));
+      for (int copies = chance(weather.duplicates) ? 2 : 1; copies > 0; copies--) {
+        simulation.afterMicros(
+            arrivals[channel] - now + straggleMicros(), () -> to.arrive(from, stamp, parcels));
+      }
+    }
+  }
+
+  private void reportLost(int node, SimHost listener) {
+    var link = new Link(node, listener.node());
+    if (cuts.contains(link)) return;
+    simulation.afterMicros(latencyMicros(link), () -> listener.linkLost(node));
+  }
+
+  private long latencyMicros(Link link) {
+    return simulation.random().nextInt(weather.minMicros, weather.maxMicros + 1)
+        + 1000 * extraMillis.getOrDefault(link, 0L);
+  }
+
+  private long straggleMicros() {
+    return chance(weather.stragglers)
+        ? simulation.random().nextLong(1000L * weather.straggleMillis)
+        : 0;
+  }
+
+  private boolean chance(double probability) {
+    return probability > 0 && simulation.random().nextDouble() < probability;
+  }
+}

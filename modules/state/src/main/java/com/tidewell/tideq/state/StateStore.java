@@ -1,0 +1,69 @@
+package com.tidewell.tideq.state;
+
+import com.tidewell.tideq.raft.Replica;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
+
+/**
+ * A replicated store of small records that change only by compare-and-swap. A key is a space and a
+ * number from 1 up; neighbouring numbers share a page. It belongs to its group's loop.
+ *
+ * <p>Writes are taken by the leader alone. Reads answer from this replica: pass {@code
+ * replica().barrier} first to make them current.
+ */
+public interface StateStore {
+  /** Keys up to {@code key} are closed. A space starts with both numbers 0. */
+  record Floor(long key, long revision) {}
+
+  @FunctionalInterface
+  interface Visitor {
+    /** Returns whether to go on. */
+    boolean visit(long key, Revisioned record);
+  }
+
+  /** Told of changes on every replica, just after each is applied. It may read the store. */
+  interface Listener {
+    /** A create, when {@code before} is null, or a swap. Retiring is not reported. */
+    void written(long space, long key, @Nullable Revisioned before, Revisioned after);
+
+    void floorRaised(long space, long from, long to);
+
+    /** A snapshot has replaced everything. */
+    void reloaded();
+  }
+
+  Replica<?> replica();
+
+  void listen(Listener listener);
+
+  /**
+   * Proposes a write. Writes are applied in the order of their calls, and those of one turn share a
+   * log entry. The callback never runs inside this call.
+   *
+   * @param reliesOn an opaque number; see {@link #reliedOn}
+   * @param deadlineMillis in this group's log time
+   */
+  void write(Write write, long reliesOn, long deadlineMillis, Consumer<WriteOutcome> done);
+
+  /** The highest {@code reliesOn} that has been applied here. */
+  long reliedOn();
+
+  /** The record, even under the floor, until it is retired. */
+  @Nullable Revisioned get(long space, long key);
+
+  /** Visits records in the order of their keys, so churn cannot list a key twice. */
+  void scan(long space, long afterKey, Visitor visitor);
+
+  Floor floor(long space);
+
+  /** Whether the key has no record and can never get one. */
+  boolean isRetired(long space, long key);
+
+  /** A copy of the retired keys above the floor. */
+  Roaring64Bitmap retired(long space);
+
+  /** Visits each space that has ever been written to. */
+  void spaces(LongConsumer visitor);
+}

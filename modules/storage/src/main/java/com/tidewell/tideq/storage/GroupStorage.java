@@ -1,0 +1,75 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Bytes;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's share of the node's log and checkpoints. It belongs to the group's loop, on which all
+ * callbacks run.
+ *
+ * <p>A record stays on disk while it is newer than the group's last durable checkpoint, or that
+ * checkpoint {@linkplain #retain retains} it. {@link #keepFrom} asks for more while there is room.
+ */
+public interface GroupStorage {
+  @FunctionalInterface
+  interface RecordVisitor {
+    void visit(Location location, LogRecord record);
+  }
+
+  /** Moves retained records out of a stretch of the log that is mostly dead. */
+  @FunctionalInterface
+  interface Evacuator {
+    /** Appends each again, retains the copy and releases the original. */
+    void evacuate(long fromAddress, long toAddress, Runnable done);
+  }
+
+  /** Table numbers from 0 to 15 are Raft's, and those from 16 to 255 the state machine's. */
+  Pages pages(int table);
+
+  /** Visits, in order, the records that were appended after the checkpoint that the pages show. */
+  void replay(RecordVisitor visitor);
+
+  /** Never blocks and never refuses. Writers of bulk data look at {@link #isBackedUp} first. */
+  Location append(Bytes head, Bytes body);
+
+  /** Runs the task once all that this group has appended so far is synced. Tasks keep order. */
+  void whenSynced(Runnable task);
+
+  /** The record, if it is recent enough to be in memory. */
+  @Nullable LogRecord readCached(Location location);
+
+  /** Gives null if the record fails its checksum or has been freed. */
+  void read(Location location, Consumer<@Nullable LogRecord> done);
+
+  /** Counts the record as live. The counts are saved with the pages. */
+  void retain(Location location);
+
+  void release(Location location);
+
+  /** Asks that the log from this address on be kept while there is room, for lagging peers. */
+  void keepFrom(long address);
+
+  /** The log is freed in aligned stretches of this many addresses. */
+  long segmentBytes();
+
+  /** Sets what runs just before each checkpoint, to put into pages all that the log has told. */
+  void beforeCheckpoint(Runnable save);
+
+  void evacuateWith(Evacuator evacuator);
+
+  /** Takes a checkpoint soon, and runs the task once it is durable. */
+  void checkpoint(Runnable done);
+
+  /** Whether so much waits to be synced that no more bulk data should be appended. */
+  boolean isBackedUp();
+
+  /** Whether only the reserve is left: new messages are refused, and all else goes on. */
+  boolean isFull();
+
+  /** How long the oldest unsynced record of the node has waited. */
+  long stalledMillis();
+
+  /** Forgets the group's pages and records, when its replica has left this node. */
+  void drop();
+}

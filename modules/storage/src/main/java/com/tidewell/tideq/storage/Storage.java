@@ -1,0 +1,34 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Loop;
+import java.util.List;
+
+/** All that a node stores: one log, and the checkpoints of its groups. Safe for any thread. */
+public interface Storage {
+  /** What opening found. */
+  enum Condition {
+    /** Just formatted for a new cluster, or as the last run left it, crash or not. */
+    SOUND,
+    /** Undamaged, but its files are copies and so may be old. */
+    COPIED,
+    /** Synced data is missing or damaged. What could be read is still there. */
+    DAMAGED,
+    /** Nothing was there, and nobody had formatted it. */
+    EMPTY
+  }
+
+  /** Reported again at every start, until {@link #acknowledgeCondition}. */
+  Condition condition();
+
+  /** Records that the condition has been acted on durably. */
+  void acknowledgeCondition(Runnable done);
+
+  /** The groups that have data here. That data is kept, whether or not the group is attached. */
+  List<Integer> groups();
+
+  /** Called on the loop that is to own the group. Negative numbers are node-local, not Raft's. */
+  GroupStorage attach(int group, Loop loop);
+
+  /** The address below which the log is synced. */
+  long syncedAddress();
+}

@@ -1,0 +1,126 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.raft.Replica;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replicated stream of immutable messages, numbered densely from 1 within each subject. A subject
+ * comes into being when it is first named. It belongs to its group's loop.
+ *
+ * <p>Writes may be made on any replica. They are decided when applied, and their callbacks run once
+ * this replica has applied them. Reads answer from this replica: pass {@code replica().barrier}
+ * first to make them current. Deadlines and times are in this group's log time.
+ */
+public interface Stream {
+  /** How long a dedup key is kept: five minutes, plus the time that a call can be under way. */
+  long DEDUP_WINDOW_MILLIS = 315_000;
+
+  /**
+   * A 128-bit hash that is the same for every attempt at one write.
+   *
+   * @param firstAttempt 0, or what marks a first attempt: two writes with different marks, neither
+   *     0, are different writes although their hashes are equal
+   */
+  record Key(long high, long low, int firstAttempt) {}
+
+  /** A message to store. The tag is opaque, and can be scanned without reading the body. */
+  record Draft(long tag, Bytes body) {}
+
+  record Keyed(Key key, Draft draft) {}
+
+  record Numbered(long number, Draft draft) {}
+
+  /** The sequence numbers from {@code first} to {@code last}, both included. */
+  record Range(long subject, long first, long last) {}
+
+  @FunctionalInterface
+  interface Visitor {
+    /** Returns whether to go on. */
+    boolean visit(long sequence, long timeMillis, long tag, int bodyBytes);
+  }
+
+  /** Told of changes on every replica, as they are applied. It may read the stream. */
+  interface Listener {
+    void appended(long subject, long sequence, long timeMillis, long tag, int bodyBytes);
+
+    /** A snapshot has replaced everything. */
+    void reloaded();
+  }
+
+  Replica<?> replica();
+
+  void listen(Listener listener);
+
+  /**
+   * Appends in order, with an outcome for each. A key that is in the window gives the original's
+   * sequence number and stores nothing. A version below the subject's fence is refused.
+   */
+  void append(
+      long subject,
+      long version,
+      List<Keyed> messages,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done);
+
+  /**
+   * Appends each message whose number is above the highest yet taken from this source, which is
+   * kept for ever. A number not above it gives a duplicate, even once the subject is sealed.
+   */
+  void appendOnce(
+      long subject, long source, List<Numbered> messages, Consumer<List<StreamOutcome>> done);
+
+  /** Gives the subject's last sequence number, and the same one to every retry of the key. */
+  void mark(long subject, long version, Key key, long deadlineMillis, Consumer<StreamOutcome> done);
+
+  /** Refuses appends and marks with a lower version from now on. Gives the last sequence number. */
+  void fence(long subject, long version, Consumer<StreamOutcome> done);
+
+  /** Refuses appends and marks for ever. Gives the last sequence number. */
+  void seal(long subject, Consumer<StreamOutcome> done);
+
+  /**
+   * Lets these bodies be reclaimed. Idempotent. The work grows with the messages newly released, so
+   * callers keep that to some tens of thousands.
+   *
+   * @param reliesOn an opaque number; see {@link #reliedOn}
+   */
+  void release(List<Range> ranges, long reliesOn, Consumer<StreamOutcome> done);
+
+  /** The highest {@code reliesOn} that has been applied here. */
+  long reliedOn();
+
+  /** The last sequence number, or 0. */
+  long last(long subject);
+
+  /** The highest sequence number up to which all are released, or 0. */
+  long releasedThrough(long subject);
+
+  boolean isReleased(long subject, long sequence);
+
+  boolean isSealed(long subject);
+
+  /** The highest version that the subject has been fenced with, or 0. */
+  long fencedVersion(long subject);
+
+  /** The size of the subject's unreleased bodies. */
+  long heldBytes(long subject);
+
+  /** The last sequence number appended before that time; released messages count as older. */
+  long lastBefore(long subject, long timeMillis);
+
+  /** Visits the unreleased messages after that sequence number, in order. */
+  void scan(long subject, long afterSequence, Visitor visitor);
+
+  /** Visits each subject that holds unreleased messages. */
+  void subjects(LongConsumer visitor);
+
+  /**
+   * Reads a body, from a peer if this node's copy is damaged. The callback runs inside this call if
+   * the body is cached. Null means "released, or not to be had just now", never "does not exist".
+   */
+  void read(long subject, long sequence, Consumer<@Nullable Bytes> done);
+}

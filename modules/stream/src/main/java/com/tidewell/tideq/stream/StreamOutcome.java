@@ -1,0 +1,23 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.raft.Proposal;
+
+/** What became of a write to the stream. */
+public sealed interface StreamOutcome {
+  /**
+   * The write has taken effect.
+   *
+   * @param sequence 0 where there is none to give: a release, or a duplicate of {@code appendOnce}
+   * @param duplicate whether an earlier attempt had done it
+   */
+  record Done(long sequence, boolean duplicate) implements StreamOutcome {}
+
+  /** The write has changed nothing. */
+  enum Refused implements StreamOutcome {
+    SEALED,
+    STALE_VERSION,
+    DISK_FULL
+  }
+
+  record Failed(Proposal.Failure failure) implements StreamOutcome {}
+}
