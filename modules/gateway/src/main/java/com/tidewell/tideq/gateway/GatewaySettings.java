@@ -1,0 +1,18 @@
+package com.tidewell.tideq.gateway;
+
+import com.tidewell.tideq.base.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node tells its gateway.
+ *
+ * @param clusterSecret the same on every node, for ever: IDs, receipts and dedup keys depend on it
+ * @param publicUrl what queue URLs start with; if null, the host that each request names
+ * @param maxHeldBytes the most memory, over all loops, that unanswered calls may hold
+ */
+public record GatewaySettings(Bytes clusterSecret, @Nullable String publicUrl, long maxHeldBytes) {
+  @Override
+  public String toString() {
+    return "publicUrl=" + publicUrl + ", maxHeldBytes=" + maxHeldBytes;
+  }
+}
