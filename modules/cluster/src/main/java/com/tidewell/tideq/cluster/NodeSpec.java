@@ -1,0 +1,14 @@
+package com.tidewell.tideq.cluster;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * What a node is told when it starts.
+ *
+ * @param shards fixed when the cluster is created
+ * @param cpuMillis the CPU time that this process has used
+ * @param memoryBytes what the process may use; held calls get a share of it
+ */
+public record NodeSpec(
+    int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes) {}
