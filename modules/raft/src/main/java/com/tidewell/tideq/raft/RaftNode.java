@@ -7,6 +7,7 @@ import com.tidewell.tideq.storage.Storage;
 import java.util.List;
 
 /** Consensus on one node: what its groups share, and where each gets its host. */
+@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
 public final class RaftNode {
   /** Call it on the housekeeping loop, before any peer is heard. It attaches storage group -1. */
   public RaftNode(int self, Storage storage, Loop housekeepingLoop, RaftSettings settings) {}

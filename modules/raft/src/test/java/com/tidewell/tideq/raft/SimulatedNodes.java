@@ -12,6 +12,7 @@ import java.util.function.Function;
  *
  * @param <T> what the test builds on a node at each boot, such as a store
  */
+@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
 public final class SimulatedNodes<T> {
   /** One run of a node. All that is built on it shares one loop. */
   public interface Node {
