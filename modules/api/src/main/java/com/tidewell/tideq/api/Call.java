@@ -2,6 +2,7 @@ package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.Bytes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An operation on one part of a queue, and the reply that it has. Every call is safe to repeat. */
 public sealed interface Call<R extends Reply> {
@@ -48,4 +49,25 @@ public sealed interface Call<R extends Reply> {
 
   /** Seals the subject and closes all its messages for good. */
   record Drop() implements Call<Reply.Done> {}
+
+  /**
+   * Starts a task unless one is active. The reply lacks {@code id} if another one was.
+   *
+   * @param id the same for every attempt at this call
+   * @param destination null to send each message back to its own source
+   * @param perSecond 0 for the default
+   */
+  record StartRedrive(long id, @Nullable Part destination, int perSecond)
+      implements Call<Reply.Redrives> {}
+
+  /** Stops the task if it is running. */
+  record CancelRedrive(long id) implements Call<Reply.Redrives> {}
+
+  record ListRedrives() implements Call<Reply.Redrives> {}
+
+  /** Takes messages from another engine, each once, in the order of their numbers. */
+  record Admit(long sourceSubject, List<Moved> messages) implements Call<Reply.Admitted> {}
+
+  /** A message in the engine's own format. */
+  record Moved(long number, long tag, Bytes body) {}
 }

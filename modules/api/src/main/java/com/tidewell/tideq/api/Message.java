@@ -1,6 +1,9 @@
 package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param payload what the gateway stored: the body, attributes and digests
  * @param claim the revision of its latest claim, or 0
  * @param firstReceiveWallMillis for display; 0 if it was never received
+ * @param origin null unless it is a dead letter
+ * @param redrivenWallMillis 0, or when a redrive sent it anew, which replaces its send time
  */
 public record Message(
     long sequence,
@@ -17,7 +22,9 @@ public record Message(
     long claim,
     int receiveCount,
     long firstReceiveWallMillis,
-    @Nullable Origin origin) {
+    @Nullable Origin origin,
+    long redrivenWallMillis)
+    implements Encodable {
   public enum State {
     VISIBLE,
     IN_FLIGHT,
@@ -30,5 +37,34 @@ public record Message(
    * @param idSubject with {@code idSequence}, where it was first sent, which its ID is made from
    * @param source the part that it was moved from
    */
-  public record Origin(long idSubject, long idSequence, Part source) {}
+  public record Origin(long idSubject, long idSequence, Part source) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(idSubject).number(idSequence).value(source);
+    }
+
+    public static Origin decode(Decoder in) {
+      return new Origin(in.number(), in.number(), Part.decode(in));
+    }
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(sequence).bytes(payload).choice(state).number(claim).number(receiveCount);
+    out.number(firstReceiveWallMillis).bool(origin != null);
+    if (origin != null) out.value(origin);
+    out.number(redrivenWallMillis);
+  }
+
+  public static Message decode(Decoder in) {
+    return new Message(
+        in.number(),
+        in.bytes(),
+        in.choice(State.values()),
+        in.number(),
+        in.smallNumber(),
+        in.number(),
+        in.bool() ? Origin.decode(in) : null,
+        in.number());
+  }
 }

@@ -1,9 +1,12 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import java.util.List;
 
 /** A shard's answer to a {@link Call}. */
-public sealed interface Reply {
+public sealed interface Reply extends Encodable {
   record Done() implements Reply {}
 
   /** A sequence number for each message, in order. A duplicate has its original's. */
@@ -37,9 +40,24 @@ public sealed interface Reply {
 
   record Listed(long sequence, Message.State state, int receiveCount, int payloadBytes) {}
 
+  /** The queue's last ten tasks, the newest first. */
+  record Redrives(List<Redrive> tasks) implements Reply {}
+
+  /** The first {@code count} messages are stored. The rest never will be: the queue is gone. */
+  record Admitted(int count) implements Reply {}
+
   /** Any call may get this. */
   record Refused(Refusal refusal) implements Reply {}
 
   /** Any call may get this: try again, at that node if it is not 0. It may have taken effect. */
   record Retry(int leader) implements Reply {}
+
+  @Override
+  default void encode(Encoder out) {
+    ReplyCodec.encode(out, this);
+  }
+
+  static Reply decode(Decoder in) {
+    return ReplyCodec.decode(in);
+  }
 }

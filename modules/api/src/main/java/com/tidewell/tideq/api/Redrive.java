@@ -1,0 +1,56 @@
+package com.tidewell.tideq.api;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task that drains a dead-letter queue.
+ *
+ * @param destination null if each message goes back to its own source
+ * @param perSecond 0 if the tenant set no rate
+ * @param toMove the messages that the queue held when the task began
+ */
+public record Redrive(
+    long id,
+    Status status,
+    @Nullable Part destination,
+    int perSecond,
+    long moved,
+    long toMove,
+    long startedWallMillis)
+    implements Encodable {
+  public enum Status {
+    RUNNING,
+    COMPLETED,
+    CANCELLING,
+    CANCELLED,
+    /** A destination has been deleted. */
+    FAILED_DESTINATION_GONE,
+    /** A message was sent straight to the dead-letter queue, so it has no source to go back to. */
+    FAILED_NO_SOURCE;
+
+    public boolean isActive() {
+      return this == RUNNING || this == CANCELLING;
+    }
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.fixed64(id).choice(status).bool(destination != null);
+    if (destination != null) out.value(destination);
+    out.number(perSecond).number(moved).number(toMove).number(startedWallMillis);
+  }
+
+  public static Redrive decode(Decoder in) {
+    return new Redrive(
+        in.fixed64(),
+        in.choice(Status.values()),
+        in.bool() ? Part.decode(in) : null,
+        in.smallNumber(),
+        in.number(),
+        in.number(),
+        in.number());
+  }
+}

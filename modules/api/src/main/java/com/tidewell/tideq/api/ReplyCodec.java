@@ -1,0 +1,71 @@
+package com.tidewell.tideq.api;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+
+/** The binary form of a {@link Reply}: its kind, then its fields in order. */
+final class ReplyCodec {
+  private enum Kind {
+    DONE,
+    SENT,
+    MESSAGES,
+    VERDICTS,
+    COUNTS,
+    LISTING,
+    REDRIVES,
+    ADMITTED,
+    REFUSED,
+    RETRY
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Reply.Verdict[] VERDICTS = Reply.Verdict.values();
+
+  private ReplyCodec() {}
+
+  static void encode(Encoder out, Reply reply) {
+    switch (reply) {
+      case Reply.Done _ -> out.choice(Kind.DONE);
+      case Reply.Sent sent -> out.choice(Kind.SENT).list(sent.sequences(), Encoder::number);
+      case Reply.Messages messages -> out.choice(Kind.MESSAGES).list(messages.messages());
+      case Reply.Verdicts all -> out.choice(Kind.VERDICTS).list(all.verdicts(), Encoder::choice);
+      case Reply.Counts counts -> {
+        out.choice(Kind.COUNTS).number(counts.visible()).number(counts.inFlight());
+        out.number(counts.delayed()).number(counts.oldestAgeMillis());
+      }
+      case Reply.Listing page ->
+          out.choice(Kind.LISTING)
+              .list(page.messages(), ReplyCodec::listed)
+              .number(page.resumeAfter());
+      case Reply.Redrives redrives -> out.choice(Kind.REDRIVES).list(redrives.tasks());
+      case Reply.Admitted admitted -> out.choice(Kind.ADMITTED).number(admitted.count());
+      case Reply.Refused refused -> out.choice(Kind.REFUSED).choice(refused.refusal());
+      case Reply.Retry retry -> out.choice(Kind.RETRY).number(retry.leader());
+    }
+  }
+
+  static Reply decode(Decoder in) {
+    return switch (in.choice(KINDS)) {
+      case DONE -> new Reply.Done();
+      case SENT -> new Reply.Sent(in.list(Decoder::number));
+      case MESSAGES -> new Reply.Messages(in.list(Message::decode));
+      case VERDICTS -> new Reply.Verdicts(in.list(each -> each.choice(VERDICTS)));
+      case COUNTS -> new Reply.Counts(in.number(), in.number(), in.number(), in.number());
+      case LISTING -> new Reply.Listing(in.list(ReplyCodec::listed), in.number());
+      case REDRIVES -> new Reply.Redrives(in.list(Redrive::decode));
+      case ADMITTED -> new Reply.Admitted(in.smallNumber());
+      case REFUSED -> new Reply.Refused(in.choice(Refusal.values()));
+      case RETRY -> new Reply.Retry(in.smallNumber());
+    };
+  }
+
+  private static void listed(Encoder out, Reply.Listed message) {
+    out.number(message.sequence()).choice(message.state());
+    out.number(message.receiveCount()).number(message.payloadBytes());
+  }
+
+  private static Reply.Listed listed(Decoder in) {
+    return new Reply.Listed(
+        in.number(), in.choice(Message.State.values()), in.smallNumber(), in.smallNumber());
+  }
+}
