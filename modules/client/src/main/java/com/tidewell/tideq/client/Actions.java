@@ -1,0 +1,16 @@
+package com.tidewell.tideq.client;
+
+/** Builds values of the {@code X-Amz-Target} header. */
+public final class Actions {
+  private Actions() {}
+
+  /** An action of the public API, such as {@code SendMessage}. */
+  public static String sqs(String action) {
+    return "AmazonSQS." + action;
+  }
+
+  /** An action of the admin API, such as {@code Status}. */
+  public static String admin(String action) {
+    return "TideqAdmin." + action;
+  }
+}

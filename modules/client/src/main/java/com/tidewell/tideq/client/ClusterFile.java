@@ -1,0 +1,108 @@
+package com.tidewell.tideq.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The contents of {@code cluster.json}: where a cluster's nodes are, and the keys to call them
+ * with. The first tenant's three members are absent until one has been created, and the admin's two
+ * may be left out of a copy that is handed to a tenant.
+ */
+public record ClusterFile(
+    @Nullable String accessKey,
+    @Nullable String secretKey,
+    @Nullable String accountId,
+    @Nullable String adminKey,
+    @Nullable String adminSecret,
+    List<Node> nodes) {
+
+  /**
+   * One node.
+   *
+   * @param dir its directory, if that is on this machine
+   * @param pid its process, if {@code tideq dev} started it
+   */
+  public record Node(int id, URI endpoint, @Nullable String dir, @Nullable Long pid) {
+    public Node {
+      requireNonNull(endpoint, "a node needs an endpoint");
+    }
+
+    public Node withPid(@Nullable Long newPid) {
+      return new Node(id, endpoint, dir, newPid);
+    }
+  }
+
+  public ClusterFile {
+    nodes = List.copyOf(requireNonNull(nodes, "the list of nodes is missing"));
+  }
+
+  /** A new cluster, which has no tenant yet. */
+  public static ClusterFile of(Credentials admin, List<Node> nodes) {
+    return new ClusterFile(null, null, null, admin.accessKey(), admin.secretKey(), nodes);
+  }
+
+  public static ClusterFile read(Path file) throws IOException {
+    try {
+      return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterFile.class);
+    } catch (JacksonException e) {
+      throw new IOException(file + " is not a cluster file: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Replaces {@code file} in one step, with a file that only its owner can read. */
+  public void write(Path file) throws IOException {
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    var folder = requireNonNull(file.toAbsolutePath().getParent());
+    Path draft = Files.createTempFile(folder, "cluster", ".tmp", ownerOnly);
+    String text = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";
+    Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  public ClusterFile withTenant(Credentials tenant, String tenantAccountId) {
+    return new ClusterFile(
+        tenant.accessKey(), tenant.secretKey(), tenantAccountId, adminKey, adminSecret, nodes);
+  }
+
+  public ClusterFile withNodes(List<Node> newNodes) {
+    return new ClusterFile(accessKey, secretKey, accountId, adminKey, adminSecret, newNodes);
+  }
+
+  public List<URI> endpoints() {
+    return nodes.stream().map(Node::endpoint).toList();
+  }
+
+  /** The first tenant's key, if the file has one. */
+  public Optional<Credentials> tenant() {
+    return accessKey == null || secretKey == null
+        ? Optional.empty()
+        : Optional.of(new Credentials(accessKey, secretKey));
+  }
+
+  /** The admin key. Throws {@link IllegalStateException} if the file has none. */
+  public Credentials admin() {
+    if (adminKey == null || adminSecret == null) {
+      throw new IllegalStateException(
+          "this command needs adminKey and adminSecret in the cluster file");
+    }
+    return new Credentials(adminKey, adminSecret);
+  }
+
+  /** Leaves the secrets out. */
+  @Override
+  public String toString() {
+    return "ClusterFile" + nodes;
+  }
+}

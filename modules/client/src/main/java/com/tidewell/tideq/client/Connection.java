@@ -1,0 +1,217 @@
+package com.tidewell.tideq.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.util.concurrent.Future;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A keep-alive connection to one node that carries one call at a time. It never retries. After a
+ * failure or a timeout it drops its socket, and the next call dials again.
+ *
+ * <p>Any thread may call. Callbacks run on the connection's loop, exactly once, and may start the
+ * next call.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close reaches the AnswerReader.
+public final class Connection implements AutoCloseable {
+  private static final HttpDecoderConfig DECODER = new HttpDecoderConfig().setMaxChunkSize(1 << 20);
+
+  private final URI endpoint;
+  private final EventLoop loop;
+  private final Bootstrap bootstrap;
+  private final RequestSigner signer;
+
+  private @Nullable Socket socket;
+  private @Nullable Consumer<Outcome> waiter;
+  private boolean written;
+  private boolean closed;
+  private long deadlineNanos;
+  private @Nullable Future<?> alarm;
+  private long alarmNanos;
+
+  Connection(URI endpoint, EventLoop loop, Bootstrap bootstrap, RequestSigner signer) {
+    this.endpoint = endpoint;
+    this.loop = loop;
+    this.bootstrap = bootstrap;
+    this.signer = signer;
+  }
+
+  public URI endpoint() {
+    return endpoint;
+  }
+
+  /** Calls with the default timeout and no retry headers. */
+  public CompletableFuture<Outcome> call(Credentials credentials, String target, byte[] json) {
+    return call(new Call(credentials, target, json));
+  }
+
+  /** The future never fails: every way that a call can end is an {@link Outcome}. */
+  public CompletableFuture<Outcome> call(Call call) {
+    var outcome = new CompletableFuture<Outcome>();
+    call(call, outcome::complete);
+    return outcome;
+  }
+
+  /** A call made while another is under way, or after {@link #close}, is never sent. */
+  public void call(Call call, Consumer<Outcome> done) {
+    if (!loop.inEventLoop()) {
+      loop.execute(() -> call(call, done));
+      return;
+    }
+    if (closed || waiter != null) {
+      done.accept(
+          new Outcome.NeverSent(closed ? "closed by the caller" : "another call is under way"));
+      return;
+    }
+    waiter = done;
+    written = false;
+    deadlineNanos = System.nanoTime() + call.timeout().toNanos();
+    armAlarm();
+    if (socket != null && socket.channel.isActive()) {
+      write(socket.channel, call);
+    } else {
+      dial(call);
+    }
+  }
+
+  /** Ends a call that is under way as unknown or never sent. */
+  @Override
+  public void close() {
+    if (loop.isShuttingDown()) {
+      return;
+    }
+    loop.execute(() -> {
+      closed = true;
+      cancelAlarm();
+      fail("closed by the caller");
+    });
+  }
+
+  private void dial(Call call) {
+    dropSocket();
+    var connecting = bootstrap.clone().handler(new Pipeline()).connect();
+    var dialled = new Socket(connecting.channel());
+    socket = dialled;
+    // Deferred, so that a refusal known at once does not recurse into a caller that retries.
+    connecting.addListener(result -> loop.execute(() -> dialled.connected(result, call)));
+  }
+
+  private void write(Channel channel, Call call) {
+    byte[] head = signer.head(call, endpoint.getRawAuthority(), System.currentTimeMillis() / 1000);
+    var request = channel.alloc().directBuffer(head.length + call.json().length);
+    written = true;
+    channel.writeAndFlush(request.writeBytes(head).writeBytes(call.json()), channel.voidPromise());
+  }
+
+  /** An alarm outlives its call and serves the next ones, so a busy connection sets few timers. */
+  private void armAlarm() {
+    if (alarm == null || deadlineNanos - alarmNanos < 0) {
+      cancelAlarm();
+      alarmNanos = deadlineNanos;
+      alarm =
+          loop.schedule(this::alarmRang, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void cancelAlarm() {
+    if (alarm != null) {
+      alarm.cancel(false);
+      alarm = null;
+    }
+  }
+
+  private void alarmRang() {
+    alarm = null;
+    if (waiter == null) {
+      return;
+    }
+    if (System.nanoTime() - deadlineNanos >= 0) {
+      fail("timed out");
+    } else {
+      armAlarm();
+    }
+  }
+
+  private void fail(String reason) {
+    dropSocket();
+    finish(written ? new Outcome.Unknown(reason) : new Outcome.NeverSent(reason));
+  }
+
+  private void dropSocket() {
+    var dropped = socket;
+    socket = null;
+    if (dropped != null) {
+      dropped.channel.close();
+    }
+  }
+
+  private void finish(Outcome outcome) {
+    var done = waiter;
+    waiter = null;
+    if (done == null) {
+      return;
+    }
+    try {
+      done.accept(outcome);
+    } catch (RuntimeException e) {
+      // Left to Netty, the caller's bug would pass for a broken socket.
+      LoggerFactory.getLogger(Connection.class).error("A call's callback failed", e);
+    }
+  }
+
+  /** The handlers that every socket starts with. TLS belongs at the front of this pipeline. */
+  private static final class Pipeline extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel channel) {
+      channel.pipeline().addLast(new HttpResponseDecoder(DECODER));
+    }
+  }
+
+  /** One TCP connection. Once it has been dropped, its late events are ignored. */
+  private final class Socket implements AnswerReader.Listener {
+    private final Channel channel;
+
+    Socket(Channel channel) {
+      this.channel = channel;
+    }
+
+    void connected(Future<?> result, Call call) {
+      if (!equals(socket)) {
+        return;
+      }
+      if (channel.isActive()) {
+        channel.pipeline().addLast(new AnswerReader(this));
+        write(channel, call);
+      } else {
+        fail(
+            result.isSuccess() ? "connection closed" : String.valueOf(result.cause().getMessage()));
+      }
+    }
+
+    @Override
+    public void answered(Outcome.Answered answer, boolean keepAlive) {
+      if (equals(socket)) {
+        if (!keepAlive) {
+          dropSocket();
+        }
+        finish(answer);
+      }
+    }
+
+    @Override
+    public void broke(String reason) {
+      if (equals(socket)) {
+        fail(reason);
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package com.tidewell.tideq.client;
+
+import tools.jackson.databind.JsonNode;
+
+/** How one attempt ended. */
+public sealed interface Outcome {
+  /** Whether an AWS SDK would try again. */
+  default boolean isRetryable() {
+    return true;
+  }
+
+  /** A short name to count outcomes by, such as {@code 400 QueueDoesNotExist}. */
+  String label();
+
+  /**
+   * The server answered. A 5xx status does not mean that the call had no effect.
+   *
+   * @param errorCode the error's JSON shape without its namespace, such as {@code
+   *     QueueDoesNotExist}; empty on success or if the body names none
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Bodies are handed over, never compared or copied.
+  record Answered(int status, String errorCode, byte[] body) implements Outcome {
+    static Answered of(int status, byte[] body) {
+      String type = status == 200 ? "" : Json.member(body, "__type");
+      return new Answered(status, type.substring(type.indexOf('#') + 1), body);
+    }
+
+    public boolean isSuccess() {
+      return status == 200;
+    }
+
+    /** The parsed body. */
+    public JsonNode json() {
+      return Json.MAPPER.readTree(body);
+    }
+
+    /** The server's explanation of an error, or an empty string. */
+    public String errorMessage() {
+      return Json.member(body, "message");
+    }
+
+    @Override
+    public boolean isRetryable() {
+      return switch (status) {
+        case 429, 500, 502, 503, 504 -> true;
+        default -> errorCode.equals("RequestThrottled") || errorCode.equals("ThrottlingException");
+      };
+    }
+
+    @Override
+    public String label() {
+      return (status + " " + errorCode).strip();
+    }
+
+    @Override
+    public String toString() {
+      return isSuccess() ? label() : label() + ": " + errorMessage();
+    }
+  }
+
+  /** No byte of the request left this process, so the call certainly had no effect. */
+  record NeverSent(String reason) implements Outcome {
+    @Override
+    public String label() {
+      return "never sent";
+    }
+  }
+
+  /** The request was written and no answer came. It may have taken effect, or may yet. */
+  record Unknown(String reason) implements Outcome {
+    @Override
+    public String label() {
+      return "outcome unknown";
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package com.tidewell.tideq.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.UUID;
+
+/** Writes the signed HTTP head of a call. An instance belongs to one thread. */
+final class RequestSigner {
+  private static final DateTimeFormatter TIMESTAMP =
+      DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final HexFormat HEX = HexFormat.of();
+  private static final String ALGORITHM = "AWS4-HMAC-SHA256";
+  private static final String CONTENT_TYPE = "application/x-amz-json-1.0";
+  private static final String SIGNED = "content-type;host;x-amz-date;x-amz-target";
+  private static final String SIGNED_WITH_INVOCATION =
+      "amz-sdk-invocation-id;amz-sdk-request;" + SIGNED;
+
+  private final MessageDigest sha256 = newSha256();
+  private long stampedSecond = -1;
+  private String timestamp = "";
+  private String day = "";
+  private String scope = "";
+
+  byte[] head(Call call, String host, long epochSecond) {
+    stamp(epochSecond);
+    String signedNames = SIGNED;
+    String canonicalRetry = "";
+    String retryHeaders = "";
+    if (call.invocation() instanceof Invocation(UUID uuid, int attempt)) {
+      String id = uuid.toString();
+      signedNames = SIGNED_WITH_INVOCATION;
+      canonicalRetry =
+          "amz-sdk-invocation-id:" + id + "\namz-sdk-request:attempt=" + attempt + "\n";
+      retryHeaders =
+          "amz-sdk-invocation-id: " + id + "\r\namz-sdk-request: attempt=" + attempt + "\r\n";
+    }
+    // Each concatenation compiles to one exact-size allocation and a few array copies.
+    String canonical =
+        "POST\n/\n\n"
+            + canonicalRetry
+            + ("content-type:" + CONTENT_TYPE + "\nhost:")
+            + host
+            + "\nx-amz-date:"
+            + timestamp
+            + "\nx-amz-target:"
+            + call.target()
+            + "\n\n"
+            + signedNames
+            + "\n"
+            + hash(call.json());
+    String head =
+        "POST / HTTP/1.1\r\nHost: "
+            + host
+            + ("\r\nContent-Type: " + CONTENT_TYPE + "\r\nContent-Length: ")
+            + call.json().length
+            + "\r\nX-Amz-Date: "
+            + timestamp
+            + "\r\nX-Amz-Target: "
+            + call.target()
+            + ("\r\nAuthorization: " + ALGORITHM + " Credential=")
+            + call.credentials().accessKey()
+            + "/"
+            + scope
+            + ", SignedHeaders="
+            + signedNames
+            + ", Signature="
+            + signature(call.credentials(), canonical)
+            + "\r\n"
+            + retryHeaders
+            + "\r\n";
+    return head.getBytes(ISO_8859_1);
+  }
+
+  private String signature(Credentials credentials, String canonical) {
+    String toSign =
+        ALGORITHM + "\n" + timestamp + "\n" + scope + "\n" + hash(canonical.getBytes(ISO_8859_1));
+    return HEX.formatHex(
+        credentials.signingKey(day, sha256).hmac(toSign.getBytes(ISO_8859_1), sha256));
+  }
+
+  private void stamp(long epochSecond) {
+    if (epochSecond != stampedSecond) {
+      stampedSecond = epochSecond;
+      timestamp = TIMESTAMP.format(Instant.ofEpochSecond(epochSecond));
+      day = timestamp.substring(0, "yyyyMMdd".length());
+      scope = String.join("/", day, SigningKey.REGION, SigningKey.SERVICE, SigningKey.TERMINATOR);
+    }
+  }
+
+  private String hash(byte[] bytes) {
+    return HEX.formatHex(sha256.digest(bytes));
+  }
+
+  private static MessageDigest newSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}

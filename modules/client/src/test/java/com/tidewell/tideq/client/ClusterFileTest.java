@@ -1,0 +1,42 @@
+package com.tidewell.tideq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterFileTest {
+  private static final ClusterFile NEW_CLUSTER =
+      ClusterFile.of(
+          new Credentials("ADMIN", "hush"),
+          List.of(new ClusterFile.Node(1, URI.create("http://127.0.0.1:9324"), "node1", null)));
+
+  @Test
+  void rewrittenFileReadsBackAndOnlyItsOwnerMayReadIt(@TempDir Path dir) throws IOException {
+    Path file = dir.resolve("cluster.json");
+    var withTenant = NEW_CLUSTER.withTenant(new Credentials("AKID", "secret"), "000000000001");
+
+    NEW_CLUSTER.write(file);
+    assertThat(file).content().doesNotContain("accessKey", "pid");
+    withTenant.write(file);
+
+    assertThat(ClusterFile.read(file)).isEqualTo(withTenant);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void fileWithoutNodesIsRefusedByName(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("cluster.json"), "{}");
+
+    assertThatThrownBy(() -> ClusterFile.read(file))
+        .hasMessageContainingAll(file.toString(), "nodes");
+  }
+}
