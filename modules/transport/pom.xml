@@ -11,6 +11,10 @@
   <description>Event loops and peer links on Netty.</description>
   <dependencies>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.tidewell.tideq</groupId>
       <artifactId>tideq-base</artifactId>
     </dependency>

@@ -63,6 +63,10 @@ public final class Decoder {
     return Bytes.wrap(array, take(count), count);
   }
 
+  public void skip(int count) {
+    take(count);
+  }
+
   public Bytes rest() {
     return raw(remaining());
   }

@@ -1,0 +1,195 @@
+package com.tidewell.tideq.state;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.state.WriteOutcome.Refused;
+import com.tidewell.tideq.state.WriteOutcome.Written;
+import com.tidewell.tideq.storage.Pages;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's records, and the rules by which a committed write changes them. */
+final class Records {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Pages table;
+  private final PageCache cache;
+  private final List<StateStore.Listener> listeners;
+  private final Long2ObjectMap<Space> spaces = new Long2ObjectOpenHashMap<>();
+  private final List<Space> unsavedSpaces = new ArrayList<>();
+
+  /** Invariant: every write that takes effect gets the next one, so none is ever used twice. */
+  private long revision;
+
+  private long reliedOn;
+  private boolean unsaved;
+
+  Records(Pages table, int cachedPages, List<StateStore.Listener> listeners) {
+    this.table = table;
+    this.cache = new PageCache(table, cachedPages);
+    this.listeners = listeners;
+    var header = table.get(Rows.HEADER);
+    if (header != null) {
+      var in = new Decoder(header);
+      int version = in.u8();
+      Invariant.check(
+          version == FORMAT_VERSION, "state format %d is not %d", version, FORMAT_VERSION);
+      revision = in.number();
+      reliedOn = in.number();
+    }
+    table.scan(
+        Rows.SPACES_START,
+        Rows.SPACES_END,
+        (row, value) -> {
+          long id = Rows.spaceOf(row);
+          spaces.put(id, Space.decode(id, new Decoder(value)));
+          return true;
+        });
+  }
+
+  void save() {
+    if (!unsaved) return;
+    unsaved = false;
+    cache.save();
+    for (var space : unsavedSpaces) {
+      table.put(Rows.space(space.id), space.toBytes());
+      space.unsaved = false;
+    }
+    unsavedSpaces.clear();
+    table.put(
+        Rows.HEADER,
+        new Encoder(32).u8(FORMAT_VERSION).number(revision).number(reliedOn).toBytes());
+  }
+
+  /** Begins the writes of one log entry. */
+  void relyOn(long number) {
+    reliedOn = Math.max(reliedOn, number);
+    unsaved = true;
+  }
+
+  WriteOutcome apply(Write write) {
+    var space = spaces.get(write.space());
+    if (space == null) {
+      space = new Space(write.space());
+      spaces.put(space.id, space);
+      touch(space);
+    }
+    return switch (write) {
+      case Write.Create create -> create(space, create);
+      case Write.Swap swap -> swap(space, swap);
+      case Write.Retire retire -> retire(space, retire);
+      case Write.RaiseFloor raise -> raiseFloor(space, raise);
+      case Write.RetireClosed retire -> retireClosed(space, retire.key());
+    };
+  }
+
+  long reliedOn() {
+    return reliedOn;
+  }
+
+  @Nullable Space space(long id) {
+    return spaces.get(id);
+  }
+
+  /** Over a sorted copy, so that the order does not depend on this replica's history. */
+  void spaces(LongConsumer visitor) {
+    spaces.keySet().longStream().sorted().forEachOrdered(visitor);
+  }
+
+  @Nullable Revisioned get(Space space, long key) {
+    return cache.get(space, RecordPage.numberOf(key)).get(key);
+  }
+
+  void scan(Space space, long afterKey, StateStore.Visitor visitor) {
+    long number = space.pages.ceiling(RecordPage.numberOf(afterKey + 1));
+    while (number != Runs.NONE && cache.get(space, number).scan(number, afterKey, visitor)) {
+      number = space.pages.ceiling(number + 1);
+    }
+  }
+
+  private WriteOutcome create(Space space, Write.Create create) {
+    if (space.isClosedToCreate(create.key())) return Refused.CLOSED;
+    if (get(space, create.key()) != null) return Refused.CHANGED;
+    return store(space, create.key(), null, create.value(), create.pinned());
+  }
+
+  private WriteOutcome swap(Space space, Write.Swap swap) {
+    var before = get(space, swap.key());
+    if (before == null) return absent(space, swap.key());
+    if (swap.key() <= space.floor.key() && !before.pinned()) return Refused.CLOSED;
+    if (before.revision() != swap.revision()) return Refused.CHANGED;
+    return store(space, swap.key(), before, swap.value(), swap.pinned());
+  }
+
+  private WriteOutcome retire(Space space, Write.Retire retire) {
+    var before = get(space, retire.key());
+    if (before == null) return absent(space, retire.key());
+    if (before.revision() != retire.revision()) return Refused.CHANGED;
+    replace(space, retire.key(), null);
+    if (retire.key() > space.floor.key()) space.retired.add(retire.key());
+    touch(space);
+    return new Written(++revision);
+  }
+
+  private WriteOutcome raiseFloor(Space space, Write.RaiseFloor raise) {
+    var before = space.floor;
+    if (before.revision() != raise.revision()) return Refused.CHANGED;
+    long to = Math.max(before.key(), raise.floor());
+    space.floor = new StateStore.Floor(to, ++revision);
+    space.retired.removeThrough(to);
+    touch(space);
+    if (to > before.key()) {
+      for (var listener : listeners) listener.floorRaised(space.id, before.key(), to);
+    }
+    return new Written(revision);
+  }
+
+  private WriteOutcome retireClosed(Space space, long key) {
+    if (key > space.floor.key()) return Refused.CHANGED;
+    long lastNumber = RecordPage.numberOf(key);
+    for (long n = space.pages.ceiling(0);
+        n != Runs.NONE && n <= lastNumber;
+        n = space.pages.ceiling(n + 1)) {
+      var before = cache.get(space, n);
+      putPage(space, n, before, before.withoutUnpinned(n, key));
+    }
+    return new Written(++revision);
+  }
+
+  private static Refused absent(Space space, long key) {
+    return space.isClosedToCreate(key) ? Refused.CLOSED : Refused.CHANGED;
+  }
+
+  private Written store(
+      Space space, long key, @Nullable Revisioned before, Bytes value, boolean pinned) {
+    var after = new Revisioned(++revision, value, pinned);
+    replace(space, key, after);
+    for (var listener : listeners) listener.written(space.id, key, before, after);
+    return new Written(after.revision());
+  }
+
+  private void replace(Space space, long key, @Nullable Revisioned record) {
+    long number = RecordPage.numberOf(key);
+    var before = cache.get(space, number);
+    putPage(space, number, before, before.with(key, record));
+  }
+
+  private void putPage(Space space, long number, RecordPage before, RecordPage after) {
+    cache.put(space, number, after);
+    if (before.isEmpty() == after.isEmpty()) return;
+    if (after.isEmpty()) space.pages.remove(number);
+    else space.pages.add(number);
+    touch(space);
+  }
+
+  private void touch(Space space) {
+    if (!space.unsaved) unsavedSpaces.add(space);
+    space.unsaved = true;
+  }
+}

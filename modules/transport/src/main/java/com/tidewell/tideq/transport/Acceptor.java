@@ -1,0 +1,71 @@
+package com.tidewell.tideq.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listens on a port, and deals its connections out to the loops in turn. */
+public final class Acceptor extends ChannelInboundHandlerAdapter {
+  /** Sets up a new connection, on the thread of the loop with that index. */
+  @FunctionalInterface
+  public interface Server {
+    void serve(Channel channel, int loopIndex);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
+  private static final int BACKLOG = 16_384;
+  private static final long BREATHER_MILLIS = 250;
+
+  private final List<NettyLoop> loops;
+  private final Server server;
+  private int next;
+
+  private Acceptor(List<NettyLoop> loops, Server server) {
+    this.loops = loops;
+    this.server = server;
+  }
+
+  /** Returns the listening channel, once it is bound. */
+  public static Channel listen(InetSocketAddress address, List<NettyLoop> loops, Server server)
+      throws IOException {
+    var listener = Sockets.newListener();
+    listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    listener.pipeline().addLast(new Acceptor(loops, server));
+    loops.getLast().events().register(listener).syncUninterruptibly();
+    var failure = listener.bind(address).awaitUninterruptibly().cause();
+    if (failure != null) {
+      throw new IOException(
+          "cannot listen on %s:%d (%s)"
+              .formatted(address.getHostString(), address.getPort(), failure.getMessage()),
+          failure);
+    }
+    return listener;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    var channel = (Channel) accepted;
+    int index = next;
+    next = (next + 1) % loops.size();
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    loops.get(index).adopt(channel, () -> server.serve(channel, index));
+  }
+
+  /** Usually the open-file limit. Trying again at once would only spin. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var config = context.channel().config();
+    if (!config.isAutoRead()) return;
+    LOG.warn("cannot accept connections: {}", cause.toString());
+    config.setAutoRead(false);
+    loops.getLast().schedule(BREATHER_MILLIS, () -> config.setAutoRead(true));
+  }
+}

@@ -1,0 +1,59 @@
+package com.tidewell.tideq.transport;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Peers;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The messages that one loop sends to one node in one frame.
+ *
+ * <pre>for each message: | port | length, 4 bytes | message |, and then | stamp, 8 bytes |</pre>
+ */
+final class Batch {
+  /**
+   * A batch leaves early at this size, so that its array is an ordinary object to the collector.
+   */
+  static final int FULL_BYTES = 256 << 10;
+
+  static final int MAX_BYTES = FULL_BYTES + Peers.MAX_MESSAGE_BYTES + 32;
+
+  private static final int FIRST_BYTES = 512;
+
+  record Parcel(int port, Bytes message) {}
+
+  record Contents(List<Parcel> parcels, long stamp) {}
+
+  private Encoder out = new Encoder(FIRST_BYTES);
+
+  static Contents decode(Bytes frame) {
+    var in = new Decoder(frame);
+    var parcels = new ArrayList<Parcel>();
+    while (in.remaining() > Long.BYTES)
+      parcels.add(new Parcel(in.smallNumber(), in.raw(in.fixed32())));
+    return new Contents(parcels, in.fixed64());
+  }
+
+  void add(int port, Encodable message) {
+    int start = out.number(port).fixed32(0).size();
+    int length = out.value(message).size() - start;
+    Invariant.check(length <= Peers.MAX_MESSAGE_BYTES, "%d bytes for port %d", length, port);
+    out.patch32(start - Integer.BYTES, length);
+  }
+
+  int sizeBytes() {
+    return out.size();
+  }
+
+  /** The frame's content, which is valid until the next message is added. */
+  Bytes finish(long stamp) {
+    var content = out.fixed64(stamp).toBytes();
+    if (content.length() > 2 * FULL_BYTES) out = new Encoder(FIRST_BYTES);
+    else out.clear();
+    return content;
+  }
+}

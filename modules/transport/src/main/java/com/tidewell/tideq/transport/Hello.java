@@ -1,0 +1,40 @@
+package com.tidewell.tideq.transport;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+
+/**
+ * The first frame in each direction of a link.
+ *
+ * @param cluster tells clusters apart, so that a reused address cannot mix their data
+ * @param lane the index of the loop that dialled
+ */
+record Hello(long cluster, int from, int to, int lane, Bytes greeting) implements Encodable {
+  static final int MAX_BYTES = 64 << 10;
+
+  /** The range of peer protocols that this build speaks. Two nodes need one in common. */
+  private static final int OLDEST_PROTOCOL = 1;
+
+  private static final int NEWEST_PROTOCOL = 1;
+
+  static Hello decode(Decoder in) {
+    int oldest = in.smallNumber();
+    int newest = in.smallNumber();
+    if (oldest > NEWEST_PROTOCOL || newest < OLDEST_PROTOCOL) {
+      throw new MalformedException(
+          "the peer speaks protocols %d to %d, and this node %d to %d"
+              .formatted(oldest, newest, OLDEST_PROTOCOL, NEWEST_PROTOCOL));
+    }
+    return new Hello(
+        in.fixed64(), in.smallNumber(), in.smallNumber(), in.smallNumber(), in.bytes());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(OLDEST_PROTOCOL).number(NEWEST_PROTOCOL);
+    out.fixed64(cluster).number(from).number(to).number(lane).bytes(greeting);
+  }
+}

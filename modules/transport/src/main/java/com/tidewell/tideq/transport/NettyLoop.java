@@ -1,0 +1,102 @@
+package com.tidewell.tideq.transport;
+
+import com.tidewell.tideq.base.Loop;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A thread that takes turns: socket events, then tasks and timers, then end-of-turn work. */
+public final class NettyLoop implements Loop {
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
+  private final Thread thread;
+  private final ManualIoEventLoop events;
+  private final Consumer<Throwable> onFailure;
+  private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /**
+   * Starts the thread.
+   *
+   * @param onFailure takes whatever a task throws, and should stop the process
+   */
+  public NettyLoop(String name, Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
+    this.thread = new FastThreadLocalThread(() -> guard(this::takeTurns), name);
+    this.events = new ManualIoEventLoop(thread, Sockets.ioHandler());
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    events.execute(() -> guard(task));
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    var future = events.schedule(() -> guard(task), delayMillis, TimeUnit.MILLISECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable task) {
+    endOfTurn.add(task);
+  }
+
+  @Override
+  public long nowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN_NANOS);
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  /** Closes the loop's connections and ends its thread. */
+  public void close() {
+    events.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** Runs code that Netty has called, which would otherwise log what it throws and carry on. */
+  void guard(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      onFailure.accept(e);
+    }
+  }
+
+  /** Registers the channel here, and then runs the task on this loop. */
+  void adopt(Channel channel, Runnable task) {
+    events()
+        .register(channel)
+        .addListener(done -> {
+          if (done.isSuccess()) guard(task);
+        });
+  }
+
+  EventLoop events() {
+    return events;
+  }
+
+  private void takeTurns() {
+    while (!events.isTerminated()) {
+      events.run(0);
+      while (!endOfTurn.isEmpty()) endOfTurn.remove().run();
+    }
+  }
+}

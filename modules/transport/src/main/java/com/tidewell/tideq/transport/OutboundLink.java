@@ -1,0 +1,128 @@
+package com.tidewell.tideq.transport;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.MalformedException;
+import io.netty.channel.Channel;
+import io.netty.channel.ConnectTimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** The sending end of a link. It dials when it has something to send, and drops what it cannot. */
+final class OutboundLink {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+  private static final long REDIAL_MILLIS = 50;
+  private static final int CONGESTED_BYTES = 4 << 20;
+
+  /** Past this much unsent, batches are lost, as they may be on any network. */
+  private static final long MAX_UNSENT_BYTES = 24 << 20;
+
+  private final Mesh mesh;
+  private final NettyLoop loop;
+  private final int lane;
+  private final int peer;
+  private final Batch batch = new Batch();
+  private final Runnable flushTask = this::flushAtEndOfTurn;
+  private @Nullable Channel channel;
+  private boolean greeted;
+  private boolean flushDue;
+  private long redialAtMillis;
+
+  OutboundLink(Mesh mesh, int lane, int peer) {
+    this.mesh = mesh;
+    this.loop = mesh.loop(lane);
+    this.lane = lane;
+    this.peer = peer;
+  }
+
+  void send(int port, Encodable message) {
+    if (channel == null) dial();
+    if (channel == null || unsentBytes() > MAX_UNSENT_BYTES) return;
+    // While the link is being opened, one batch waits for it.
+    if (!greeted && batch.sizeBytes() >= Batch.FULL_BYTES) return;
+    batch.add(port, message);
+    if (batch.sizeBytes() >= Batch.FULL_BYTES) {
+      flush();
+    } else if (!flushDue) {
+      flushDue = true;
+      loop.atEndOfTurn(flushTask);
+    }
+  }
+
+  boolean isCongested() {
+    return greeted ? unsentBytes() > CONGESTED_BYTES : batch.sizeBytes() >= Batch.FULL_BYTES;
+  }
+
+  private long unsentBytes() {
+    var unsent = channel == null ? null : channel.unsafe().outboundBuffer();
+    return unsent == null ? 0 : unsent.totalPendingWriteBytes();
+  }
+
+  private void flushAtEndOfTurn() {
+    flushDue = false;
+    flush();
+  }
+
+  private void flush() {
+    if (channel == null || !greeted || batch.sizeBytes() == 0) return;
+    var _ =
+        channel.writeAndFlush(
+            Frames.frame(channel, batch.finish(mesh.greeter().stamp())), channel.voidPromise());
+  }
+
+  private void dial() {
+    if (loop.nowMillis() < redialAtMillis) return;
+    redialAtMillis = loop.nowMillis() + REDIAL_MILLIS;
+    var address = mesh.address(peer);
+    if (address == null) return;
+    var dialled = Sockets.newLink();
+    channel = dialled;
+    dialled.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    dialled.pipeline().addLast(new Answers());
+    loop.adopt(
+        dialled,
+        () -> {
+          dialled.closeFuture().addListener(_ -> closed());
+          dialled.connect(address).addListener(done -> connected(dialled, done.cause()));
+        });
+  }
+
+  private void connected(Channel dialled, @Nullable Throwable failure) {
+    if (failure == null) {
+      var _ = dialled.writeAndFlush(Frames.frame(dialled, mesh.hello(peer, lane).toBytes()));
+      return;
+    }
+    LinkHandler.close(dialled);
+    if (!(failure instanceof ConnectTimeoutException)) mesh.switchboard().linkLost(peer);
+  }
+
+  private void closed() {
+    channel = null;
+    greeted = false;
+    var _ = batch.finish(0);
+  }
+
+  /** The peer sends nothing on this connection but its hello. */
+  private final class Answers extends LinkHandler {
+    Answers() {
+      super(mesh);
+    }
+
+    @Override
+    void onHello(Channel answered, Hello hello) {
+      if (hello.from() != peer)
+        throw new MalformedException("node " + hello.from() + " answers for node " + peer);
+      Runnable open =
+          () -> {
+            if (!answered.equals(channel)) return;
+            greeted = true;
+            flush();
+          };
+      loop.guard(() -> mesh.greeter().greeted(peer, hello.greeting(), () -> loop.execute(open)));
+    }
+
+    @Override
+    void onFrame(Hello hello, Bytes frame) {
+      throw new MalformedException("messages on a link that only sends");
+    }
+  }
+}
