@@ -1,0 +1,198 @@
+package com.tidewell.tideq.harness.check;
+
+import static com.tidewell.tideq.harness.history.Call.NEVER;
+import static java.util.Objects.requireNonNull;
+
+import com.tidewell.tideq.harness.history.Call;
+import com.tidewell.tideq.harness.history.Event;
+import com.tidewell.tideq.harness.history.Fingerprint;
+import com.tidewell.tideq.harness.history.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that a history says about one message in one queue, and the lifetime that follows. */
+final class Message {
+  private final long key;
+
+  /** The attempts that were not refused. */
+  private final List<Event.Send> sends = new ArrayList<>(1);
+
+  /** In order of receive count. */
+  private final List<Claim> claims = new ArrayList<>(1);
+
+  private final List<Event.Read> reads = new ArrayList<>(0);
+  private long id = Fingerprint.NONE;
+  private boolean hasSeveralIds;
+  private long firstSeenByNanos = NEVER;
+  private @Nullable Call lastSeen;
+  private long mayBeMovedFrom = NEVER;
+  private @Nullable Lifetime lifetime;
+
+  Message(long key) {
+    this.key = key;
+  }
+
+  long key() {
+    return key;
+  }
+
+  long id() {
+    return id;
+  }
+
+  boolean hasSeveralIds() {
+    return hasSeveralIds;
+  }
+
+  List<Event.Send> sends() {
+    return sends;
+  }
+
+  List<Claim> claims() {
+    return claims;
+  }
+
+  List<Event.Read> reads() {
+    return reads;
+  }
+
+  long firstSeenByNanos() {
+    return firstSeenByNanos;
+  }
+
+  /** Of the calls that returned this message, the one that began last. */
+  @Nullable Call lastSeen() {
+    return lastSeen;
+  }
+
+  Lifetime lifetime() {
+    return requireNonNull(lifetime);
+  }
+
+  void sent(Event.Send send) {
+    if (send.call().outcome() != Outcome.REFUSED) {
+      sends.add(send);
+    }
+  }
+
+  void identifiedAs(long messageId) {
+    hasSeveralIds |= id != Fingerprint.NONE && id != messageId;
+    id = messageId;
+  }
+
+  void delivered(Claim claim) {
+    int at = claims.size();
+    while (at > 0 && claims.get(at - 1).receiveCount() > claim.receiveCount()) {
+      at--;
+    }
+    claims.add(at, claim);
+    seen(claim.call());
+  }
+
+  void read(Event.Read read) {
+    reads.add(read);
+    if (read.body() != Fingerprint.NONE) {
+      seen(read.call());
+    }
+  }
+
+  void seen(Call call) {
+    firstSeenByNanos = Math.min(firstSeenByNanos, call.endNanos());
+    if (lastSeen == null || call.startNanos() > lastSeen.startNanos()) {
+      lastSeen = call;
+    }
+  }
+
+  void mayBeMovedFrom(long nanos) {
+    mayBeMovedFrom = nanos;
+  }
+
+  @Nullable Claim claimWith(long receipt) {
+    for (Claim claim : claims.reversed()) {
+      if (claim.delivery().receipt() == receipt) {
+        return claim;
+      }
+    }
+    return null;
+  }
+
+  long firstSentNanos() {
+    long first = NEVER;
+    for (Event.Send send : sends) {
+      first = Math.min(first, send.call().startNanos());
+    }
+    return first;
+  }
+
+  long acknowledgedNanos() {
+    long first = NEVER;
+    for (Event.Send send : sends) {
+      first = send.call().ok() ? Math.min(first, send.call().endNanos()) : first;
+    }
+    return first;
+  }
+
+  long deletedByNanos() {
+    long first = NEVER;
+    for (Claim claim : claims) {
+      first = Math.min(first, claim.deletedBy());
+    }
+    return first;
+  }
+
+  /** A resend after the window may be a second message, so nothing can be said of either. */
+  boolean outlivedDedupWindow() {
+    long first = firstSentNanos();
+    return sends.size() > 1
+        && sends.stream().anyMatch(s -> s.call().endNanos() - first > Timeouts.MEMORY_NANOS);
+  }
+
+  /** How many messages the sends may have made. */
+  int mostCopies() {
+    return outlivedDedupWindow() ? sends.size() : Math.min(1, sends.size());
+  }
+
+  /** How many of those may have an ID that no client has learned. */
+  int namelessCopies() {
+    return id == Fingerprint.NONE ? mostCopies() : Math.max(0, mostCopies() - 1);
+  }
+
+  void deduceLifetime(Purges purges) {
+    long sent = firstSentNanos();
+    if (outlivedDedupWindow()) {
+      lifetime = new Lifetime(sent, NEVER, sent, NEVER, sent, NEVER);
+      return;
+    }
+    long existsBy = Math.min(acknowledgedNanos(), firstSeenByNanos);
+    // Nothing comes back, so whatever took the message did so after it was last seen.
+    long alive = lastSeen == null ? sent : lastSeen.startNanos();
+    long mayBePurgedFrom = purges.mayTakeFrom(alive);
+    long mayBeTakenFrom =
+        Math.min(Math.min(mayBePurgedFrom, mayBeMovedFrom), mayBeDeletedFrom(mayBePurgedFrom));
+    long purgedBy = purges.takenBy(existsBy);
+    long goneBy = Math.min(purgedBy, deletedByNanos());
+    long mayBeGoneFrom = Math.min(goneBy, Math.max(alive, mayBeTakenFrom));
+    lifetime = new Lifetime(sent, existsBy, mayBeGoneFrom, goneBy, mayBePurgedFrom, purgedBy);
+  }
+
+  /** Only the last receipt can have won, or the message would not have been delivered again. */
+  private long mayBeDeletedFrom(long mayBePurgedFrom) {
+    if (claims.isEmpty()) {
+      return NEVER;
+    }
+    Claim last = claims.getLast();
+    return mayBePurgedFrom == NEVER && last.deleteProvedVain() ? NEVER : last.mayBeDeletedFrom();
+  }
+
+  @Override
+  public String toString() {
+    var text = new StringBuilder("message " + key);
+    sends.forEach(s -> text.append("\n      send %s ID %x".formatted(s.call(), s.messageId())));
+    claims.forEach(claim -> text.append("\n      ").append(claim));
+    if (lifetime != null) {
+      text.append("\n      last seen %s; %s".formatted(lastSeen, lifetime));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,103 @@
+package com.tidewell.tideq.harness.check;
+
+import com.tidewell.tideq.harness.history.Call;
+import com.tidewell.tideq.harness.history.Event;
+import com.tidewell.tideq.harness.history.Outcome;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that one worker at a time owns a message. Receive counts put its deliveries in order, even
+ * when their calls overlap. A gap in the counts is a delivery whose reply was lost.
+ */
+final class ReceiptCheck {
+  private final QueueHistory queue;
+  private final Message message;
+  private final Claim claim;
+  private final @Nullable Claim next;
+
+  private ReceiptCheck(QueueHistory queue, Message message, Claim claim, @Nullable Claim next) {
+    this.queue = queue;
+    this.message = message;
+    this.claim = claim;
+    this.next = next;
+  }
+
+  static void check(QueueHistory queue, Message message) {
+    List<Claim> claims = message.claims();
+    for (int i = 0; i < claims.size(); i++) {
+      Claim next = i + 1 < claims.size() ? claims.get(i + 1) : null;
+      new ReceiptCheck(queue, message, claims.get(i), next).check();
+    }
+  }
+
+  private void check() {
+    if (next != null) {
+      checkHandOver(next);
+    }
+    claim.deletes().forEach(this::checkDelete);
+    claim.changes().stream().map(Event.ChangeVisibility::call).forEach(this::checkChange);
+  }
+
+  private void checkHandOver(Claim next) {
+    long nextEnd = next.call().endNanos();
+    if (next.receiveCount() == claim.receiveCount()
+        || next.delivery().receipt() == claim.delivery().receipt()
+        || nextEnd < claim.call().startNanos()) {
+      report(Promise.ONE_RECEIPT, "two deliveries do not follow each other");
+    } else if (nextEnd < claim.earliestExpiry(nextEnd)) {
+      report(Promise.NO_EARLY_REDELIVERY, "delivery " + next.receiveCount() + " came too soon");
+    }
+    // In either order this is wrong. MessageCheck reports it if the delete was clearly first.
+    if (claim.deletedBy() != Call.NEVER && claim.deletedBy() >= next.call().startNanos()) {
+      report(Promise.STALE_RECEIPT_REFUSED, "deleted with receipt " + claim.receiveCount());
+    }
+  }
+
+  private void checkDelete(Call delete) {
+    if (delete.ok() && claim.mayBeDeletedFrom() > message.lifetime().purgedBy()) {
+      report(Promise.STALE_RECEIPT_REFUSED, "deleted after its purge by " + delete);
+    }
+    if (delete.outcome() != Outcome.REFUSED || mayBePurged(delete)) {
+      return;
+    }
+    boolean remembered = delete.endNanos() - claim.mayBeDeletedFrom() < Timeouts.MEMORY_NANOS;
+    boolean won = claim.deletedBy() != Call.NEVER;
+    if (remembered && (won || !mayBeSuperseded(delete))) {
+      report(Promise.VALID_RECEIPT_ACCEPTED, "refused delete " + delete);
+    }
+  }
+
+  private void checkChange(Call change) {
+    boolean superseded = next != null && next.call().endNanos() < change.startNanos();
+    if (change.ok() && (superseded || message.lifetime().goneBy() < change.startNanos())) {
+      report(Promise.STALE_RECEIPT_REFUSED, "accepted change " + change);
+    }
+    if (change.outcome() == Outcome.REFUSED
+        && claim.mayBeDeletedFrom() > change.endNanos()
+        && !mayBePurged(change)
+        && !mayBeSuperseded(change)) {
+      report(Promise.VALID_RECEIPT_ACCEPTED, "refused change " + change);
+    }
+  }
+
+  private boolean mayBePurged(Call use) {
+    return message.lifetime().mayBePurgedFrom() <= use.endNanos();
+  }
+
+  /** On a standard queue a receipt outlives its timeout, until the next delivery. */
+  private boolean mayBeSuperseded(Call use) {
+    if (queue.settings().fifo()) {
+      return use.endNanos() >= claim.hiddenUntil();
+    }
+    boolean nextCameLater =
+        next != null
+            && next.receiveCount() == claim.receiveCount() + 1
+            && next.call().startNanos() > use.endNanos();
+    return !nextCameLater && use.endNanos() >= claim.earliestExpiry(use.endNanos());
+  }
+
+  private void report(Promise promise, String what) {
+    queue.report(promise, message, what);
+  }
+}

@@ -1,0 +1,22 @@
+package com.tidewell.tideq.harness.check;
+
+import java.time.Duration;
+
+/** Relates the service's timers to the history's clock. */
+final class Timeouts {
+  /** How long a dedup ID is honoured, and the delete that won is remembered. */
+  static final long MEMORY_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** Timers count whole milliseconds, from a reading that can be a moment old. */
+  private static final long SLACK_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Two machines' monotonic clocks may differ in rate, by up to 1%. */
+  private static final long SHORTEST_MILLISECOND_NANOS = 990_000;
+
+  private Timeouts() {}
+
+  /** The earliest end of a timer set by a call that began then. An outage can only put it off. */
+  static long earliestEnd(long startNanos, int millis) {
+    return startNanos + millis * SHORTEST_MILLISECOND_NANOS - SLACK_NANOS;
+  }
+}

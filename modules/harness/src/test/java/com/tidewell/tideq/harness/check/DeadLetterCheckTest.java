@@ -1,0 +1,64 @@
+package com.tidewell.tideq.harness.check;
+
+import static com.tidewell.tideq.harness.check.Story.inQueue;
+import static com.tidewell.tideq.harness.check.Story.ok;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.harness.history.Event;
+import org.junit.jupiter.api.Test;
+
+class DeadLetterCheckTest {
+  private final Story story =
+      new Story()
+          .with(new Event.Queue(0, "jobs", false, 1, 1))
+          .with(new Event.Drained(1))
+          .drained()
+          .send(ok(0, 1), 1)
+          .receive(ok(2, 3), 1, 1);
+
+  @Test
+  void messageMovesAfterItsLastDeliveryAndMayCountInBothMeanwhile() {
+    story
+        .count(ok(14, 15), 0, 1)
+        .count(inQueue(1, ok(14, 15)), 1, 0)
+        .count(ok(16, 17), 0, 0)
+        .receive(inQueue(1, ok(20, 21)), 1, 2)
+        .delete(inQueue(1, ok(22, 23)), 1, 2);
+
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void messageInNeitherQueueIsLost() {
+    story.count(ok(16, 17), 0, 0);
+
+    assertThat(story.broken()).containsOnly(Promise.NOTHING_LOST);
+  }
+
+  @Test
+  void extraDeliveryIsCaught() {
+    story.receive(ok(20, 21), 1, 2).delete(ok(22, 23), 1, 2);
+
+    assertThat(story.broken()).containsOnly(Promise.DEAD_LETTERED_ONCE);
+  }
+
+  @Test
+  void deletedMessageMayNotMove() {
+    story
+        .delete(ok(4, 5), 1, 1)
+        .receive(inQueue(1, ok(20, 21)), 1, 2)
+        .delete(inQueue(1, ok(22, 23)), 1, 2);
+
+    assertThat(story.broken()).containsOnly(Promise.DEAD_LETTERED_ONCE);
+  }
+
+  @Test
+  void secondCopyInTheTargetIsCaught() {
+    story
+        .receive(inQueue(1, ok(20, 21)), 1, 2)
+        .delete(inQueue(1, ok(22, 23)), 1, 2)
+        .count(inQueue(1, ok(24, 25)), 1, 0);
+
+    assertThat(story.broken()).containsOnly(Promise.EXACT_COUNTS);
+  }
+}
