@@ -1,0 +1,70 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import java.util.List;
+
+/** What the replicas of a stream say to each other outside Raft. */
+sealed interface BodyMessage extends Encodable {
+  /** The first byte of a message. */
+  enum Kind {
+    REQUEST,
+    REPLY,
+    DISK
+  }
+
+  /** What a replica has to say about one body. */
+  enum Status {
+    HERE,
+    /** Its release is applied there, and so is committed. */
+    RELEASED,
+    LACKING
+  }
+
+  /** The body is empty unless it is {@code HERE}. */
+  record Answer(Status status, Bytes body) implements Encodable {
+    static final Answer RELEASED = new Answer(Status.RELEASED, Bytes.EMPTY);
+    static final Answer LACKING = new Answer(Status.LACKING, Bytes.EMPTY);
+
+    static Answer decode(Decoder in) {
+      return new Answer(in.choice(Status.values()), in.bytes());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.choice(status).bytes(body);
+    }
+  }
+
+  record Request(long id, List<BodyRef> wanted) implements BodyMessage {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.REQUEST).fixed64(id).list(wanted);
+    }
+  }
+
+  /** An answer for each body wanted, or none at all from a replica that is too busy. */
+  record Reply(long id, List<Answer> answers) implements BodyMessage {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.REPLY).fixed64(id).list(answers);
+    }
+  }
+
+  record Disk(boolean full) implements BodyMessage {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.DISK).bool(full);
+    }
+  }
+
+  static BodyMessage decode(Decoder in) {
+    return switch (in.choice(Kind.values())) {
+      case REQUEST -> new Request(in.fixed64(), in.list(BodyRef::decode));
+      case REPLY -> new Reply(in.fixed64(), in.list(Answer::decode));
+      case DISK -> new Disk(in.bool());
+    };
+  }
+}

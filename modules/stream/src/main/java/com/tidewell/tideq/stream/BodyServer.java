@@ -1,0 +1,58 @@
+package com.tidewell.tideq.stream;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Answers other replicas' requests for bodies. */
+final class BodyServer {
+  /** How many batches' worth may be in reading at a time. */
+  private static final int MAX_BATCHES = 4;
+
+  private final StreamContext context;
+  private final BodyReader reader;
+  private long readingBytes;
+
+  BodyServer(StreamContext context, BodyReader reader) {
+    this.context = context;
+    this.reader = reader;
+  }
+
+  void serve(int node, BodyMessage.Request request) {
+    if (readingBytes >= (long) MAX_BATCHES * context.settings().batchBytes()
+        || context.peers().isCongested(node)) {
+      context.send(node, new BodyMessage.Reply(request.id(), List.of()));
+      return;
+    }
+    long bytes = request.wanted().stream().mapToLong(BodyRef::bodyBytes).sum();
+    readingBytes += bytes;
+    Gather.<BodyRef, BodyMessage.Answer>all(
+        request.wanted(),
+        this::answer,
+        answers -> {
+          readingBytes -= bytes;
+          context.send(node, new BodyMessage.Reply(request.id(), answers));
+        });
+  }
+
+  private void answer(BodyRef ref, Consumer<BodyMessage.Answer> done) {
+    if (!ref.equals(context.index().find(ref.subject(), ref.sequence()))) {
+      done.accept(withoutBody(ref));
+      return;
+    }
+    reader.readLocal(
+        ref,
+        body -> {
+          if (context.isClosed()) return;
+          done.accept(
+              body != null
+                  ? new BodyMessage.Answer(BodyMessage.Status.HERE, body)
+                  : withoutBody(ref));
+        });
+  }
+
+  private BodyMessage.Answer withoutBody(BodyRef ref) {
+    return context.index().isReleased(ref.subject(), ref.sequence())
+        ? BodyMessage.Answer.RELEASED
+        : BodyMessage.Answer.LACKING;
+  }
+}

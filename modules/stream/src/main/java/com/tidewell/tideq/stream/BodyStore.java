@@ -1,0 +1,126 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.Pages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bodies that this node holds: which log record each is in. A record is retained exactly while
+ * a location page points to it, and a checkpoint saves both together.
+ *
+ * <p>It may lack a body that the index lists, and, around a snapshot, hold one that it does not.
+ */
+final class BodyStore {
+  private final GroupStorage storage;
+  private final Pages table;
+  private final RowCache<PageId, LocationPage> pages;
+  private final Manifest manifest;
+
+  BodyStore(GroupStorage storage, Pages table, long cacheBytes) {
+    this.storage = storage;
+    this.table = table;
+    pages =
+        new RowCache<>(
+            cacheBytes * 7 / 8,
+            id -> LocationPage.decode(id, table.get(RowKind.LOCATIONS.key(id))),
+            this::write);
+    manifest = new Manifest(table, storage.segmentBytes(), cacheBytes / 8);
+  }
+
+  @Nullable Location locate(long subject, long sequence) {
+    var page = pages.get(PageId.of(subject, sequence));
+    int slot = PageId.slotOf(sequence);
+    return page.has(slot) ? page.location(slot) : null;
+  }
+
+  /** Records where a body is, and lets go of any earlier copy. */
+  void place(long subject, long sequence, Location location) {
+    var page = pages.get(PageId.of(subject, sequence));
+    int slot = PageId.slotOf(sequence);
+    clear(page, 1L << slot);
+    storage.retain(location);
+    manifest.add(page, location);
+    page.put(slot, location);
+    pages.changed(page);
+  }
+
+  /**
+   * Writes a copy of a body and switches to it. No sync is awaited: the old record is freed only
+   * once a checkpoint covers the switch, and no checkpoint passes the synced log.
+   */
+  void copy(long subject, long sequence, Bytes body) {
+    place(subject, sequence, storage.append(Bytes.EMPTY, body));
+  }
+
+  void drop(PageId id, long slots) {
+    var page = pages.get(id);
+    if ((page.filled() & slots) == 0) return;
+    clear(page, slots);
+    pages.changed(page);
+  }
+
+  /** Gives null unless this node has a true copy. The callback may run inside this call. */
+  void read(BodyRef ref, Consumer<@Nullable Bytes> done) {
+    var location = locate(ref.subject(), ref.sequence());
+    var cached = location == null ? null : storage.readCached(location);
+    if (location == null || cached != null) {
+      done.accept(ref.takeFrom(cached));
+    } else {
+      storage.read(location, record -> done.accept(ref.takeFrom(record)));
+    }
+  }
+
+  /** For reading only. */
+  LocationPage peek(PageId id) {
+    return pages.peek(id);
+  }
+
+  SortedSet<PageId> pagesIn(long fromAddress, long toAddress) {
+    return manifest.pagesIn(fromAddress, toAddress);
+  }
+
+  /** The next pages that hold a body, in the order of their keys, from that key on. */
+  List<PageId> pagesFrom(Bytes key, int limit) {
+    pages.writeBack();
+    var ids = new ArrayList<PageId>();
+    table.scan(
+        key,
+        RowKind.LOCATIONS.end(),
+        (found, _) -> {
+          ids.add(RowKind.pageOf(found));
+          return ids.size() < limit;
+        });
+    return ids;
+  }
+
+  void save() {
+    pages.writeBack();
+    manifest.save();
+  }
+
+  private void clear(LocationPage page, long slots) {
+    long held = page.filled() & slots;
+    if (held == 0) return;
+    for (long rest = held; rest != 0; rest &= rest - 1) {
+      var location = page.location(SlotPage.firstOf(rest));
+      storage.release(location);
+      manifest.remove(location);
+    }
+    page.clear(held);
+  }
+
+  private void write(LocationPage page) {
+    if (!page.isEmpty()) {
+      table.put(RowKind.LOCATIONS.key(page.id()), page.toBytes());
+    } else if (page.inTable) {
+      table.delete(RowKind.LOCATIONS.key(page.id()));
+    }
+    page.inTable = !page.isEmpty();
+  }
+}

@@ -1,0 +1,133 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.stream.Stream.Draft;
+import com.tidewell.tideq.stream.Stream.Range;
+import java.util.List;
+
+/** An entry in a stream's log. A body always comes last, so it is the tail of its log record. */
+sealed interface Command extends Encodable {
+  /** The first byte of a command. */
+  enum Kind {
+    APPEND,
+    APPEND_ONCE,
+    PROBE,
+    MARK,
+    FENCE,
+    SEAL,
+    RELEASE,
+    TICK;
+
+    private static final Kind[] ALL = values();
+  }
+
+  /** A message with its checksum, which the proposer works out once for all replicas. */
+  record Content(long tag, int checksum, Bytes body) implements Encodable {
+    static Content of(Draft draft) {
+      return new Content(draft.tag(), BodyRef.checksumOf(draft.body()), draft.body());
+    }
+
+    static Content decode(Decoder in) {
+      return new Content(in.signed(), in.fixed32(), in.rest());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.signed(tag).fixed32(checksum).raw(body);
+    }
+  }
+
+  record Append(long subject, long version, Stream.Key key, Content content) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      encodeKeyed(out.choice(Kind.APPEND), subject, version, key);
+      content.encode(out);
+    }
+  }
+
+  record AppendOnce(long subject, long source, long number, Content content) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.APPEND_ONCE).number(subject).number(source).number(number).value(content);
+    }
+  }
+
+  /** An append without its body, for when a disk is full: it can only find an earlier attempt. */
+  record Probe(long subject, long version, Stream.Key key) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      encodeKeyed(out.choice(Kind.PROBE), subject, version, key);
+    }
+  }
+
+  record Mark(long subject, long version, Stream.Key key) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      encodeKeyed(out.choice(Kind.MARK), subject, version, key);
+    }
+  }
+
+  record Fence(long subject, long version) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.FENCE).number(subject).number(version);
+    }
+  }
+
+  record Seal(long subject) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.SEAL).number(subject);
+    }
+  }
+
+  record Release(long reliesOn, List<Range> ranges) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.RELEASE).number(reliesOn).list(ranges, Command::encodeRange);
+    }
+  }
+
+  /** Brings log time to a quiet stream, so that its expired dedup keys give their memory back. */
+  record Tick() implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.TICK);
+    }
+  }
+
+  static Command decode(Decoder in) {
+    return switch (in.choice(Kind.ALL)) {
+      case APPEND -> new Append(in.number(), in.number(), decodeKey(in), Content.decode(in));
+      case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
+      case PROBE -> new Probe(in.number(), in.number(), decodeKey(in));
+      case MARK -> new Mark(in.number(), in.number(), decodeKey(in));
+      case FENCE -> new Fence(in.number(), in.number());
+      case SEAL -> new Seal(in.number());
+      case RELEASE -> new Release(in.number(), in.list(Command::decodeRange));
+      case TICK -> new Tick();
+    };
+  }
+
+  private static void encodeKeyed(Encoder out, long subject, long version, Stream.Key key) {
+    out.number(subject).number(version);
+    out.fixed64(key.high()).fixed64(key.low()).fixed32(key.firstAttempt());
+  }
+
+  private static Stream.Key decodeKey(Decoder in) {
+    return new Stream.Key(in.fixed64(), in.fixed64(), in.fixed32());
+  }
+
+  private static void encodeRange(Encoder out, Range range) {
+    out.number(range.subject()).number(range.first()).number(range.last() - range.first());
+  }
+
+  private static Range decodeRange(Decoder in) {
+    long subject = in.number();
+    long first = in.number();
+    return new Range(subject, first, first + in.number());
+  }
+}

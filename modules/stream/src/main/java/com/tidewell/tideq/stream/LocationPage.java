@@ -1,0 +1,36 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.storage.Location;
+import org.jspecify.annotations.Nullable;
+
+/** Where this node keeps the bodies of 64 consecutive messages. */
+final class LocationPage extends SlotPage {
+  private static final int ADDRESS = 0;
+  private static final int LENGTH = 1;
+
+  /** Whether the table has a row for it. Most pages fill and empty between two checkpoints. */
+  boolean inTable;
+
+  private LocationPage(PageId id) {
+    super(id, 2);
+  }
+
+  static LocationPage decode(PageId id, @Nullable Bytes row) {
+    var page = new LocationPage(id);
+    if (row != null) page.readFrom(new Decoder(row));
+    page.inTable = row != null;
+    return page;
+  }
+
+  void put(int slot, Location location) {
+    fill(slot);
+    set(slot, ADDRESS, location.address());
+    set(slot, LENGTH, location.length());
+  }
+
+  Location location(int slot) {
+    return new Location(cell(slot, ADDRESS), (int) cell(slot, LENGTH));
+  }
+}

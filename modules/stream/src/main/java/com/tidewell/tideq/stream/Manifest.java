@@ -1,0 +1,116 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.Pages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Which location pages point into each segment of the log, so that a segment's survivors are found
+ * without reading it. A segment's list only grows, and goes when its last body does.
+ *
+ * <p>Row 0 of a segment holds its counts, and each later row the pages listed between two saves.
+ */
+final class Manifest {
+  private static final class Segment extends RowCache.Row {
+    final long number;
+    final List<PageId> unsaved = new ArrayList<>();
+    long bodies;
+
+    /** The rows that the table has for it. */
+    int rows;
+
+    Segment(long number) {
+      this.number = number;
+    }
+
+    @Override
+    int heapBytes() {
+      return 40 * unsaved.size();
+    }
+  }
+
+  private final Pages table;
+  private final long segmentBytes;
+  private final RowCache<Long, Segment> segments;
+
+  Manifest(Pages table, long segmentBytes, long cacheBytes) {
+    this.table = table;
+    this.segmentBytes = segmentBytes;
+    segments = new RowCache<>(cacheBytes, this::read, this::write);
+  }
+
+  /** Counts a body that is about to be put into the page. */
+  void add(LocationPage page, Location location) {
+    long number = location.address() / segmentBytes;
+    var segment = segments.get(number);
+    segment.bodies++;
+    boolean listed =
+        !page.isEmpty() && page.location(page.lastSlot()).address() / segmentBytes == number;
+    if (!listed) segment.unsaved.add(page.id());
+    segments.changed(segment);
+  }
+
+  void remove(Location location) {
+    var segment = segments.get(location.address() / segmentBytes);
+    Invariant.check(
+        segment.bodies > 0, "segment %d has no body at %d", segment.number, location.address());
+    if (--segment.bodies == 0) {
+      for (int row = 0; row < segment.rows; row++) table.delete(key(segment, row));
+      segment.rows = 0;
+      segment.unsaved.clear();
+    }
+    segments.changed(segment);
+  }
+
+  /** Every page that points into that stretch of the log, and some that no longer do. */
+  SortedSet<PageId> pagesIn(long fromAddress, long toAddress) {
+    var pages = new TreeSet<PageId>();
+    for (long number = fromAddress / segmentBytes; number * segmentBytes < toAddress; number++) {
+      var segment = segments.peek(number);
+      pages.addAll(segment.unsaved);
+      for (int row = 1; row < segment.rows; row++) {
+        var listed = Invariant.present(table.get(key(segment, row)), "a manifest row");
+        pages.addAll(new Decoder(listed).list(PageId::decode));
+      }
+    }
+    return pages;
+  }
+
+  void save() {
+    segments.writeBack();
+  }
+
+  private Segment read(long number) {
+    var segment = new Segment(number);
+    var counts = table.get(key(segment, 0));
+    if (counts != null) {
+      var in = new Decoder(counts);
+      segment.bodies = in.number();
+      segment.rows = in.smallNumber();
+    }
+    return segment;
+  }
+
+  private void write(Segment segment) {
+    if (segment.bodies == 0) return;
+    segment.rows = Math.max(segment.rows, 1);
+    if (!segment.unsaved.isEmpty()) {
+      var listed = new Encoder(8 * segment.unsaved.size()).list(segment.unsaved);
+      table.put(key(segment, segment.rows++), listed.toBytes());
+      segment.unsaved.clear();
+    }
+    table.put(
+        key(segment, 0), new Encoder(24).number(segment.bodies).number(segment.rows).toBytes());
+  }
+
+  private static Bytes key(Segment segment, int row) {
+    return RowKind.MANIFEST.key(segment.number, row);
+  }
+}

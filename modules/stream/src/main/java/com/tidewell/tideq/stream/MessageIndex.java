@@ -1,0 +1,234 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.storage.PageReader;
+import com.tidewell.tideq.storage.Pages;
+import com.tidewell.tideq.stream.Stream.Range;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated record of which messages exist and which are released.
+ *
+ * <p>A page below its subject's tail is <i>closed</i>. It gets its row as it closes and loses it as
+ * its last message is released, both at once and not at the next save. So a seek in the table
+ * always finds the next page that holds something, however wide the gap.
+ */
+final class MessageIndex {
+  /** Told which slots of a page have just been released. */
+  @FunctionalInterface
+  interface ReleaseListener {
+    void released(PageId page, long slots);
+  }
+
+  private final Pages table;
+  private final RowCache<Long, Subject> subjects;
+  private final RowCache<PageId, IndexPage> closedPages;
+
+  MessageIndex(Pages table, long cacheBytes) {
+    this.table = table;
+    subjects =
+        new RowCache<>(
+            cacheBytes / 2,
+            id -> readSubject(table, id),
+            subject -> table.put(RowKind.SUBJECT.key(subject.id, 0), subject.toBytes()));
+    closedPages = new RowCache<>(cacheBytes / 2, id -> readPage(table, id), this::writeUnlessEmpty);
+  }
+
+  /** The slots of that page that a saved index, such as a snapshot's, shows as released. */
+  static long releasedSlots(PageReader saved, PageId id) {
+    var subject = readSubject(saved, id.subject());
+    var page = id.number() == subject.tailNumber() ? subject.tail : readPage(saved, id);
+    return id.slotsThrough(subject.last) & ~page.filled();
+  }
+
+  /** For reading only. */
+  Subject subject(long id) {
+    return subjects.get(id);
+  }
+
+  /** Returns the new message's sequence number. */
+  long append(Subject subject, long timeMillis, Command.Content content) {
+    long sequence = ++subject.last;
+    if (PageId.slotOf(sequence) == 0) {
+      if (!subject.tail.isEmpty()) {
+        writeUnlessEmpty(subject.tail);
+        closedPages.add(subject.tail.id(), subject.tail);
+      }
+      subject.tail = new IndexPage(PageId.of(subject.id, sequence));
+    }
+    subject.tail.put(PageId.slotOf(sequence), timeMillis, content);
+    subject.heldBytes += content.body().length();
+    subjects.changed(subject);
+    return sequence;
+  }
+
+  void fence(Subject subject, long version) {
+    if (version <= subject.fencedVersion) return;
+    subject.fencedVersion = version;
+    subjects.changed(subject);
+  }
+
+  void seal(Subject subject) {
+    subject.sealed = true;
+    subjects.changed(subject);
+  }
+
+  /** Ignores the part of the range that has not been appended yet. */
+  void release(Range range, ReleaseListener listener) {
+    var subject = subject(range.subject());
+    if (range.last() <= subject.floor) return;
+    long first = Math.max(range.first(), subject.floor + 1);
+    long last = Math.min(range.last(), subject.last);
+    if (first > last) return;
+    for (long number = PageId.numberOf(first); number <= PageId.numberOf(last); ) {
+      var page = ceiling(subject, number);
+      long slots =
+          page.filled() & page.id().slotsThrough(last) & ~page.id().slotsThrough(first - 1);
+      if (slots != 0) {
+        clear(subject, page, slots);
+        listener.released(page.id(), slots);
+      }
+      number = page.id().number() + 1;
+    }
+    if (first == subject.floor + 1) subject.floor = nextHeld(subject, last) - 1;
+    subjects.changed(subject);
+  }
+
+  /** Null if the message is released, or has not been appended. */
+  @Nullable BodyRef find(long subjectId, long sequence) {
+    var subject = subject(subjectId);
+    if (sequence <= subject.floor || sequence > subject.last) return null;
+    var page = page(subject, PageId.numberOf(sequence));
+    int slot = PageId.slotOf(sequence);
+    return page.has(slot) ? page.ref(slot) : null;
+  }
+
+  boolean isReleased(long subject, long sequence) {
+    return sequence <= subject(subject).last && find(subject, sequence) == null;
+  }
+
+  long releasedSlots(PageId id) {
+    var subject = subject(id.subject());
+    long appended = id.slotsThrough(subject.last);
+    if (appended == 0 || id.number() < PageId.numberOf(subject.floor)) return appended;
+    return appended & ~page(subject, id.number()).filled();
+  }
+
+  void scan(long subjectId, long afterSequence, Stream.Visitor visitor) {
+    var subject = subject(subjectId);
+    long after = Math.max(afterSequence, subject.floor);
+    while (after < subject.last) {
+      var page = ceiling(subject, PageId.numberOf(after + 1));
+      for (long rest = page.filled() & ~page.id().slotsThrough(after);
+          rest != 0;
+          rest &= rest - 1) {
+        int slot = SlotPage.firstOf(rest);
+        long sequence = page.id().sequenceOf(slot);
+        if (!visitor.visit(sequence, page.timeMillis(slot), page.tag(slot), page.bodyBytes(slot))) {
+          return;
+        }
+      }
+      after = page.id().sequenceOf(PageId.SLOTS - 1);
+    }
+  }
+
+  long lastBefore(long subjectId, long timeMillis) {
+    var subject = subject(subjectId);
+    if (!subject.holdsMessages()) return subject.last;
+    long low = PageId.numberOf(subject.floor + 1);
+    long high = subject.tailNumber();
+    // The oldest page is tried first, since retention mostly finds nothing old enough.
+    for (long middle = low; low < high; middle = (low + high) >>> 1) {
+      var page = ceiling(subject, middle);
+      if (page.id().number() < high && page.timeMillis(page.lastSlot()) < timeMillis) {
+        low = page.id().number() + 1;
+      } else {
+        high = middle;
+      }
+    }
+    var page = ceiling(subject, low);
+    for (long rest = page.filled(); rest != 0; rest &= rest - 1) {
+      int slot = SlotPage.firstOf(rest);
+      if (page.timeMillis(slot) >= timeMillis) return page.id().sequenceOf(slot) - 1;
+    }
+    return subject.last;
+  }
+
+  void subjectsHoldingMessages(LongConsumer visitor) {
+    subjects.writeBack();
+    // Collected first: a visitor that reads the stream may cause a write-back to the table.
+    var ids = new LongArrayList();
+    table.scan(
+        RowKind.SUBJECT.key(),
+        RowKind.SUBJECT.end(),
+        (key, row) -> {
+          long id = RowKind.pageOf(key).subject();
+          if (Subject.decode(id, row).holdsMessages()) ids.add(id);
+          return true;
+        });
+    for (int i = 0; i < ids.size(); i++) visitor.accept(ids.getLong(i));
+  }
+
+  void save() {
+    subjects.writeBack();
+    closedPages.writeBack();
+  }
+
+  private void clear(Subject subject, IndexPage page, long slots) {
+    for (long rest = slots; rest != 0; rest &= rest - 1) {
+      subject.heldBytes -= page.bodyBytes(SlotPage.firstOf(rest));
+    }
+    page.clear(slots);
+    if (page.id().number() == subject.tailNumber()) return;
+    if (page.isEmpty()) table.delete(RowKind.INDEX_PAGE.key(page.id()));
+    closedPages.changed(page);
+  }
+
+  /** The first unreleased sequence number after that one, or the next to be appended. */
+  private long nextHeld(Subject subject, long after) {
+    while (after < subject.last) {
+      var page = ceiling(subject, PageId.numberOf(after + 1));
+      long slots = page.filled() & ~page.id().slotsThrough(after);
+      if (slots != 0) return page.id().sequenceOf(SlotPage.firstOf(slots));
+      after = page.id().sequenceOf(PageId.SLOTS - 1);
+    }
+    return subject.last + 1;
+  }
+
+  private IndexPage page(Subject subject, long number) {
+    if (number >= subject.tailNumber()) return subject.tail;
+    return closedPages.get(new PageId(subject.id, number));
+  }
+
+  /** The first page from that number on that holds something, or else the tail. */
+  private IndexPage ceiling(Subject subject, long number) {
+    var page = page(subject, number);
+    if (!page.isEmpty() || number >= subject.tailNumber()) return page;
+    // Remembering the gap spares the next seek the tombstones of the rows that were there.
+    long from = Math.max(page.emptyUntil, number + 1);
+    page.emptyUntil = subject.tailNumber();
+    if (from < page.emptyUntil) {
+      table.scan(
+          RowKind.INDEX_PAGE.key(subject.id, from),
+          RowKind.INDEX_PAGE.key(subject.id, page.emptyUntil),
+          (key, _) -> {
+            page.emptyUntil = RowKind.pageOf(key).number();
+            return false;
+          });
+    }
+    return page(subject, page.emptyUntil);
+  }
+
+  private void writeUnlessEmpty(IndexPage page) {
+    if (!page.isEmpty()) table.put(RowKind.INDEX_PAGE.key(page.id()), page.toBytes());
+  }
+
+  private static Subject readSubject(PageReader table, long id) {
+    return Subject.decode(id, table.get(RowKind.SUBJECT.key(id, 0)));
+  }
+
+  private static IndexPage readPage(PageReader table, PageId id) {
+    return IndexPage.decode(id, table.get(RowKind.INDEX_PAGE.key(id)));
+  }
+}

@@ -1,0 +1,279 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.raft.GroupHost;
+import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.stream.StreamOutcome.Done;
+import com.tidewell.tideq.stream.StreamOutcome.Failed;
+import com.tidewell.tideq.stream.StreamOutcome.Refused;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of a stream. Make, use and close it on its group's loop. */
+public final class ReplicatedStream implements Stream {
+  private static final long TICK_MILLIS = 30_000;
+
+  private final StreamContext context;
+  private final BodyFetcher fetcher;
+  private final BodyReader reader;
+  private final BodyServer server;
+  private final DiskWatch disks;
+  private final StreamMachine machine;
+  private final Replica<StreamOutcome> replica;
+
+  public ReplicatedStream(GroupHost host) {
+    this(host, StreamSettings.DEFAULT);
+  }
+
+  public ReplicatedStream(GroupHost host, StreamSettings settings) {
+    context = new StreamContext(host, settings);
+    fetcher = new BodyFetcher(context);
+    reader = new BodyReader(context, fetcher);
+    server = new BodyServer(context, reader);
+    disks = new DiskWatch(context);
+    machine = new StreamMachine(context, fetcher);
+    host.storage().evacuateWith(Evacuation.evacuator(context, reader));
+    replica = host.start(machine);
+    context.setReplica(replica);
+    replica.onApplied(disks::check);
+    host.peers().listen(Ports.bodies(host.group()), this::receive);
+    new Scrubber(context, reader).start();
+    context.later(TICK_MILLIS, this::tick);
+  }
+
+  @Override
+  public Replica<?> replica() {
+    return replica;
+  }
+
+  @Override
+  public void listen(Listener listener) {
+    machine.listen(listener);
+  }
+
+  @Override
+  public void append(
+      long subject,
+      long version,
+      List<Keyed> messages,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done) {
+    boolean full = disks.isAnyFull();
+    var commands = new ArrayList<Bytes>(messages.size());
+    var keys = new ArrayList<Key>(messages.size());
+    for (var message : messages) {
+      Command command =
+          full
+              ? new Command.Probe(subject, version, message.key())
+              : new Command.Append(
+                  subject, version, message.key(), Command.Content.of(message.draft()));
+      commands.add(command.toBytes());
+      keys.add(message.key());
+    }
+    submit(commands, deadlineMillis, outcomes -> answerRetries(subject, keys, outcomes, done));
+  }
+
+  @Override
+  public void appendOnce(
+      long subject, long source, List<Numbered> messages, Consumer<List<StreamOutcome>> done) {
+    if (disks.isAnyFull()) {
+      context
+          .loop()
+          .execute(() -> done.accept(Collections.nCopies(messages.size(), Refused.DISK_FULL)));
+      return;
+    }
+    var commands = new ArrayList<Bytes>(messages.size());
+    for (var message : messages) {
+      var content = Command.Content.of(message.draft());
+      commands.add(new Command.AppendOnce(subject, source, message.number(), content).toBytes());
+    }
+    submit(commands, Replica.NO_DEADLINE, done);
+  }
+
+  @Override
+  public void mark(
+      long subject, long version, Key key, long deadlineMillis, Consumer<StreamOutcome> done) {
+    submit(new Command.Mark(subject, version, key), deadlineMillis, done);
+  }
+
+  @Override
+  public void fence(long subject, long version, Consumer<StreamOutcome> done) {
+    submit(new Command.Fence(subject, version), Replica.NO_DEADLINE, done);
+  }
+
+  @Override
+  public void seal(long subject, Consumer<StreamOutcome> done) {
+    submit(new Command.Seal(subject), Replica.NO_DEADLINE, done);
+  }
+
+  @Override
+  public void release(List<Range> ranges, long reliesOn, Consumer<StreamOutcome> done) {
+    submit(new Command.Release(reliesOn, ranges), Replica.NO_DEADLINE, done);
+  }
+
+  @Override
+  public long reliedOn() {
+    return context.state().reliedOn();
+  }
+
+  @Override
+  public long last(long subject) {
+    return context.index().subject(subject).last;
+  }
+
+  @Override
+  public long releasedThrough(long subject) {
+    return context.index().subject(subject).floor;
+  }
+
+  @Override
+  public boolean isReleased(long subject, long sequence) {
+    return context.index().isReleased(subject, sequence);
+  }
+
+  @Override
+  public boolean isSealed(long subject) {
+    return context.index().subject(subject).sealed;
+  }
+
+  @Override
+  public long fencedVersion(long subject) {
+    return context.index().subject(subject).fencedVersion;
+  }
+
+  @Override
+  public long heldBytes(long subject) {
+    return context.index().subject(subject).heldBytes;
+  }
+
+  @Override
+  public long lastBefore(long subject, long timeMillis) {
+    return context.index().lastBefore(subject, timeMillis);
+  }
+
+  @Override
+  public void scan(long subject, long afterSequence, Visitor visitor) {
+    context.index().scan(subject, afterSequence, visitor);
+  }
+
+  @Override
+  public void subjects(LongConsumer visitor) {
+    context.index().subjectsHoldingMessages(visitor);
+  }
+
+  @Override
+  public void read(long subject, long sequence, Consumer<@Nullable Bytes> done) {
+    var ref = context.isClosed() ? null : context.index().find(subject, sequence);
+    if (ref == null) {
+      done.accept(null);
+    } else {
+      reader.read(ref, done);
+    }
+  }
+
+  /** How many bodies this replica has repaired from its peers since it started. */
+  public long repairedBodies() {
+    return reader.repairedCount();
+  }
+
+  /** The memory that the dedup window takes. Beyond a few thousand keys it is off the heap. */
+  public long dedupBytes() {
+    return context.state().dedup().memoryBytes();
+  }
+
+  /** Leaves the group and frees the memory. The data stays. */
+  public void close() {
+    if (context.isClosed()) return;
+    replica.close();
+    machine.save();
+    context.close();
+    context.peers().stopListening(Ports.bodies(context.group()));
+    context.state().dedup().close();
+    fetcher.close();
+  }
+
+  private void submit(Command command, long deadlineMillis, Consumer<StreamOutcome> done) {
+    submit(
+        List.of(command.toBytes()), deadlineMillis, outcomes -> done.accept(outcomes.getFirst()));
+  }
+
+  private void submit(
+      List<Bytes> commands, long deadlineMillis, Consumer<List<StreamOutcome>> done) {
+    if (commands.isEmpty()) {
+      context.loop().execute(() -> done.accept(List.of()));
+      return;
+    }
+    replica.submit(
+        commands,
+        deadlineMillis,
+        proposals -> {
+          var outcomes = new ArrayList<StreamOutcome>(proposals.size());
+          for (var proposal : proposals) {
+            outcomes.add(
+                switch (proposal) {
+                  case Proposal.Applied<StreamOutcome> applied -> applied.result();
+                  case Proposal.Failed<StreamOutcome> failed -> new Failed(failed.failure());
+                });
+          }
+          done.accept(outcomes);
+        });
+  }
+
+  /**
+   * A retry needs no room in the log. Answering it even when the leader is too busy to take entries
+   * is what lets a storm of retries die down.
+   */
+  private void answerRetries(
+      long subject,
+      List<Key> keys,
+      List<StreamOutcome> outcomes,
+      Consumer<List<StreamOutcome>> done) {
+    if (outcomes.stream().noneMatch(ReplicatedStream::isBusy)
+        || withOriginals(subject, keys, outcomes).equals(outcomes)) {
+      done.accept(outcomes);
+    } else {
+      replica.barrier(
+          current -> done.accept(current ? withOriginals(subject, keys, outcomes) : outcomes));
+    }
+  }
+
+  private List<StreamOutcome> withOriginals(
+      long subject, List<Key> keys, List<StreamOutcome> outcomes) {
+    var answered = new ArrayList<>(outcomes);
+    for (int i = 0; i < keys.size(); i++) {
+      var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, subject, keys.get(i));
+      var original = context.state().dedup().find(key, replica.timeMillis());
+      if (isBusy(outcomes.get(i)) && original.isPresent())
+        answered.set(i, new Done(original.getAsLong(), true));
+    }
+    return answered;
+  }
+
+  private static boolean isBusy(StreamOutcome outcome) {
+    return outcome instanceof Failed(var failure) && failure == Proposal.Failure.BUSY;
+  }
+
+  private void receive(int node, Bytes message) {
+    switch (BodyMessage.decode(new Decoder(message))) {
+      case BodyMessage.Request request -> server.serve(node, request);
+      case BodyMessage.Reply reply -> fetcher.receive(node, reply);
+      case BodyMessage.Disk disk -> disks.receive(node, disk);
+    }
+  }
+
+  private void tick() {
+    // Keys that expired a whole tick ago show that no other command is coming to remove them.
+    if (replica.isLeader()
+        && context.state().dedup().hasExpired(replica.timeMillis() - TICK_MILLIS)) {
+      replica.propose(new Command.Tick().toBytes(), Replica.NO_DEADLINE, _ -> {});
+    }
+    context.later(TICK_MILLIS, this::tick);
+  }
+}

@@ -1,0 +1,62 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+
+/** The kinds of rows in a stream's tables. A key is the kind's letter and two 64-bit numbers. */
+enum RowKind {
+  // In the replicated table.
+  DEDUP_BOUNDS('B'),
+  DEDUP_ENTRIES('D'),
+  INDEX_PAGE('I'),
+  SUBJECT('J'),
+  SOURCE('O'),
+  RELIED_ON('R'),
+
+  // In the node-local table.
+  SCRUB_CURSOR('c'),
+  LOCATIONS('l'),
+  MANIFEST('m'),
+  PRUNING_OWED('p');
+
+  private static final int KEY_BYTES = 1 + 2 * Long.BYTES;
+
+  private final char letter;
+
+  RowKind(char letter) {
+    this.letter = letter;
+  }
+
+  /** The lowest key of this kind, and the only one of a kind that has a single row. */
+  Bytes key() {
+    return key(0, 0);
+  }
+
+  Bytes key(PageId id) {
+    return key(id.subject(), id.number());
+  }
+
+  Bytes key(long first, long second) {
+    return new Encoder(KEY_BYTES).u8(letter).fixed64(first).fixed64(second).toBytes();
+  }
+
+  /** Above every key of this kind. */
+  Bytes end() {
+    return new Encoder(1).u8(letter + 1).toBytes();
+  }
+
+  boolean owns(Bytes key) {
+    return new Decoder(key).u8() == letter;
+  }
+
+  static PageId pageOf(Bytes key) {
+    var in = new Decoder(key.slice(1, 2 * Long.BYTES));
+    return new PageId(in.fixed64(), in.fixed64());
+  }
+
+  /** The lowest key above this one. */
+  static Bytes after(Bytes key) {
+    return new Encoder(key.length() + 1).raw(key).u8(0).toBytes();
+  }
+}

@@ -1,0 +1,124 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.storage.PageReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the bodies that a received snapshot lists and this node lacks. They go straight into the
+ * body store, which checkpoints save, so another attempt starts with what this one got.
+ */
+final class SnapshotBodies {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotBodies.class);
+  private static final int BATCHES_IN_FLIGHT = 2;
+  private static final long PAUSE_MILLIS = 20;
+  private static final long FIRST_TIMEOUT_MILLIS = 1_000;
+  private static final long MAX_TIMEOUT_MILLIS = 16_000;
+
+  /**
+   * How often the donor must say that it lacks a body, with no other replica giving it, before the
+   * snapshot goes on without. One lost body must not keep a replica out for ever.
+   */
+  private static final int DENIALS_TO_GIVE_UP = 3;
+
+  private final StreamContext context;
+  private final BodyFetcher fetcher;
+  private final PageReader snapshot;
+  private final int donorNode;
+  private final Runnable done;
+  private final BacklogCursor cursor = BacklogCursor.atStart();
+  private @Nullable Bytes prunePosition = RowKind.LOCATIONS.key();
+  private int inFlight;
+  private boolean stepScheduled;
+  private boolean ended;
+
+  SnapshotBodies(
+      StreamContext context,
+      BodyFetcher fetcher,
+      PageReader snapshot,
+      int donorNode,
+      Runnable done) {
+    this.context = context;
+    this.fetcher = fetcher;
+    this.snapshot = snapshot;
+    this.donorNode = donorNode;
+    this.done = done;
+  }
+
+  void start() {
+    stepAfter(0);
+  }
+
+  void cancel() {
+    ended = true;
+  }
+
+  private void stepAfter(long delayMillis) {
+    if (stepScheduled) return;
+    stepScheduled = true;
+    context.later(
+        delayMillis,
+        () -> {
+          stepScheduled = false;
+          if (!ended) step();
+        });
+  }
+
+  private void step() {
+    if (inFlight >= BATCHES_IN_FLIGHT) return;
+    if (cursor.isFinished()) {
+      if (inFlight > 0) return;
+      ended = true;
+      done.run();
+    } else if (context.storage().isFull() && prunePosition != null) {
+      // What fills the disk may be bodies that only the snapshot knows to be released.
+      prunePosition =
+          Pruner.pruneSlice(
+              context.bodies(), prunePosition, page -> MessageIndex.releasedSlots(snapshot, page));
+      stepAfter(1);
+    } else if (context.storage().isBackedUp() || context.peers().isCongested(donorNode)) {
+      stepAfter(PAUSE_MILLIS);
+    } else {
+      var batch = cursor.next(snapshot, context.settings().batchBytes(), this::isLacking);
+      if (!batch.isEmpty()) {
+        inFlight++;
+        fetch(batch, FIRST_TIMEOUT_MILLIS, 0);
+      }
+      stepAfter(0);
+    }
+  }
+
+  private boolean isLacking(BodyRef ref) {
+    return context.bodies().locate(ref.subject(), ref.sequence()) == null;
+  }
+
+  private void fetch(List<BodyRef> batch, long timeoutMillis, int earlierDenials) {
+    if (ended) return;
+    fetcher.fetch(
+        batch,
+        donorNode,
+        timeoutMillis,
+        result -> {
+          var missing = result.missing();
+          int denials = earlierDenials + (result.lackingNodes().contains(donorNode) ? 1 : 0);
+          if (!missing.isEmpty() && denials < DENIALS_TO_GIVE_UP) {
+            // A longer timeout each round, or a slow link would never get a batch through.
+            long longer = Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS);
+            context.later(PAUSE_MILLIS, () -> fetch(missing, longer, denials));
+            return;
+          }
+          if (!missing.isEmpty()) {
+            LOG.error(
+                "Group {} found no copy of {} bodies, such as {}. The scrub will keep looking",
+                context.group(),
+                missing.size(),
+                missing.getFirst());
+          }
+          inFlight--;
+          stepAfter(0);
+        });
+  }
+}

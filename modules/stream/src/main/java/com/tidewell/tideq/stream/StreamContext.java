@@ -1,0 +1,118 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.raft.GroupHost;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.Pages;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one stream replica share: its host, its current state and its bodies. */
+final class StreamContext {
+  /** The first table that belongs to the state machine. Snapshots leave it alone. */
+  private static final int LOCAL_TABLE = 16;
+
+  private final GroupHost host;
+  private final StreamSettings settings;
+  private final BodyStore bodies;
+  private @Nullable StreamState state;
+  private @Nullable Replica<?> replica;
+  private boolean closed;
+
+  StreamContext(GroupHost host, StreamSettings settings) {
+    this.host = host;
+    this.settings = settings;
+    bodies =
+        new BodyStore(host.storage(), host.storage().pages(LOCAL_TABLE), settings.cacheBytes() / 3);
+  }
+
+  int group() {
+    return host.group();
+  }
+
+  Loop loop() {
+    return host.loop();
+  }
+
+  Peers peers() {
+    return host.peers();
+  }
+
+  GroupStorage storage() {
+    return host.storage();
+  }
+
+  Pages localTable() {
+    return host.storage().pages(LOCAL_TABLE);
+  }
+
+  StreamSettings settings() {
+    return settings;
+  }
+
+  BodyStore bodies() {
+    return bodies;
+  }
+
+  boolean isLoaded() {
+    return state != null;
+  }
+
+  /** A snapshot replaces it, so it must not be kept across turns. */
+  StreamState state() {
+    return Invariant.present(state, "the stream's state");
+  }
+
+  MessageIndex index() {
+    return state().index();
+  }
+
+  void setState(StreamState state) {
+    this.state = state;
+  }
+
+  void setReplica(Replica<?> replica) {
+    this.replica = replica;
+  }
+
+  /** The other nodes of the group, as far as this replica knows them, with this one first. */
+  List<Integer> otherMembers(int preferredNode) {
+    var nodes = new LinkedHashSet<Integer>();
+    nodes.add(preferredNode);
+    if (replica != null) {
+      nodes.add(replica.leader());
+      replica.status().members().forEach(member -> nodes.add(member.node()));
+    }
+    nodes.remove(0);
+    nodes.remove(peers().self());
+    return List.copyOf(nodes);
+  }
+
+  void send(int node, BodyMessage message) {
+    peers().send(node, Ports.bodies(group()), message);
+  }
+
+  /** Runs the task after that delay, unless the stream has been closed by then. */
+  void later(long delayMillis, Runnable task) {
+    loop()
+        .schedule(
+            delayMillis,
+            () -> {
+              if (!closed) task.run();
+            });
+  }
+
+  /** Once it is, callbacks that were under way must leave the tables and the log alone. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,71 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.PageReader;
+import com.tidewell.tideq.storage.Pages;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Joins the replicated state to Raft, and to this node's bodies when a snapshot replaces it. */
+final class StreamMachine implements StateMachine<StreamOutcome>, Stream.Listener {
+  private final StreamContext context;
+  private final BodyFetcher fetcher;
+  private final Pruner pruner;
+  private final List<Stream.Listener> listeners = new ArrayList<>();
+
+  StreamMachine(StreamContext context, BodyFetcher fetcher) {
+    this.context = context;
+    this.fetcher = fetcher;
+    this.pruner = new Pruner(context);
+  }
+
+  void listen(Stream.Listener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void load(Pages pages) {
+    boolean isSnapshot = context.isLoaded();
+    if (isSnapshot) context.state().dedup().close();
+    long cacheBytes = context.settings().cacheBytes() * 2 / 3;
+    context.setState(new StreamState(pages, context.bodies(), this, cacheBytes));
+    if (isSnapshot) {
+      pruner.start();
+      reloaded();
+    } else {
+      pruner.resume();
+    }
+  }
+
+  @Override
+  public StreamOutcome apply(long index, long timeMillis, Bytes command, Location location) {
+    return context.state().apply(Command.decode(new Decoder(command)), timeMillis, location);
+  }
+
+  @Override
+  public void save() {
+    if (context.isClosed()) return;
+    context.state().save();
+    context.bodies().save();
+  }
+
+  @Override
+  public Runnable prepare(PageReader snapshot, int donorNode, Runnable done) {
+    var transfer = new SnapshotBodies(context, fetcher, snapshot, donorNode, done);
+    transfer.start();
+    return transfer::cancel;
+  }
+
+  @Override
+  public void appended(long subject, long sequence, long timeMillis, long tag, int bodyBytes) {
+    for (var listener : listeners) listener.appended(subject, sequence, timeMillis, tag, bodyBytes);
+  }
+
+  @Override
+  public void reloaded() {
+    listeners.forEach(Stream.Listener::reloaded);
+  }
+}

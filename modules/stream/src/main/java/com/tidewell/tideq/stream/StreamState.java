@@ -1,0 +1,141 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.PageReader;
+import com.tidewell.tideq.storage.Pages;
+import com.tidewell.tideq.stream.StreamOutcome.Done;
+import com.tidewell.tideq.stream.StreamOutcome.Refused;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state, as loaded from one table, and the rules by which commands change it. */
+final class StreamState {
+  private final Pages table;
+  private final BodyStore bodies;
+  private final Stream.Listener listener;
+  private final MessageIndex index;
+  private final DedupTable dedup;
+  private long reliedOn;
+  private long savedReliedOn;
+
+  StreamState(Pages table, BodyStore bodies, Stream.Listener listener, long cacheBytes) {
+    this.table = table;
+    this.bodies = bodies;
+    this.listener = listener;
+    index = new MessageIndex(table, cacheBytes);
+    dedup = new DedupTable(table);
+    var row = table.get(RowKind.RELIED_ON.key());
+    reliedOn = row == null ? 0 : new Decoder(row).number();
+    savedReliedOn = reliedOn;
+  }
+
+  PageReader table() {
+    return table;
+  }
+
+  MessageIndex index() {
+    return index;
+  }
+
+  DedupTable dedup() {
+    return dedup;
+  }
+
+  long reliedOn() {
+    return reliedOn;
+  }
+
+  StreamOutcome apply(Command command, long timeMillis, Location location) {
+    dedup.expire(timeMillis);
+    return switch (command) {
+      case Command.Append append -> append(append, timeMillis, location);
+      case Command.AppendOnce append -> appendOnce(append, timeMillis, location);
+      case Command.Probe probe -> probe(probe, timeMillis);
+      case Command.Mark mark -> mark(mark, timeMillis);
+      case Command.Fence(long id, long version) -> {
+        var subject = index.subject(id);
+        index.fence(subject, version);
+        yield new Done(subject.last, false);
+      }
+      case Command.Seal(long id) -> {
+        var subject = index.subject(id);
+        index.seal(subject);
+        yield new Done(subject.last, false);
+      }
+      case Command.Release release -> {
+        for (var range : release.ranges()) index.release(range, bodies::drop);
+        reliedOn = Math.max(reliedOn, release.reliesOn());
+        yield new Done(0, false);
+      }
+      case Command.Tick _ -> new Done(0, false);
+    };
+  }
+
+  void save() {
+    index.save();
+    dedup.save();
+    if (reliedOn != savedReliedOn) table.put(RowKind.RELIED_ON.key(), numberRow(reliedOn));
+    savedReliedOn = reliedOn;
+  }
+
+  private StreamOutcome append(Command.Append append, long timeMillis, Location location) {
+    var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, append.subject(), append.key());
+    var subject = index.subject(append.subject());
+    var settled = settledOutcome(subject, append.version(), key, timeMillis);
+    if (settled != null) return settled;
+    dedup.add(key, subject.last + 1, timeMillis);
+    return store(subject, append.content(), timeMillis, location);
+  }
+
+  private StreamOutcome probe(Command.Probe probe, long timeMillis) {
+    var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, probe.subject(), probe.key());
+    var settled = settledOutcome(index.subject(probe.subject()), probe.version(), key, timeMillis);
+    return settled != null ? settled : Refused.DISK_FULL;
+  }
+
+  private StreamOutcome mark(Command.Mark mark, long timeMillis) {
+    var key = DedupTable.Scoped.of(DedupTable.Use.MARK, mark.subject(), mark.key());
+    var subject = index.subject(mark.subject());
+    var settled = settledOutcome(subject, mark.version(), key, timeMillis);
+    if (settled != null) return settled;
+    dedup.add(key, subject.last, timeMillis);
+    return new Done(subject.last, false);
+  }
+
+  /**
+   * Null if a keyed write is to go ahead. The key is looked at first: refusing the retry of a write
+   * that took effect would tell its sender that it did not.
+   */
+  private @Nullable StreamOutcome settledOutcome(
+      Subject subject, long version, DedupTable.Scoped key, long timeMillis) {
+    var original = dedup.find(key, timeMillis);
+    if (original.isPresent()) return new Done(original.getAsLong(), true);
+    if (subject.sealed) return Refused.SEALED;
+    return version < subject.fencedVersion ? Refused.STALE_VERSION : null;
+  }
+
+  private StreamOutcome appendOnce(Command.AppendOnce append, long timeMillis, Location location) {
+    var key = RowKind.SOURCE.key(append.subject(), append.source());
+    var highest = table.get(key);
+    if (highest != null && append.number() <= new Decoder(highest).number()) {
+      return new Done(0, true);
+    }
+    var subject = index.subject(append.subject());
+    if (subject.sealed) return Refused.SEALED;
+    table.put(key, numberRow(append.number()));
+    return store(subject, append.content(), timeMillis, location);
+  }
+
+  private Done store(Subject subject, Command.Content content, long timeMillis, Location location) {
+    long sequence = index.append(subject, timeMillis, content);
+    bodies.place(subject.id, sequence, location);
+    listener.appended(subject.id, sequence, timeMillis, content.tag(), content.body().length());
+    return new Done(sequence, false);
+  }
+
+  private static Bytes numberRow(long value) {
+    return new Encoder(10).number(value).toBytes();
+  }
+}

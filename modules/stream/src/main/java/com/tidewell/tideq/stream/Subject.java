@@ -1,0 +1,60 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** A subject's replicated row. It holds the newest index page, so an append changes one row. */
+final class Subject extends RowCache.Row implements Encodable {
+  final long id;
+  long last;
+
+  /** Every message up to this one is released, and the next is not. */
+  long floor;
+
+  long heldBytes;
+  long fencedVersion;
+  boolean sealed;
+
+  /** The page of {@link #last}. */
+  IndexPage tail;
+
+  private Subject(long id) {
+    this.id = id;
+    this.tail = new IndexPage(PageId.of(id, 0));
+  }
+
+  static Subject decode(long id, @Nullable Bytes row) {
+    var subject = new Subject(id);
+    if (row == null) return subject;
+    var in = new Decoder(row);
+    subject.last = in.number();
+    subject.floor = subject.last - in.number();
+    subject.heldBytes = in.number();
+    subject.fencedVersion = in.number();
+    subject.sealed = in.bool();
+    subject.tail = IndexPage.decode(PageId.of(id, subject.last), in.rest());
+    return subject;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(last).number(last - floor).number(heldBytes).number(fencedVersion).bool(sealed);
+    tail.encode(out);
+  }
+
+  boolean holdsMessages() {
+    return floor < last;
+  }
+
+  long tailNumber() {
+    return PageId.numberOf(last);
+  }
+
+  @Override
+  int heapBytes() {
+    return 96 + tail.heapBytes();
+  }
+}

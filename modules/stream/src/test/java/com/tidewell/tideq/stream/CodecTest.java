@@ -1,0 +1,53 @@
+package com.tidewell.tideq.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.stream.Stream.Draft;
+import com.tidewell.tideq.stream.Stream.Range;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class CodecTest {
+  @Property
+  void commandsAndMessagesSurviveTheirBinaryForm(
+      @ForAll long a, @ForAll long b, @ForAll int c, @ForAll byte[] body) {
+    var key = new Stream.Key(a, b, c);
+    var content = Command.Content.of(new Draft(a, Bytes.wrap(body)));
+    var commands =
+        List.of(
+            new Command.Append(a, b, key, content),
+            new Command.AppendOnce(a, b, c, content),
+            new Command.Probe(a, b, key),
+            new Command.Mark(a, b, key),
+            new Command.Fence(a, b),
+            new Command.Seal(a),
+            new Command.Release(c, List.of(new Range(a, b, c), new Range(c, a, b))),
+            new Command.Tick());
+    var answer = new BodyMessage.Answer(BodyMessage.Status.HERE, content.body());
+    var messages =
+        List.of(
+            new BodyMessage.Request(a, List.of(new BodyRef(a, b, body.length, c))),
+            new BodyMessage.Reply(a, List.of(answer, BodyMessage.Answer.RELEASED)),
+            new BodyMessage.Disk(a > b));
+
+    for (var command : commands)
+      assertThat(Command.decode(new Decoder(command.toBytes()))).isEqualTo(command);
+    for (var message : messages)
+      assertThat(BodyMessage.decode(new Decoder(message.toBytes()))).isEqualTo(message);
+  }
+
+  @Property
+  void arbitraryBytesAreACommandOrMalformed(@ForAll byte[] bytes) {
+    Command command;
+    try {
+      command = Command.decode(new Decoder(Bytes.wrap(bytes)));
+    } catch (MalformedException expected) {
+      return;
+    }
+    assertThat(Command.decode(new Decoder(command.toBytes()))).isEqualTo(command);
+  }
+}

@@ -1,0 +1,116 @@
+package com.tidewell.tideq.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.storage.Pages;
+import java.util.HashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class DedupTableTest {
+  private static final long WINDOW = Stream.DEDUP_WINDOW_MILLIS;
+
+  private record Original(long sequence, long timeMillis) {}
+
+  @Property(tries = 30)
+  void agreesWithAModelAndSavesTheSameRowsWhateverItsRestarts(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var calmTable = new MemoryPages();
+    var calm = new DedupTable(calmTable);
+    var harriedTable = new MemoryPages();
+    var harried = new DedupTable(harriedTable);
+    var model = new HashMap<Long, Original>();
+    // Just short of where the 32 bits of time that an entry keeps wrap around.
+    long now = (1L << 32) - random.nextLong(3 * WINDOW);
+
+    for (int burst = 0; burst < 40; burst++) {
+      now += random.nextInt(20) == 0 ? 1L << 32 : random.nextLong(WINDOW / 2);
+      for (int i = random.nextInt(1 << random.nextInt(13)); i >= 0; i--) {
+        now += random.nextInt(20);
+        long id = random.nextLong(10_000);
+        var original = model.get(id);
+        boolean known = original != null && now - original.timeMillis < WINDOW;
+        if (!known) model.put(id, new Original(random.nextLong(1L << 40), now));
+        for (var table : List.of(calm, harried)) {
+          table.expire(now);
+          assertThat(table.find(key(id), now).orElse(-1)).isEqualTo(known ? original.sequence : -1);
+          if (!known) table.add(key(id), model.get(id).sequence, now);
+        }
+      }
+      if (random.nextBoolean()) harried.save();
+      if (random.nextInt(4) == 0) harried = restart(harried, harriedTable);
+    }
+
+    restart(calm, calmTable).close();
+    restart(harried, harriedTable).close();
+    assertThat(harriedTable.rows).isEqualTo(calmTable.rows);
+  }
+
+  @Test
+  void aKeyLastsExactlyOneWindow() {
+    var table = new DedupTable(new MemoryPages());
+    table.add(key(1), 42, 1_000);
+
+    table.expire(1_000 + WINDOW - 1);
+    assertThat(table.find(key(1), 1_000 + WINDOW - 1)).hasValue(42);
+    assertThat(table.find(key(1), 1_000 + WINDOW)).isEmpty();
+  }
+
+  @Test
+  void aKeyMatchesOnlyUnderItsOwnSubjectAndUse() {
+    var table = new DedupTable(new MemoryPages());
+    var key = new Stream.Key(1, 2, 0);
+    table.add(DedupTable.Scoped.of(DedupTable.Use.APPEND, 7, key), 42, 0);
+
+    assertThat(table.find(DedupTable.Scoped.of(DedupTable.Use.APPEND, 7, key), 0)).hasValue(42);
+    assertThat(table.find(DedupTable.Scoped.of(DedupTable.Use.APPEND, 8, key), 0)).isEmpty();
+    assertThat(table.find(DedupTable.Scoped.of(DedupTable.Use.MARK, 7, key), 0)).isEmpty();
+  }
+
+  @Test
+  void twoFirstAttemptsDifferAndARetryMatchesTheNewer() {
+    var table = new DedupTable(new MemoryPages());
+    table.add(new DedupTable.Scoped(1, 2, 100), 41, 0);
+    assertThat(table.find(new DedupTable.Scoped(1, 2, 200), 0)).isEmpty();
+    table.add(new DedupTable.Scoped(1, 2, 200), 42, 0);
+
+    assertThat(table.find(new DedupTable.Scoped(1, 2, 100), 0)).hasValue(41);
+    assertThat(table.find(new DedupTable.Scoped(1, 2, 0), 0)).hasValue(42);
+  }
+
+  @Test
+  void memoryLevelsOffUnderLoadAndAllOfItReturnsAfterwards() {
+    var rows = new MemoryPages();
+    var table = new DedupTable(rows);
+    long busyUntil = 3 * WINDOW;
+    for (long now = 0; now < busyUntil + 3 * WINDOW; now += now < busyUntil ? 1 : 1_000) {
+      table.expire(now);
+      table.add(key(now), now, now);
+      if (now % 1_000 != 0) continue;
+      table.save();
+      assertThat(table.memoryBytes()).isLessThan(60 * WINDOW);
+      long oldest = Math.max(0, now - WINDOW + 1_000);
+      assertThat(table.find(key(oldest), now)).hasValue(oldest);
+    }
+    assertThat(table.memoryBytes()).isLessThan(100_000);
+
+    table.expire(8 * WINDOW);
+    table.save();
+
+    assertThat(table.memoryBytes()).isZero();
+    assertThat(rows.rows).hasSize(1);
+  }
+
+  private static DedupTable restart(DedupTable table, Pages rows) {
+    table.save();
+    table.close();
+    return new DedupTable(rows);
+  }
+
+  private static DedupTable.Scoped key(long id) {
+    return DedupTable.Scoped.of(DedupTable.Use.APPEND, id % 3, new Stream.Key(0, id, 0));
+  }
+}
