@@ -5,4 +5,9 @@ package com.tidewell.tideq.storage;
  *
  * @param length the bytes that the record takes in the log
  */
-public record Location(long address, int length) {}
+public record Location(long address, int length) {
+  /** The address just past the record. */
+  public long end() {
+    return address + length;
+  }
+}

@@ -20,7 +20,7 @@ public interface Storage {
   /** Reported again at every start, until {@link #acknowledgeCondition}. */
   Condition condition();
 
-  /** Records that the condition has been acted on durably. */
+  /** Records that the condition has been acted on durably. The task runs on a disk worker. */
   void acknowledgeCondition(Runnable done);
 
   /** The groups that have data here. That data is kept, whether or not the group is attached. */

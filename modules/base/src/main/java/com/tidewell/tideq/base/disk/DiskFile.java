@@ -1,0 +1,22 @@
+package com.tidewell.tideq.base.disk;
+
+import com.tidewell.tideq.base.Bytes;
+import java.nio.ByteBuffer;
+
+/** An open file of a {@link Disk}. Until it is synced, a power cut may lose or tear any write. */
+public interface DiskFile extends AutoCloseable {
+  long size();
+
+  /** What is added reads as zeros, and takes no room until it is written. */
+  void resize(long bytes);
+
+  /** Gives fewer bytes only where the file ends. */
+  Bytes read(long position, int bytes);
+
+  void write(long position, ByteBuffer data);
+
+  void sync();
+
+  @Override
+  void close();
+}

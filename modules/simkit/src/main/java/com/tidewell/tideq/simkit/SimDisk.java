@@ -1,0 +1,211 @@
+package com.tidewell.tideq.simkit;
+
+import com.tidewell.tideq.base.disk.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A disk that outlives the processes that {@linkplain #mount mount} it. Killing the process keeps
+ * its unsynced writes, as a page cache would; {@link #cutPower} loses or tears them.
+ */
+public final class SimDisk {
+  /** All that was on a disk at one moment. */
+  public static final class Image {
+    private final SimDirectory directory;
+    private final @Nullable SimPages pages;
+
+    private Image(SimDirectory directory, @Nullable SimPages pages) {
+      this.directory = directory;
+      this.pages = pages;
+    }
+  }
+
+  /** Unwinds the call during which its process died. Only a test's own calls ever see it. */
+  public static final class Crashed extends Error {}
+
+  private final Simulation simulation;
+  private SimDirectory directory = new SimDirectory();
+  private @Nullable SimPages pages;
+  private @Nullable SimProcess user;
+  private long capacityBytes = 1L << 40;
+  private int minMicros = 30;
+  private int maxMicros = 300;
+  private long stalledUntilMicros;
+  private long lastInode;
+  private long steps;
+  private long crashAtStep = -1;
+  private boolean crashCutsPower;
+  private boolean failNextSync;
+
+  public SimDisk(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** The disk as a process sees it. An earlier process that used it must be dead. */
+  public Disk mount(SimProcess process) {
+    if (!process.equals(user)) {
+      requireUnused();
+      user = process;
+      process.onDeath(this::loseUnflushedPages);
+    }
+    return new SimMount(this, process);
+  }
+
+  /** Sets how long each task of a worker takes. A commit is two tasks. */
+  public void setLatency(int minMicros, int maxMicros) {
+    this.minMicros = minMicros;
+    this.maxMicros = maxMicros;
+  }
+
+  /** Holds all work for this long from now. Zero ends a stall. */
+  public void stall(long millis) {
+    stalledUntilMicros = simulation.nowMicros() + 1000 * millis;
+  }
+
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  /** Kills the process, if there is one, and loses or tears what was not synced. */
+  public void cutPower() {
+    if (user != null) user.kill();
+    directory.cutPower(simulation.random());
+  }
+
+  /** Lets this many more steps change the disk, and kills the process in place of the next. */
+  public void crashAfter(long moreSteps, boolean cutPower) {
+    crashAtStep = steps + moreSteps;
+    crashCutsPower = cutPower;
+  }
+
+  public void cancelCrash() {
+    crashAtStep = -1;
+  }
+
+  public void failNextSync() {
+    failNextSync = true;
+  }
+
+  /** How many writes, syncs, renames and other changes there have been. */
+  public long steps() {
+    return steps;
+  }
+
+  /** The room that the files take. Pages are not counted. */
+  public long usedBytes() {
+    return directory.files().values().stream().mapToLong(SimFile::usedBytes).sum();
+  }
+
+  /** The files at or below a top-level name, such as "log" or "identity". */
+  public List<String> files(String name) {
+    return directory.under(name);
+  }
+
+  /** The length of the stretch of a file that has ever been written. */
+  public int usedBytes(String file) {
+    return directory.get(file).usedBytes();
+  }
+
+  public void wipe() {
+    rollBack(new Image(new SimDirectory(), null));
+  }
+
+  public Image image() {
+    return new Image(directory.copy(f -> f.copy(f.inode())), pages == null ? null : pages.copy());
+  }
+
+  /** Goes back to an image block by block, which nothing on the disk gives away. */
+  public void rollBack(Image image) {
+    rollBackPages(image);
+    directory = image.directory.copy(file -> file.copy(file.inode()));
+  }
+
+  /** Takes only the page database back, as the loss of the end of its manifest would. */
+  public void rollBackPages(Image image) {
+    requireUnused();
+    pages = image.pages == null ? null : image.pages.copy();
+  }
+
+  /** Replaces everything with copies of an image's files, as restoring a backup would. */
+  public void copyFrom(Image image) {
+    rollBackPages(image);
+    directory = image.directory.copy(file -> file.copy(newInode()));
+  }
+
+  public void flipBit(String file, int position) {
+    directory.get(file).flipBit(position, simulation.random().nextInt(Byte.SIZE));
+  }
+
+  public void truncate(String file, int bytes) {
+    directory.get(file).resize(bytes);
+    directory.get(file).sync();
+  }
+
+  public void delete(String file) {
+    directory.delete(file);
+    directory.sync();
+  }
+
+  /** Damages the page database. If opening does not notice that, the next flush does. */
+  public void corruptPages(boolean noticedAtOpen) {
+    if (pages != null) pages.corrupt(noticedAtOpen);
+  }
+
+  SimDirectory directory() {
+    return directory;
+  }
+
+  boolean hasPages() {
+    return pages != null;
+  }
+
+  SimPages pages() {
+    if (pages == null) pages = new SimPages();
+    return pages;
+  }
+
+  void removePages() {
+    pages = null;
+  }
+
+  long capacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Random, so that a copy from another disk differs too. */
+  long newInode() {
+    lastInode += simulation.random().nextLong(1, 1L << 32);
+    return lastInode;
+  }
+
+  long latencyMicros() {
+    return simulation.random().nextInt(minMicros, maxMicros + 1);
+  }
+
+  boolean isStalled() {
+    return simulation.nowMicros() < stalledUntilMicros;
+  }
+
+  void step() {
+    if (steps++ != crashAtStep) return;
+    if (crashCutsPower) cutPower();
+    else if (user != null) user.kill();
+    throw new Crashed();
+  }
+
+  void checkSync() {
+    if (!failNextSync) return;
+    failNextSync = false;
+    throw new UncheckedIOException(new IOException("simulated failure of fsync"));
+  }
+
+  private void loseUnflushedPages() {
+    if (pages != null) pages.crash(simulation.random());
+  }
+
+  private void requireUnused() {
+    if (user != null && user.isAlive()) throw new IllegalStateException("the disk is in use");
+  }
+}

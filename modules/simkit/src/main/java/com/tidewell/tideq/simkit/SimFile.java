@@ -1,0 +1,102 @@
+package com.tidewell.tideq.simkit;
+
+import com.tidewell.tideq.base.Bytes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A file's bytes, and what it takes to undo the writes that have not been synced. */
+final class SimFile {
+  private static final int SECTOR_BYTES = 512;
+
+  private record Overwritten(int position, Bytes before) {}
+
+  private final long inode;
+  private final List<Overwritten> unsynced = new ArrayList<>();
+  private byte[] data = new byte[0];
+  private int usedBytes;
+  private int size;
+  private int syncedSize;
+
+  SimFile(long inode) {
+    this.inode = inode;
+  }
+
+  long inode() {
+    return inode;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Files are sparse: only the stretch that has been written takes room. */
+  int usedBytes() {
+    return usedBytes;
+  }
+
+  void resize(int bytes) {
+    size = bytes;
+    if (bytes >= usedBytes) return;
+    data = Arrays.copyOf(data, bytes);
+    usedBytes = bytes;
+    unsynced.removeIf(write -> write.position + write.before.length() > bytes);
+  }
+
+  Bytes read(long position, int bytes) {
+    var result = new byte[Math.clamp(size - position, 0, bytes)];
+    int stored = Math.clamp(usedBytes - position, 0, result.length);
+    if (stored > 0) System.arraycopy(data, (int) position, result, 0, stored);
+    return Bytes.wrap(result);
+  }
+
+  void write(int position, ByteBuffer bytes) {
+    int end = position + bytes.remaining();
+    use(end);
+    unsynced.add(new Overwritten(position, Bytes.wrap(Arrays.copyOfRange(data, position, end))));
+    bytes.get(data, position, bytes.remaining());
+    size = Math.max(size, end);
+  }
+
+  void sync() {
+    unsynced.clear();
+    syncedSize = size;
+  }
+
+  /** Keeps all, none or some sectors of the unsynced writes, and may leave rubbish in others. */
+  void cutPower(RandomGenerator random) {
+    if (unsynced.isEmpty() && size == syncedSize) return;
+    double lostShare = random.nextInt(3) / 2.0;
+    for (var write : unsynced.reversed()) {
+      for (int offset = 0; offset < write.before.length(); offset += SECTOR_BYTES) {
+        if (random.nextDouble() >= lostShare) continue;
+        int count = Math.min(SECTOR_BYTES, write.before.length() - offset);
+        System.arraycopy(write.before.array(), offset, data, write.position + offset, count);
+        if (random.nextInt(8) == 0) data[write.position + offset + random.nextInt(count)] ^= 0x55;
+      }
+    }
+    if (random.nextBoolean()) resize(syncedSize);
+    sync();
+  }
+
+  void flipBit(int position, int bit) {
+    use(position + 1);
+    data[position] ^= (byte) (1 << bit);
+  }
+
+  SimFile copy(long newInode) {
+    var copy = new SimFile(newInode);
+    copy.data = Arrays.copyOf(data, usedBytes);
+    copy.usedBytes = usedBytes;
+    copy.size = size;
+    copy.syncedSize = size;
+    return copy;
+  }
+
+  private void use(int end) {
+    if (end > data.length) data = Arrays.copyOf(data, Math.max(end, 2 * data.length));
+    usedBytes = Math.max(usedBytes, end);
+  }
+}

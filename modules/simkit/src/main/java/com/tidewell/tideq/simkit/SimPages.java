@@ -1,0 +1,122 @@
+package com.tidewell.tideq.simkit;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.disk.CorruptPagesException;
+import com.tidewell.tideq.base.disk.PageChange;
+import com.tidewell.tideq.base.disk.PageDatabase;
+import com.tidewell.tideq.base.disk.PageView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A page database in memory. When its process dies, some of the unflushed batches are lost. */
+final class SimPages {
+  private final TreeMap<Bytes, Bytes> flushed = new TreeMap<>();
+  private final List<List<PageChange>> unflushed = new ArrayList<>();
+  private boolean corrupt;
+  private boolean knownCorrupt;
+
+  /** The hook runs before each step that changes the disk. */
+  PageDatabase open(Runnable beforeChange) {
+    if (knownCorrupt) throw new CorruptPagesException("simulated damage", null);
+    return new Open(beforeChange);
+  }
+
+  void crash(RandomGenerator random) {
+    unflushed.subList(0, random.nextInt(unflushed.size() + 1)).forEach(b -> apply(b, flushed));
+    unflushed.clear();
+  }
+
+  void corrupt(boolean noticedAtOpen) {
+    corrupt = true;
+    knownCorrupt |= noticedAtOpen;
+  }
+
+  SimPages copy() {
+    var copy = new SimPages();
+    copy.flushed.putAll(flushed);
+    copy.corrupt = corrupt;
+    copy.knownCorrupt = knownCorrupt;
+    return copy;
+  }
+
+  private static void apply(List<PageChange> batch, SortedMap<Bytes, Bytes> pages) {
+    for (var change : batch) {
+      switch (change) {
+        case PageChange.Put(var key, var value) -> pages.put(key, Bytes.wrap(value.toArray()));
+        case PageChange.Delete(var key) -> pages.remove(key);
+        case PageChange.DeleteRange(var from, var to) -> pages.subMap(from, to).clear();
+      }
+    }
+  }
+
+  private static class View implements PageView {
+    final TreeMap<Bytes, Bytes> pages;
+
+    View(SortedMap<Bytes, Bytes> source) {
+      pages = new TreeMap<>(source);
+    }
+
+    @Override
+    public @Nullable Bytes get(Bytes key) {
+      return pages.get(key);
+    }
+
+    @Override
+    public void scan(Bytes from, Bytes to, BiPredicate<Bytes, Bytes> visitor) {
+      for (var page : pages.subMap(from, to).entrySet()) {
+        if (!visitor.test(page.getKey(), page.getValue())) return;
+      }
+    }
+
+    @Override
+    public void close() {
+      pages.clear();
+    }
+  }
+
+  private final class Open extends View implements PageDatabase {
+    private final Runnable beforeChange;
+    private long sizeBytes = measure();
+
+    Open(Runnable beforeChange) {
+      super(flushed);
+      this.beforeChange = beforeChange;
+    }
+
+    @Override
+    public void write(List<PageChange> batch) {
+      beforeChange.run();
+      apply(batch, pages);
+      unflushed.add(List.copyOf(batch));
+    }
+
+    @Override
+    public void flush() {
+      beforeChange.run();
+      knownCorrupt = corrupt;
+      if (corrupt) throw new CorruptPagesException("simulated damage", null);
+      unflushed.forEach(batch -> apply(batch, flushed));
+      unflushed.clear();
+      sizeBytes = measure();
+    }
+
+    @Override
+    public PageView snapshot() {
+      return new View(pages);
+    }
+
+    @Override
+    public long sizeBytes() {
+      return sizeBytes;
+    }
+
+    private long measure() {
+      return flushed.values().stream().mapToLong(Bytes::length).sum();
+    }
+  }
+}

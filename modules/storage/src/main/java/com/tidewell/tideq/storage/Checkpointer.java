@@ -1,0 +1,177 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.PageChange;
+import com.tidewell.tideq.base.disk.PageDatabase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Takes checkpoints, one at a time. The order of the steps is what makes a crash safe:
+ *
+ * <ol>
+ *   <li>Each group in turn saves and is cut, on its own loop, so no two loops pause together.
+ *   <li>The log is synced past every cut. Otherwise pages could show records that a crash loses.
+ *   <li>All cuts and the new head enter the database as one batch, which is flushed.
+ *   <li>A note of that is synced in the log, so pages that fall back are noticed.
+ *   <li>Only then are waiters told, and segments freed.
+ * </ol>
+ */
+final class Checkpointer {
+  private final StorageSettings settings;
+  private final Loop worker;
+  private final SyncWaits syncWaits;
+  private final SyncWaits.Line line;
+  private final LogBuffer buffer;
+  private final PageDatabase database;
+  private final Groups groups;
+  private final Reclaimer reclaimer;
+
+  private final AtomicBoolean requested = new AtomicBoolean();
+  private final AtomicLong unsavedPageBytes = new AtomicLong();
+  private volatile boolean changed;
+  private volatile long dueAtSyncedBytes;
+  private volatile CheckpointHead head;
+
+  private List<Runnable> waiters = new ArrayList<>();
+  private boolean running;
+  private long lastStartMillis;
+
+  /** A group may apply records after its cut without telling us, so activity ends with one more. */
+  private boolean oneMoreOwed = true;
+
+  Checkpointer(
+      StorageSettings settings,
+      SyncWaits syncWaits,
+      LogBuffer buffer,
+      Recovered recovered,
+      Groups groups,
+      Reclaimer reclaimer) {
+    this.settings = settings;
+    this.worker = syncWaits.loop();
+    this.syncWaits = syncWaits;
+    this.line = syncWaits.newLine();
+    this.buffer = buffer;
+    this.database = recovered.pages();
+    this.head = recovered.head();
+    this.groups = groups;
+    this.reclaimer = reclaimer;
+    this.dueAtSyncedBytes = settings.checkpointBytes();
+    this.lastStartMillis = worker.nowMillis();
+  }
+
+  /** Safe for any thread. */
+  void noteChange(int pageBytes) {
+    if (!changed) changed = true;
+    if (pageBytes > 0 && unsavedPageBytes.addAndGet(pageBytes) > settings.pageCacheBytes() / 2)
+      request();
+  }
+
+  /** Safe for any thread. */
+  void noteSync() {
+    if (buffer.syncedBytes() >= dueAtSyncedBytes) request();
+  }
+
+  /** Has a checkpoint begin soon. Safe for any thread. */
+  void request() {
+    if (!requested.get() && requested.compareAndSet(false, true))
+      worker.execute(this::startIfRequested);
+  }
+
+  /** Takes a checkpoint even if nothing has changed, then runs the task. Only on the worker. */
+  void force(Runnable done) {
+    waiters.add(done);
+    request();
+  }
+
+  /** Only on the worker. */
+  void tick(boolean shortOfRoom) {
+    boolean due =
+        shortOfRoom || worker.nowMillis() - lastStartMillis >= settings.checkpointMillis();
+    if (due && !running && (changed || oneMoreOwed)) start();
+  }
+
+  long number() {
+    return head.number();
+  }
+
+  private void startIfRequested() {
+    if (!running && requested.get()) start();
+  }
+
+  private void start() {
+    running = true;
+    lastStartMillis = worker.nowMillis();
+    dueAtSyncedBytes = buffer.syncedBytes() + settings.checkpointBytes();
+    unsavedPageBytes.set(0);
+    requested.set(false);
+    oneMoreOwed = changed;
+    changed = false;
+    var round = new Round(waiters);
+    waiters = new ArrayList<>();
+    round.cutNext();
+  }
+
+  /** One checkpoint. It passes from loop to loop, and is on one at a time. */
+  private final class Round {
+    /** Read before the census, so every record below it belongs to a group that is counted. */
+    private final long syncedAtStart = buffer.syncedAddress();
+
+    private final Groups.Census census = groups.census();
+    private final List<GroupCut> cuts = new ArrayList<>();
+    private final List<Runnable> forcedBy;
+
+    Round(List<Runnable> forcedBy) {
+      this.forcedBy = forcedBy;
+    }
+
+    void cutNext() {
+      if (cuts.size() == census.attached().size()) {
+        worker.execute(() -> line.whenSynced(buffer.end(), this::write));
+        return;
+      }
+      var group = census.attached().get(cuts.size());
+      group.loop().execute(() -> cut(group));
+    }
+
+    private void cut(Group group) {
+      cuts.add(group.cut());
+      cutNext();
+    }
+
+    private void write() {
+      boolean held = census.othersAwaitReplay() || cuts.stream().anyMatch(GroupCut::awaitsReplay);
+      long logStart = held ? head.logStart() : syncedAtStart;
+      var batch = new ArrayList<PageChange>();
+      cuts.forEach(cut -> cut.addTo(batch));
+      boolean passesSegment = Addresses.segment(logStart) > Addresses.segment(head.logStart());
+      if (batch.isEmpty() && !passesSegment && forcedBy.isEmpty()) {
+        finish();
+        return;
+      }
+      long synced = Math.max(head.syncedAddress(), buffer.syncedAddress());
+      var next = new CheckpointHead(head.number() + 1, logStart, synced);
+      batch.add(next.toChange());
+      database.write(batch);
+      worker.execute(() -> flush(next));
+    }
+
+    private void flush(CheckpointHead next) {
+      database.flush();
+      head = next;
+      var note = new Note.Checkpointed(next.number()).toBytes();
+      line.whenSynced(syncWaits.append(Note.GROUP, note, Bytes.EMPTY).end(), this::finish);
+    }
+
+    private void finish() {
+      for (var cut : cuts) cut.group().loop().execute(() -> cut.group().cutIsDurable(cut));
+      reclaimer.checkpointed(head.logStart(), cuts);
+      forcedBy.forEach(Runnable::run);
+      running = false;
+      startIfRequested();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package com.tidewell.tideq.storage;
+
+import com.google.common.collect.Lists;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.Disk;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads records that have left memory. Neighbours in the log share one read of the disk. */
+final class ColdReads {
+  /** A read that has been asked for. */
+  record Request(Location location, Consumer<@Nullable LogRecord> done) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(ColdReads.class);
+
+  /** To copy a gap of this size costs about as much as another system call. */
+  private static final int MAX_GAP_BYTES = 8 << 10;
+
+  private static final int MAX_RUN_BYTES = 256 << 10;
+  private static final int MAX_REQUESTS_PER_TASK = 128;
+
+  private final Disk disk;
+  private final long logId;
+  private final List<Loop> workers = new ArrayList<>();
+  private final AtomicInteger turn = new AtomicInteger();
+  private final LongAdder reads = new LongAdder();
+  private final LongAdder failures = new LongAdder();
+
+  ColdReads(Disk disk, long logId, int workerCount) {
+    this.disk = disk;
+    this.logId = logId;
+    for (int i = 0; i < workerCount; i++) workers.add(disk.newWorker("log-reader-" + i));
+  }
+
+  /** Takes over the list, and answers on the loop. */
+  void submit(int group, List<Request> requests, Loop loop) {
+    requests.sort(Comparator.comparingLong(request -> request.location.address()));
+    for (var part : Lists.partition(requests, MAX_REQUESTS_PER_TASK)) {
+      var worker = workers.get(Math.floorMod(turn.getAndIncrement(), workers.size()));
+      worker.execute(() -> serve(group, part, loop));
+    }
+  }
+
+  /** Reads on the caller's thread. The locations must be in order. */
+  void readNow(int group, List<Location> locations, BiConsumer<Location, @Nullable LogRecord> out) {
+    for (int i = 0; i < locations.size(); ) {
+      try (var reader = new SegmentReader(disk, logId, segment(locations, i))) {
+        for (int runEnd = i;
+            i < locations.size() && segment(locations, i) == reader.number();
+            i++) {
+          if (i == runEnd) runEnd = endOfRun(locations, i);
+          var location = locations.get(i);
+          int runBytes = (int) (locations.get(runEnd - 1).end() - location.address());
+          out.accept(location, read(reader, group, location, runBytes));
+        }
+      }
+    }
+  }
+
+  long reads() {
+    return reads.sum();
+  }
+
+  long failures() {
+    return failures.sum();
+  }
+
+  private void serve(int group, List<Request> requests, Loop loop) {
+    var records = new ArrayList<@Nullable LogRecord>(requests.size());
+    var locations = requests.stream().map(Request::location).toList();
+    readNow(group, locations, (_, record) -> records.add(record));
+    loop.execute(() -> {
+      for (int i = 0; i < requests.size(); i++) requests.get(i).done.accept(records.get(i));
+    });
+  }
+
+  private @Nullable LogRecord read(SegmentReader reader, int group, Location at, int runBytes) {
+    reads.increment();
+    try {
+      var frame = reader.frame(at, runBytes);
+      if (frame != null && frame.group() == group) return frame.record();
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot read {}: {}", Segments.name(reader.number()), e.getMessage());
+    }
+    failures.increment();
+    return null;
+  }
+
+  private static int endOfRun(List<Location> locations, int first) {
+    long limit = locations.get(first).address() + MAX_RUN_BYTES;
+    int end = first + 1;
+    while (end < locations.size()
+        && locations.get(end).end() <= limit
+        && locations.get(end).address() - locations.get(end - 1).end() <= MAX_GAP_BYTES) {
+      end++;
+    }
+    return end;
+  }
+
+  private static long segment(List<Location> locations, int index) {
+    return Addresses.segment(locations.get(index).address());
+  }
+}

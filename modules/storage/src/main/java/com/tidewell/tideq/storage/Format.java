@@ -1,0 +1,41 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** What all stored structures share: the version, and the checksum. */
+final class Format {
+  static final int VERSION = 1;
+
+  private Format() {}
+
+  /** Call only with a version whose checksum held, so that damage is not taken for a new format. */
+  static void requireKnown(int version, String what) {
+    if (version <= VERSION) return;
+    throw new IllegalStateException(
+        "%s has storage format %d, and this build reads up to %d: run a newer Tideq"
+            .formatted(what, version, VERSION));
+  }
+
+  static int checksum(Bytes bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes.array(), bytes.offset(), bytes.length());
+    return (int) crc.getValue();
+  }
+
+  /** What has been encoded, followed by its checksum. */
+  static Bytes withChecksum(Encoder out) {
+    return out.fixed32(checksum(out.toBytes())).toBytes();
+  }
+
+  /** The bytes before the checksum, or null if it fails. */
+  static @Nullable Decoder verified(Bytes bytes) {
+    if (bytes.length() < Integer.BYTES) return null;
+    var in = new Decoder(bytes);
+    var content = in.raw(bytes.length() - Integer.BYTES);
+    return in.fixed32() == checksum(content) ? new Decoder(content) : null;
+  }
+}

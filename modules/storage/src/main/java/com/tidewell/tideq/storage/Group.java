@@ -1,0 +1,249 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.PageDatabase;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An attached group. All of it belongs to the group's loop, but for the volatile fields. */
+final class Group implements GroupStorage {
+  /** The parts of the node that every group uses. */
+  record Shared(
+      StorageSettings settings,
+      LogBuffer buffer,
+      ColdReads coldReads,
+      PageDatabase database,
+      Checkpointer checkpointer,
+      Room room) {}
+
+  private final int id;
+  private final Shared node;
+  private final SyncWaits syncWaits;
+  private final SyncWaits.Line line;
+  private final GroupPages pages;
+  private final Long2LongMap liveBytes;
+
+  private Long2LongMap changedLiveBytes = new Long2LongOpenHashMap();
+  private List<Location> unreplayed;
+  private List<ColdReads.Request> reads = new ArrayList<>();
+  private List<Runnable> checkpointWaiters = new ArrayList<>();
+  private @Nullable Runnable save;
+  private @Nullable Evacuator evacuator;
+
+  /** The end of the last record of this run. */
+  private long appendedEnd;
+
+  /** Records from here on are not in the pages as of the last cut. */
+  private long replayFrom;
+
+  /** The end of the last record that the owner knows of, and so will put into pages. */
+  private long toldEnd;
+
+  private boolean saving;
+  private volatile boolean hasData;
+  private volatile long keepFrom = Long.MAX_VALUE;
+
+  Group(int id, SavedGroup saved, Shared node, SyncWaits syncWaits) {
+    this.id = id;
+    this.node = node;
+    this.syncWaits = syncWaits;
+    this.line = syncWaits.newLine();
+    this.pages = new GroupPages(id, node.database, this::changed);
+    this.liveBytes = saved.liveBytes;
+    this.unreplayed = saved.unreplayed;
+    this.replayFrom = saved.replayFrom;
+    this.toldEnd = saved.replayFrom;
+    this.hasData = saved.hasData;
+  }
+
+  @Override
+  public Pages pages(int table) {
+    return pages.table(table);
+  }
+
+  @Override
+  public void replay(RecordVisitor visitor) {
+    var locations = unreplayed;
+    if (locations.isEmpty()) return;
+    unreplayed = List.of();
+    toldEnd = Math.max(toldEnd, locations.getLast().end());
+    changed(0);
+    node.coldReads.readNow(
+        id,
+        locations,
+        (at, record) -> visitor.visit(at, Invariant.present(record, "a recovered record")));
+  }
+
+  @Override
+  public Location append(Bytes head, Bytes body) {
+    var location = appendAs(id, head, body);
+    changed(0);
+    return location;
+  }
+
+  @Override
+  public void whenSynced(Runnable task) {
+    line.whenSynced(appendedEnd, task);
+  }
+
+  @Override
+  public @Nullable LogRecord readCached(Location location) {
+    var frame = node.buffer.readCached(location);
+    return frame != null && frame.group() == id ? frame.record() : null;
+  }
+
+  @Override
+  public void read(Location location, Consumer<@Nullable LogRecord> done) {
+    var cached = readCached(location);
+    if (cached != null) {
+      loop().execute(() -> done.accept(cached));
+      return;
+    }
+    if (reads.isEmpty()) loop().atEndOfTurn(this::submitReads);
+    reads.add(new ColdReads.Request(location, done));
+  }
+
+  @Override
+  public void retain(Location location) {
+    count(location, location.length());
+  }
+
+  @Override
+  public void release(Location location) {
+    count(location, -location.length());
+  }
+
+  @Override
+  public void keepFrom(long address) {
+    keepFrom = address;
+  }
+
+  @Override
+  public long segmentBytes() {
+    return Addresses.SEGMENT_SPAN;
+  }
+
+  @Override
+  public void beforeCheckpoint(Runnable save) {
+    this.save = save;
+  }
+
+  @Override
+  public void evacuateWith(Evacuator evacuator) {
+    this.evacuator = evacuator;
+  }
+
+  @Override
+  public void checkpoint(Runnable done) {
+    checkpointWaiters.add(done);
+    node.checkpointer.request();
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return node.buffer.unsyncedBytes() > node.settings.logCacheBytes() / 2;
+  }
+
+  @Override
+  public boolean isFull() {
+    return node.room.isFull();
+  }
+
+  @Override
+  public long stalledMillis() {
+    return node.buffer.stalledMillis();
+  }
+
+  /** The note orders the drop in the log, so a new replica never replays onto the old pages. */
+  @Override
+  public void drop() {
+    appendAs(Note.GROUP, new Note.Dropped(id).toBytes(), Bytes.EMPTY);
+    pages.clearAll();
+    liveBytes.keySet().forEach((long segment) -> changedLiveBytes.put(segment, 0));
+    liveBytes.clear();
+    unreplayed = List.of();
+    save = null;
+    evacuator = null;
+    keepFrom = Long.MAX_VALUE;
+    changed(0);
+    hasData = false;
+  }
+
+  int id() {
+    return id;
+  }
+
+  Loop loop() {
+    return syncWaits.loop();
+  }
+
+  boolean hasData() {
+    return hasData;
+  }
+
+  long keptFrom() {
+    return keepFrom;
+  }
+
+  /** Has the owner save, and hands over all that has changed since the last cut. */
+  GroupCut cut() {
+    saving = true;
+    if (save != null) save.run();
+    saving = false;
+
+    boolean awaitsReplay = !unreplayed.isEmpty();
+    var changes = pages.seal();
+    boolean changed = !changes.isEmpty() || !changedLiveBytes.isEmpty() || toldEnd != replayFrom;
+    if (!awaitsReplay) replayFrom = toldEnd;
+    var row = changed ? SavedGroup.row(id, replayFrom, hasData) : null;
+    var cut = new GroupCut(this, row, changes, changedLiveBytes, awaitsReplay, checkpointWaiters);
+    changedLiveBytes = new Long2LongOpenHashMap();
+    checkpointWaiters = new ArrayList<>();
+    return cut;
+  }
+
+  void cutIsDurable(GroupCut cut) {
+    pages.written();
+    cut.waiters().forEach(Runnable::run);
+  }
+
+  void evacuate(long segment, Runnable done) {
+    if (evacuator == null || liveBytes.get(segment) == 0) done.run();
+    else evacuator.evacuate(Addresses.start(segment), Addresses.start(segment + 1), done);
+  }
+
+  private Location appendAs(int group, Bytes head, Bytes body) {
+    var location = syncWaits.append(group, head, body);
+    appendedEnd = location.end();
+    toldEnd = appendedEnd;
+    return location;
+  }
+
+  private void count(Location location, long bytes) {
+    long segment = Addresses.segment(location.address());
+    long live = liveBytes.get(segment) + bytes;
+    Invariant.check(
+        live >= 0, "group %d released more at %d than it retained", id, location.address());
+    if (live == 0) liveBytes.remove(segment);
+    else liveBytes.put(segment, live);
+    changedLiveBytes.put(segment, live);
+    changed(0);
+  }
+
+  /** What the save itself changes is in this checkpoint, and must not call for another. */
+  private void changed(int pageBytes) {
+    if (!hasData) hasData = true;
+    if (!saving) node.checkpointer.noteChange(pageBytes);
+  }
+
+  private void submitReads() {
+    node.coldReads.submit(id, reads, loop());
+    reads = new ArrayList<>();
+  }
+}

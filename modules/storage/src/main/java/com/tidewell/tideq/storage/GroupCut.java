@@ -1,0 +1,32 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.disk.PageChange;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's part of a checkpoint, handed from its loop to the {@link Checkpointer}.
+ *
+ * @param row the group's own row, or null if nothing has changed
+ * @param liveBytes the new counts of the segments in which it has retained or released records
+ * @param awaitsReplay whether it has records from before this run that are not in its pages
+ * @param waiters what to run on its loop once this is durable
+ */
+record GroupCut(
+    Group group,
+    @Nullable PageChange row,
+    Overlay pages,
+    Long2LongMap liveBytes,
+    boolean awaitsReplay,
+    List<Runnable> waiters) {
+
+  void addTo(List<PageChange> batch) {
+    if (row == null) return;
+    batch.add(row);
+    pages.addTo(batch);
+    for (var live : liveBytes.long2LongEntrySet()) {
+      batch.add(SavedGroup.liveRow(group.id(), live.getLongKey(), live.getLongValue()));
+    }
+  }
+}

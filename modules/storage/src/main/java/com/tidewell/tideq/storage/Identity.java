@@ -1,0 +1,63 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.storage.Storage.Condition;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that says that this directory was formatted, and what has happened to it since.
+ *
+ * @param condition stays as it is until it has been acknowledged
+ * @param copied whether the file is not the one that was written
+ */
+record Identity(long logId, Condition condition, boolean copied) {
+  static final String NAME = "identity";
+
+  private static final String DRAFT = "identity.new";
+  private static final int MAGIC = 0x54514944; // "TQID"
+  private static final int MAX_BYTES = 4096;
+
+  static boolean exists(Disk disk) {
+    try (var file = disk.openToRead(NAME)) {
+      return file != null;
+    }
+  }
+
+  /** Null if the file is missing or damaged. */
+  static @Nullable Identity load(Disk disk) {
+    try (var file = disk.openToRead(NAME)) {
+      var in = file == null ? null : Format.verified(file.read(0, MAX_BYTES));
+      if (in == null || in.remaining() < Long.BYTES || in.fixed32() != MAGIC) return null;
+      Format.requireKnown(in.fixed32(), "the data directory");
+      return new Identity(
+          in.fixed64(), in.choice(Condition.values()), !in.text().equals(disk.fingerprint(NAME)));
+    }
+  }
+
+  /** Replaces the file, atomically and durably. */
+  static Identity save(Disk disk, long logId, Condition condition) {
+    disk.delete(DRAFT);
+    try (var file = disk.openToWrite(DRAFT, false)) {
+      var out = new Encoder(64).fixed32(MAGIC).fixed32(Format.VERSION);
+      out.fixed64(logId).choice(condition).text(disk.fingerprint(DRAFT));
+      file.write(0, Format.withChecksum(out).asBuffer());
+      file.sync();
+    }
+    disk.rename(DRAFT, NAME);
+    disk.syncDirectory("");
+    return new Identity(logId, condition, false);
+  }
+
+  /** The ID in the newest segment that has a sound first header, for when this file is lost. */
+  static OptionalLong logIdOfSegments(Disk disk) {
+    for (long number : Segments.numbers(disk).reversed()) {
+      try (var reader = new SegmentReader(disk, 0, number)) {
+        var header = reader.firstHeaderOfAnyLog();
+        if (header != null) return OptionalLong.of(header.logId());
+      }
+    }
+    return OptionalLong.empty();
+  }
+}

@@ -1,0 +1,144 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.storage.Storage.Condition;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's storage on a {@link Disk}. It has no orderly shutdown: every start is a recovery. */
+public final class NodeStorage implements Storage, AutoCloseable {
+  private final Disk disk;
+  private final StorageSettings settings;
+  private final Loop housekeeper;
+  private final long logId;
+  private final LogBuffer buffer;
+  private final Segments segments;
+  private final LogWriter writer;
+  private final Groups groups;
+  private final Room room;
+  private final Reclaimer reclaimer;
+  private final Checkpointer checkpointer;
+  private final Group.Shared shared;
+  private final Map<Loop, SyncWaits> syncWaits = new ConcurrentHashMap<>();
+  private volatile Condition condition;
+
+  private NodeStorage(Disk disk, StorageSettings settings, Loop housekeeper, Recovered recovered) {
+    this.disk = disk;
+    this.settings = settings;
+    this.housekeeper = housekeeper;
+    logId = recovered.identity().logId();
+    condition = recovered.identity().condition();
+    buffer = new LogBuffer(disk, settings, housekeeper, recovered);
+    segments = new Segments(disk, settings, housekeeper);
+    writer = new LogWriter(disk.newWorker("log-writer"), buffer, segments);
+    groups = new Groups(recovered.groups());
+    room = new Room(disk, settings, buffer, segments, recovered.pages());
+    reclaimer = new Reclaimer(settings, housekeeper, buffer, segments, groups, room);
+    recovered.groups().forEach((id, saved) -> reclaimer.count(id, saved.liveBytes));
+    checkpointer =
+        new Checkpointer(settings, syncWaits(housekeeper), buffer, recovered, groups, reclaimer);
+    writer.afterEachSync(checkpointer::noteSync);
+    var coldReads = new ColdReads(disk, logId, settings.readers());
+    shared = new Group.Shared(settings, buffer, coldReads, recovered.pages(), checkpointer, room);
+  }
+
+  /**
+   * Prepares an empty disk for a founder of a new cluster, and leaves the disk open. A disk that is
+   * opened without this reports {@code EMPTY}, since it may have been wiped.
+   *
+   * @throws IllegalStateException if the disk holds anything
+   */
+  public static void format(Disk disk) {
+    Recovery.format(disk, disk.newWorker("format").random());
+  }
+
+  /**
+   * Recovers whatever the disk holds, and takes the disk over.
+   *
+   * @throws IllegalStateException if it was written in a newer format
+   */
+  public static NodeStorage open(Disk disk, StorageSettings settings) {
+    var housekeeper = disk.newWorker("housekeeper");
+    var recovered = Recovery.recover(disk, housekeeper.random());
+    var storage =
+        new NodeStorage(disk, settings.withMaxDiskBytes(disk.totalBytes()), housekeeper, recovered);
+    housekeeper.execute(storage::tick);
+    return storage;
+  }
+
+  @Override
+  public Condition condition() {
+    return condition;
+  }
+
+  /** The checkpoint comes first: it and its note leave any damaged stretch of the log behind. */
+  @Override
+  public void acknowledgeCondition(Runnable done) {
+    Runnable save =
+        () -> {
+          condition = Identity.save(disk, logId, Condition.SOUND).condition();
+          done.run();
+        };
+    housekeeper.execute(condition == Condition.SOUND ? done : () -> checkpointer.force(save));
+  }
+
+  @Override
+  public List<Integer> groups() {
+    return groups.withData();
+  }
+
+  @Override
+  public GroupStorage attach(int group, Loop loop) {
+    return groups.attach(group, shared, syncWaits(loop));
+  }
+
+  @Override
+  public long syncedAddress() {
+    return buffer.syncedAddress();
+  }
+
+  public StorageStats stats() {
+    return new StorageStats(
+        buffer.syncedBytes(),
+        writer.syncs(),
+        buffer.unsyncedBytes(),
+        buffer.stalledMillis(),
+        segments.count(),
+        segments.usedBytes(buffer.syncedAddress()),
+        reclaimer.liveBytes(),
+        segments.spareBytes(),
+        room.pagesBytes(),
+        Math.max(0, room.bytes()),
+        room.isFull(),
+        checkpointer.number(),
+        shared.coldReads().reads(),
+        shared.coldReads().failures(),
+        reclaimer.freedSegments(),
+        reclaimer.evacuatedBytes());
+  }
+
+  /** Closes the disk. Stop the groups' loops first. What is not yet synced may be lost. */
+  @Override
+  public void close() {
+    disk.close();
+    writer.closeFile();
+  }
+
+  private SyncWaits syncWaits(Loop loop) {
+    return syncWaits.computeIfAbsent(
+        loop,
+        _ -> {
+          var waits = new SyncWaits(loop, buffer, writer);
+          writer.afterEachSync(waits::wakeLoopIfDue);
+          return waits;
+        });
+  }
+
+  private void tick() {
+    reclaimer.tick();
+    checkpointer.tick(room.isShort());
+    housekeeper.schedule(settings.tickMillis(), this::tick);
+  }
+}

@@ -1,0 +1,184 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Loop;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Frees dead segments, and has the survivors of mostly dead ones copied out. It knows only what
+ * durable checkpoints say, so a segment outlives the checkpoint that switches to the copies. It
+ * runs on the housekeeping worker.
+ */
+final class Reclaimer {
+  private static final double SPARSE_SHARE = 0.25;
+  private static final double SPARSE_SHARE_WHEN_SHORT = 0.8;
+
+  /** An evacuation that has not reported back by then is not waited for. Its group may be gone. */
+  private static final long PATIENCE_MILLIS = 60_000;
+
+  private record Sparse(long segment, long liveBytes) {}
+
+  private record Move(Group group, long segment) {}
+
+  private final StorageSettings settings;
+  private final Loop worker;
+  private final LogBuffer buffer;
+  private final Segments segments;
+  private final Groups groups;
+  private final Room room;
+
+  /** By segment, then by group. Zeros are left out. */
+  private final Map<Long, Int2LongMap> liveBytes = new HashMap<>();
+
+  private final Long2LongMap lastTriedMillis = new Long2LongOpenHashMap();
+  private final AtomicLong totalLiveBytes = new AtomicLong();
+  private final LongAdder freedSegments = new LongAdder();
+  private final LongAdder evacuatedBytes = new LongAdder();
+
+  /** Zero until this run's first checkpoint, by when the groups have said what they would keep. */
+  private long firstUncoveredSegment;
+
+  private long nextEvacuationMillis = Long.MIN_VALUE;
+  private long lastSyncedBytes;
+  private long lastBusyMillis;
+
+  Reclaimer(
+      StorageSettings settings,
+      Loop worker,
+      LogBuffer buffer,
+      Segments segments,
+      Groups groups,
+      Room room) {
+    this.settings = settings;
+    this.worker = worker;
+    this.buffer = buffer;
+    this.segments = segments;
+    this.groups = groups;
+    this.room = room;
+    this.lastBusyMillis = worker.nowMillis();
+  }
+
+  void count(int group, Long2LongMap bytesBySegment) {
+    for (var entry : bytesBySegment.long2LongEntrySet()) {
+      long bytes = entry.getLongValue();
+      var byGroup = liveBytes.computeIfAbsent(entry.getLongKey(), _ -> new Int2LongArrayMap());
+      totalLiveBytes.addAndGet(
+          bytes - (bytes == 0 ? byGroup.remove(group) : byGroup.put(group, bytes)));
+      if (byGroup.isEmpty()) liveBytes.remove(entry.getLongKey());
+    }
+  }
+
+  void checkpointed(long logStart, List<GroupCut> cuts) {
+    cuts.forEach(cut -> count(cut.group().id(), cut.liveBytes()));
+    firstUncoveredSegment = Addresses.segment(logStart);
+    freeDead();
+  }
+
+  void tick() {
+    freeDead();
+    if (worker.nowMillis() >= nextEvacuationMillis) startEvacuation();
+  }
+
+  long liveBytes() {
+    return totalLiveBytes.get();
+  }
+
+  long freedSegments() {
+    return freedSegments.sum();
+  }
+
+  long evacuatedBytes() {
+    return evacuatedBytes.sum();
+  }
+
+  private void freeDead() {
+    for (var segment : unwanted()) {
+      if (liveBytes.containsKey(segment.number())) continue;
+      segments.free(segment);
+      lastTriedMillis.remove(segment.number());
+      freedSegments.increment();
+    }
+    segments.trimSpares(spareBytesWanted());
+    room.measure();
+  }
+
+  /** The segments that only retained records keep alive, oldest first. */
+  private List<Segments.Segment> unwanted() {
+    long firstKept = room.isShort() ? Long.MAX_VALUE : Addresses.segment(groups.keepFrom());
+    var unwanted = new ArrayList<Segments.Segment>();
+    long newerBytes = 0;
+    for (var segment : segments.newestFirst()) {
+      boolean kept = segment.number() >= firstKept && newerBytes < settings.keepBytes();
+      if (!kept && segment.number() < firstUncoveredSegment) unwanted.add(segment);
+      newerBytes += segment.bytes();
+    }
+    return unwanted.reversed();
+  }
+
+  /** Enough to last from one checkpoint to the next under load, and one segment otherwise. */
+  private long spareBytesWanted() {
+    if (buffer.syncedBytes() - lastSyncedBytes >= settings.segmentBytes()) {
+      lastSyncedBytes = buffer.syncedBytes();
+      lastBusyMillis = worker.nowMillis();
+    }
+    boolean idle = worker.nowMillis() - lastBusyMillis > 2 * settings.checkpointMillis();
+    return idle || room.isShort() ? settings.segmentBytes() : 2 * settings.checkpointBytes();
+  }
+
+  /** Takes the emptiest segments first, up to one segment's worth of survivors a tick. */
+  private void startEvacuation() {
+    long budgetBytes = Math.min(settings.segmentBytes(), room.bytes() / 2);
+    var moves = new ArrayDeque<Move>();
+    for (var sparse : sparseSegments()) {
+      budgetBytes -= sparse.liveBytes;
+      if (budgetBytes < 0) break;
+      lastTriedMillis.put(sparse.segment, worker.nowMillis());
+      for (var owner : owners(sparse.segment).int2LongEntrySet()) {
+        var group = groups.attached(owner.getIntKey());
+        if (group == null) continue;
+        moves.add(new Move(group, sparse.segment));
+        evacuatedBytes.add(owner.getLongValue());
+      }
+    }
+    evacuateNext(moves);
+  }
+
+  private List<Sparse> sparseSegments() {
+    boolean pressed = room.isShort();
+    double share = pressed ? SPARSE_SHARE_WHEN_SHORT : SPARSE_SHARE;
+    long oldMillis = worker.nowMillis() - settings.evacuateAfterMillis();
+    var sparse = new ArrayList<Sparse>();
+    for (var segment : unwanted()) {
+      if (!pressed && segment.sinceMillis() > oldMillis) continue;
+      if (lastTriedMillis.getOrDefault(segment.number(), oldMillis) > oldMillis) continue;
+      long live = owners(segment.number()).values().longStream().sum();
+      if (live > 0 && live <= share * segment.bytes())
+        sparse.add(new Sparse(segment.number(), live));
+    }
+    sparse.sort(Comparator.comparingLong(Sparse::liveBytes));
+    return sparse;
+  }
+
+  private Int2LongMap owners(long segment) {
+    return liveBytes.getOrDefault(segment, Int2LongMaps.EMPTY_MAP);
+  }
+
+  private void evacuateNext(ArrayDeque<Move> moves) {
+    var move = moves.poll();
+    nextEvacuationMillis = worker.nowMillis() + (move == null ? 0 : PATIENCE_MILLIS);
+    if (move == null) return;
+    Runnable done = () -> worker.execute(() -> evacuateNext(moves));
+    move.group.loop().execute(() -> move.group.evacuate(move.segment, done));
+  }
+}

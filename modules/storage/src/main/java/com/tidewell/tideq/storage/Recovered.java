@@ -1,0 +1,18 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.disk.PageDatabase;
+import java.util.SortedMap;
+
+/**
+ * The state of a disk after {@link Recovery}.
+ *
+ * @param logEnd the end of the last sound batch, up to which all is synced
+ * @param nextSegment a number that no segment has had
+ */
+record Recovered(
+    Identity identity,
+    PageDatabase pages,
+    CheckpointHead head,
+    SortedMap<Integer, SavedGroup> groups,
+    long logEnd,
+    long nextSegment) {}

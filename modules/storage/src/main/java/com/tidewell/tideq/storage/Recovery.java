@@ -1,0 +1,116 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.disk.CorruptPagesException;
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.disk.PageDatabase;
+import com.tidewell.tideq.storage.Storage.Condition;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Formats a disk, or brings it back to a state that can be served. A crash at any step is safe: the
+ * condition is saved before the evidence for it is moved, and no data is deleted.
+ */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  private final Disk disk;
+  private final long logId;
+  private Condition condition;
+
+  private Recovery(Disk disk, long logId, Condition condition) {
+    this.disk = disk;
+    this.logId = logId;
+    this.condition = condition;
+  }
+
+  static void format(Disk disk, RandomGenerator random) {
+    if (!isBlank(disk)) {
+      throw new IllegalStateException("the data directory is not empty, so it was not formatted");
+    }
+    createPages(disk).close();
+    Identity.save(disk, random.nextLong(), Condition.SOUND);
+  }
+
+  static Recovered recover(Disk disk, RandomGenerator random) {
+    var identity = Identity.load(disk);
+    if (identity == null) identity = replaceIdentity(disk, random);
+    boolean newlyCopied = identity.copied() && identity.condition() == Condition.SOUND;
+    var condition = newlyCopied ? Condition.COPIED : identity.condition();
+    return new Recovery(disk, identity.logId(), condition).recover();
+  }
+
+  private Recovered recover() {
+    PageDatabase pages = null;
+    try {
+      if (!disk.hasPages()) return startAfresh("the page database is missing");
+      pages = disk.openPages();
+      return readLog(pages);
+    } catch (CorruptPagesException e) {
+      if (pages != null) pages.close();
+      return startAfresh("the page database is damaged: " + e.getMessage());
+    }
+  }
+
+  /** Without their index the bodies are of no use to this node, but they may be to a person. */
+  private Recovered startAfresh(String reason) {
+    if (condition != Condition.EMPTY) damaged(reason + "; it and the log go to damaged/");
+    Identity.save(disk, logId, condition);
+    disk.setAside(Segments.DIRECTORY);
+    disk.setAside(PageDatabase.DIRECTORY);
+    return readLog(createPages(disk));
+  }
+
+  private Recovered readLog(PageDatabase pages) {
+    var head = CheckpointHead.load(pages);
+    var groups = SavedGroup.loadAll(pages);
+    var tail = LogTail.read(disk, logId, head, groups);
+    String damage = tail.damage();
+    if (damage != null) damaged(damage);
+    sync(tail.lastSegments());
+    // Saved at every start: a file that is new each time also gives away a restore in place.
+    var identity = Identity.save(disk, logId, condition);
+    if (!tail.repeatedDrops().isEmpty()) pages.write(tail.repeatedDrops());
+
+    long highestSegment =
+        Math.max(Segments.highestNumber(disk), Addresses.segment(head.syncedAddress()));
+    var latest = new CheckpointHead(tail.lastCheckpoint(), head.logStart(), head.syncedAddress());
+    return new Recovered(identity, pages, latest, groups, tail.end(), highestSegment + 1);
+  }
+
+  /** After a plain kill, the last batch may have been read from the page cache alone. */
+  private void sync(List<Long> segments) {
+    for (long number : segments) {
+      try (var file = disk.openToWrite(Segments.name(number), false)) {
+        file.sync();
+      }
+    }
+    if (!segments.isEmpty()) disk.syncDirectory(Segments.DIRECTORY);
+  }
+
+  private void damaged(String reason) {
+    LOG.warn("Storage is damaged, and will be repaired from peers: {}", reason);
+    condition = Condition.DAMAGED;
+  }
+
+  private static Identity replaceIdentity(Disk disk, RandomGenerator random) {
+    if (isBlank(disk)) return new Identity(random.nextLong(), Condition.EMPTY, false);
+    LOG.warn("Storage is damaged: its identity file is missing or fails its checksum");
+    disk.setAside(Identity.NAME);
+    long logId = Identity.logIdOfSegments(disk).orElseGet(random::nextLong);
+    return new Identity(logId, Condition.DAMAGED, false);
+  }
+
+  private static boolean isBlank(Disk disk) {
+    return !Identity.exists(disk) && !disk.hasPages() && disk.list(Segments.DIRECTORY).isEmpty();
+  }
+
+  private static PageDatabase createPages(Disk disk) {
+    var pages = disk.openPages();
+    pages.write(List.of(CheckpointHead.FIRST.toChange()));
+    pages.flush();
+    return pages;
+  }
+}

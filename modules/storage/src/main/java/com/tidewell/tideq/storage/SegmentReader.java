@@ -1,0 +1,91 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.disk.DiskFile;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and checks batches and records of one segment. A missing file reads as an empty one. */
+final class SegmentReader implements AutoCloseable {
+  /** A record and its place. */
+  record Found(Location location, Frame frame) {}
+
+  private static final int SCAN_BYTES = 256 << 10;
+
+  private final long logId;
+  private final long number;
+  private final @Nullable DiskFile file;
+  private Bytes window = Bytes.EMPTY;
+  private long windowStart;
+
+  SegmentReader(Disk disk, long logId, long number) {
+    this.logId = logId;
+    this.number = number;
+    this.file = disk.openToRead(Segments.name(number));
+  }
+
+  long number() {
+    return number;
+  }
+
+  long size() {
+    return file == null ? 0 : file.size();
+  }
+
+  /** The segment's first header, whichever log it belongs to. */
+  @Nullable BatchHeader firstHeaderOfAnyLog() {
+    long start = Addresses.start(number);
+    return BatchHeader.parse(bytes(start, BatchHeader.BYTES, 0), start);
+  }
+
+  @Nullable BatchHeader header(long address) {
+    var header = BatchHeader.parse(bytes(address, BatchHeader.BYTES, SCAN_BYTES), address);
+    return header != null && header.logId() == logId ? header : null;
+  }
+
+  /** The first valid header at or after an address, however much damage lies before it. */
+  @Nullable BatchHeader nextHeader(long from) {
+    long end = Addresses.start(number) + Math.min(size(), Addresses.MAX_SEGMENT_BYTES);
+    for (long address = from; address < end; address += BatchHeader.ALIGNMENT) {
+      var header = header(address);
+      if (header != null) return header;
+    }
+    return null;
+  }
+
+  /** Visits a batch's records up to the first that fails its check. Returns whether none did. */
+  boolean visitRecords(BatchHeader batch, Consumer<Found> visitor) {
+    long end = batch.address() + batch.contentBytes();
+    for (long address = batch.address() + BatchHeader.BYTES; address < end; ) {
+      int length = Frame.claimedLength(bytes(address, Frame.HEADER_BYTES, SCAN_BYTES));
+      var location = new Location(address, length);
+      var frame = address + length <= end ? frame(location, SCAN_BYTES) : null;
+      if (frame == null) return false;
+      visitor.accept(new Found(location, frame));
+      address += length;
+    }
+    return true;
+  }
+
+  /** If the record has to be read, so are at least {@code aheadBytes} from its start. */
+  @Nullable Frame frame(Location location, int aheadBytes) {
+    var bytes = bytes(location.address(), location.length(), aheadBytes);
+    return Frame.parse(bytes, logId, location.address());
+  }
+
+  @Override
+  public void close() {
+    if (file != null) file.close();
+  }
+
+  private Bytes bytes(long address, int length, int aheadBytes) {
+    if (address < windowStart || address + length > windowStart + window.length()) {
+      if (file == null) return Bytes.EMPTY;
+      window = file.read(Addresses.offset(address), Math.max(length, aheadBytes));
+      windowStart = address;
+    }
+    int from = (int) (address - windowStart);
+    return window.slice(from, Math.min(length, window.length() - from));
+  }
+}

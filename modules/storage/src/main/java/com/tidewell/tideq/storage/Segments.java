@@ -1,0 +1,144 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.disk.DiskFile;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of the log. A dead segment becomes a spare and then a later segment, since to overwrite
+ * blocks is faster than to allocate them. Safe for any thread; no lock is held during I/O.
+ */
+final class Segments {
+  static final String DIRECTORY = "log";
+
+  /** {@code sinceMillis} is when it was begun, or when this run started. */
+  record Segment(long number, long bytes, long sinceMillis) {}
+
+  private record Spare(String name, long bytes) {}
+
+  private static final Pattern NAME = Pattern.compile(DIRECTORY + "/(\\d{10})\\.(log|spare)");
+
+  private final Disk disk;
+  private final StorageSettings settings;
+  private final Loop clock;
+  private final NavigableMap<Long, Segment> inUse = new ConcurrentSkipListMap<>();
+  private final ArrayDeque<Spare> spares = new ArrayDeque<>();
+
+  Segments(Disk disk, StorageSettings settings, Loop clock) {
+    this.disk = disk;
+    this.settings = settings;
+    this.clock = clock;
+    for (long number : numbers(disk, "log")) {
+      inUse.put(number, new Segment(number, size(disk, name(number)), clock.nowMillis()));
+    }
+    for (long number : numbers(disk, "spare")) {
+      spares.add(new Spare(spareName(number), size(disk, spareName(number))));
+    }
+  }
+
+  static String name(long number) {
+    return String.format(Locale.ROOT, "%s/%010d.log", DIRECTORY, number);
+  }
+
+  /** The segments on a disk, in order. */
+  static List<Long> numbers(Disk disk) {
+    return numbers(disk, "log");
+  }
+
+  /** The highest number that any file has had, or 0. */
+  static long highestNumber(Disk disk) {
+    long highest = 0;
+    for (long number : numbers(disk, "log")) highest = Math.max(highest, number);
+    for (long number : numbers(disk, "spare")) highest = Math.max(highest, number);
+    return highest;
+  }
+
+  /** Makes the file of a new segment, whose name and size are durable; null if there is no room. */
+  @Nullable DiskFile begin(long number, int leastBytes) {
+    int bytes = Math.max(settings.segmentBytes(), leastBytes);
+    var spare = takeSpare();
+    // As much again is left for the checkpoint without which no segment could be freed.
+    if (spare == null && disk.freeBytes() < 2L * bytes) return null;
+    String source = spare == null ? spareName(number) : spare.name;
+    var file = disk.openToWrite(source, true);
+    if (file.size() != bytes) file.resize(bytes);
+    file.sync();
+    disk.rename(source, name(number));
+    disk.syncDirectory(DIRECTORY);
+    inUse.put(number, new Segment(number, bytes, clock.nowMillis()));
+    return file;
+  }
+
+  /** Needs no sync: should a crash bring the name back, the segment is found dead again. */
+  void free(Segment segment) {
+    inUse.remove(segment.number);
+    var spare = new Spare(spareName(segment.number), size(disk, name(segment.number)));
+    if (spare.bytes != settings.segmentBytes()) {
+      disk.delete(name(segment.number));
+      return;
+    }
+    disk.rename(name(segment.number), spare.name);
+    synchronized (this) {
+      spares.add(spare);
+    }
+  }
+
+  void trimSpares(long keepBytes) {
+    while (spareBytes() > keepBytes) {
+      var spare = takeSpare();
+      if (spare != null) disk.delete(spare.name);
+    }
+  }
+
+  Collection<Segment> newestFirst() {
+    return inUse.descendingMap().values();
+  }
+
+  /** The bytes of all segments, but for the part of the newest that is still to be written. */
+  long usedBytes(long syncedAddress) {
+    long bytes = 0;
+    for (var segment : inUse.values()) {
+      long written = syncedAddress - Addresses.start(segment.number);
+      bytes += Math.clamp(written, 0, segment.bytes);
+    }
+    return bytes;
+  }
+
+  int count() {
+    return inUse.size();
+  }
+
+  synchronized long spareBytes() {
+    return spares.stream().mapToLong(Spare::bytes).sum();
+  }
+
+  private synchronized @Nullable Spare takeSpare() {
+    return spares.poll();
+  }
+
+  private static String spareName(long number) {
+    return String.format(Locale.ROOT, "%s/%010d.spare", DIRECTORY, number);
+  }
+
+  private static List<Long> numbers(Disk disk, String kind) {
+    return disk.list(DIRECTORY).stream()
+        .map(NAME::matcher)
+        .filter(name -> name.matches() && name.group(2).equals(kind))
+        .map(name -> Long.parseLong(name.group(1)))
+        .toList();
+  }
+
+  private static long size(Disk disk, String name) {
+    try (var file = disk.openToRead(name)) {
+      return file == null ? 0 : file.size();
+    }
+  }
+}

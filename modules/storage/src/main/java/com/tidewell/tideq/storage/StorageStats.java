@@ -1,0 +1,29 @@
+package com.tidewell.tideq.storage;
+
+/**
+ * A node's storage in figures. Counters start at zero with each run, but for {@code checkpoints}.
+ *
+ * @param writtenBytes what the log has synced, headers and padding included
+ * @param logBytes the size of the segments in use
+ * @param liveBytes the part of them that the last checkpoint retains
+ * @param roomBytes what may still be stored, the reserve included
+ * @param failedReads cold reads of records that were damaged or freed
+ * @param evacuatedBytes the survivors that groups were asked to copy
+ */
+public record StorageStats(
+    long writtenBytes,
+    long syncs,
+    long unsyncedBytes,
+    long stalledMillis,
+    int segments,
+    long logBytes,
+    long liveBytes,
+    long spareBytes,
+    long pagesBytes,
+    long roomBytes,
+    boolean full,
+    long checkpoints,
+    long coldReads,
+    long failedReads,
+    long freedSegments,
+    long evacuatedBytes) {}
