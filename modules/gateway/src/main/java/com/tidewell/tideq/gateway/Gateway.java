@@ -1,21 +1,46 @@
 package com.tidewell.tideq.gateway;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.http.Connections;
+import com.tidewell.tideq.gateway.http.MemoryBudget;
 import io.netty.channel.Channel;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The SQS API of one node. */
 public final class Gateway {
-  public Gateway(GatewaySettings settings) {}
+  private final GatewaySettings settings;
+  private final MemoryBudget budget;
+  private final Map<Loop, Connections> loops = new ConcurrentHashMap<>();
+
+  public Gateway(GatewaySettings settings) {
+    this.settings = settings;
+    budget = new MemoryBudget(settings.maxHeldBytes());
+  }
+
+  /** Starts watching a loop for pauses, so that one before its first connection is noticed too. */
+  public void attach(Backend backend) {
+    backend.loop().execute(() -> connectionsOf(backend));
+  }
 
   /** Serves a new connection. Call it on the channel's event loop, which is the backend's loop. */
   public void serve(Channel channel, Backend backend) {
-    throw new UnsupportedOperationException();
+    connectionsOf(backend).accept(channel);
   }
 
   /** The credentials that sign admin actions. */
   public static AccessKey adminKey(Bytes clusterSecret) {
-    throw new UnsupportedOperationException();
+    return Credentials.admin(clusterSecret);
+  }
+
+  @CanIgnoreReturnValue
+  private Connections connectionsOf(Backend backend) {
+    return loops.computeIfAbsent(
+        backend.loop(), loop -> new Connections(loop, budget, new Dispatcher(settings, backend)));
   }
 }

@@ -1,0 +1,68 @@
+#!/usr/bin/env bash
+# Installs the stock clients that the acceptance tests drive into .tools/, unless they are there.
+#
+#   test-tools.sh [boto3] [debian] [js]    (all of them if none is named)
+set -euo pipefail
+
+tools=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)/.tools
+
+need() {
+  command -v "$1" >/dev/null || {
+    echo "test-tools: $1 is needed to install $2." >&2
+    exit 1
+  }
+}
+
+# A current boto3, which speaks JSON: .tools/boto3/bin/python
+install_boto3() {
+  need micromamba "boto3 from conda-forge"
+  micromamba create -q -y -p "$1" --override-channels -c conda-forge python=3.13 'boto3>=1.43'
+}
+
+# Debian's boto3 and awscli, which speak Query in Debian 12: .tools/debian/{python,aws}
+# They are unpacked, not installed, so the system stays as it is.
+install_debian() {
+  local packages package
+  need apt-get "Debian's boto3 and awscli"
+  need /usr/bin/python3 "Debian's boto3 and awscli"
+  apt-cache show awscli >/dev/null 2>&1 || apt-get update -q
+  mapfile -t packages < <(apt-get install --simulate --reinstall --no-install-recommends python3-boto3 awscli |
+    awk '$1 == "Inst" { print $2 }')
+  mkdir -p "$1/debs"
+  (cd "$1/debs" && apt-get download -qq -o APT::Sandbox::User="$(id -un)" "${packages[@]}")
+  for package in "$1"/debs/*.deb; do dpkg-deb --extract "$package" "$1/root"; done
+  rm -r "$1/debs"
+  cat >"$1/python" <<'EOF'
+#!/bin/sh
+root=$(dirname "$0")/root
+PYTHONPATH=$root/usr/lib/python3/dist-packages LD_LIBRARY_PATH=$root/usr/lib/$(uname -m)-linux-gnu exec /usr/bin/python3 "$@"
+EOF
+  cat >"$1/aws" <<'EOF'
+#!/bin/sh
+exec "$(dirname "$0")/python" "$(dirname "$0")/root/usr/bin/aws" "$@"
+EOF
+  chmod +x "$1/python" "$1/aws"
+}
+
+# The AWS SDK for JavaScript: .tools/js/node_modules
+install_js() {
+  need npm "the AWS SDK for JavaScript"
+  mkdir -p "$1"
+  npm install --silent --no-audit --no-fund --prefix "$1" @aws-sdk/client-sqs@3
+}
+
+(($#)) || set -- boto3 debian js
+mkdir -p "$tools"
+exec 9>"$tools/lock"
+flock 9
+for tool; do
+  [[ $(type -t "install_$tool") == function ]] || {
+    echo "test-tools: unknown tool $tool" >&2
+    exit 2
+  }
+  [[ -e $tools/$tool/installed ]] && continue
+  echo "test-tools: installing $tool" >&2
+  rm -rf "${tools:?}/$tool"
+  "install_$tool" "$tools/$tool" >&2
+  touch "$tools/$tool/installed"
+done

@@ -1,0 +1,136 @@
+package com.tidewell.tideq.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.gateway.actions.Actions;
+import com.tidewell.tideq.gateway.actions.Context;
+import com.tidewell.tideq.gateway.actions.Exchange;
+import com.tidewell.tideq.gateway.actions.Refusals;
+import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.auth.Signature;
+import com.tidewell.tideq.gateway.auth.SignatureChecker;
+import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.http.HttpService;
+import com.tidewell.tideq.gateway.http.Response;
+import com.tidewell.tideq.gateway.wire.Protocol;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes each request of one loop from its signature to its answer. Every request is answered. */
+final class Dispatcher implements HttpService {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+  private static final long LOG_GAP_MILLIS = 1_000;
+
+  private final Backend backend;
+  private final Context context;
+  private final AccessKey adminKey;
+  private final SignatureChecker signatures = new SignatureChecker();
+  private long quietUntilMillis = Long.MIN_VALUE;
+
+  Dispatcher(GatewaySettings settings, Backend backend) {
+    this.backend = backend;
+    context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
+    adminKey = Credentials.admin(settings.clusterSecret());
+  }
+
+  @Override
+  public void serve(HttpCall call) {
+    switch (call.path()) {
+      case "/health/live" -> call.respond(Response.plain(200, "live\n"));
+      case "/health/ready" -> call.respond(readiness());
+      default -> serveSigned(call, Protocol.of(call.headers()));
+    }
+  }
+
+  @Override
+  public Response refusal(HttpHeaders headers, Trouble trouble) {
+    var error =
+        switch (trouble) {
+          case MALFORMED ->
+              SqsError.MALFORMED_REQUEST.because(
+                  "The request is not valid HTTP/1.1, or its head is too long.");
+          case TOO_LARGE ->
+              SqsError.REQUEST_TOO_LARGE.because(
+                  "The request is too large. A message or batch may hold 1048576 bytes.");
+          case TOO_SLOW -> SqsError.REQUEST_TIMEOUT.because("The request took too long to arrive.");
+          case OVERLOADED -> Refusals.explain(Refusal.OVERLOADED);
+        };
+    return Protocol.of(headers).failure(error, requestId());
+  }
+
+  private Response readiness() {
+    return backend.admin().isReady()
+        ? Response.plain(200, "ready\n")
+        : Response.plain(503, "not ready\n");
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  private void serveSigned(HttpCall call, Protocol protocol) {
+    try {
+      var signature = signatures.read(call, backend.loop().wallMillis());
+      key(signature.keyId())
+          .thenCompose(key -> run(call, protocol, signature, key))
+          .whenComplete((_, failure) -> {
+            if (failure != null) fail(call, protocol, failure);
+          });
+    } catch (RuntimeException e) {
+      fail(call, protocol, e);
+    }
+  }
+
+  private CompletableFuture<AccessKey> key(String id) {
+    return id.equals(adminKey.id()) ? completedFuture(adminKey) : backend.directory().key(id);
+  }
+
+  private CompletableFuture<Void> run(
+      HttpCall call, Protocol protocol, Signature signature, AccessKey key) {
+    signatures.verify(call, signature, key.secret());
+    var request = protocol.parse(call);
+    var action = Actions.find(request, key.id().equals(adminKey.id()));
+    return action
+        .run(new Exchange(context, call, request, key.account(), signature))
+        .thenAccept(
+            result -> call.respond(protocol.success(request.action(), result, requestId())));
+  }
+
+  private void fail(HttpCall call, Protocol protocol, Throwable failure) {
+    var error =
+        switch (Refusals.unwrap(failure)) {
+          case SqsException known -> known;
+          case RefusedException refused -> Refusals.explain(refused.refusal());
+          case CancellationException _ -> Refusals.explain(Refusal.UNAVAILABLE);
+          case Throwable bug -> report(bug);
+        };
+    call.respond(protocol.failure(error, requestId()));
+  }
+
+  private SqsException report(Throwable bug) {
+    var loop = backend.loop();
+    if (bug instanceof Error fatal) {
+      // A future has caught it, but a broken invariant must reach the loop and stop the node.
+      loop.execute(() -> {
+        throw fatal;
+      });
+    } else if (loop.nowMillis() >= quietUntilMillis) {
+      quietUntilMillis = loop.nowMillis() + LOG_GAP_MILLIS;
+      LOG.error("A request failed unexpectedly", bug);
+    }
+    return SqsError.INTERNAL_FAILURE.because(
+        "The request failed unexpectedly. The node's log says why.");
+  }
+
+  private String requestId() {
+    var random = backend.loop().random();
+    return new UUID(random.nextLong(), random.nextLong()).toString();
+  }
+}

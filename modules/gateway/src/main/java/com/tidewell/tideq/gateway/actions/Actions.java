@@ -1,0 +1,84 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.gateway.settings.Permission;
+import com.tidewell.tideq.gateway.wire.ApiRequest;
+import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The operations, by name. */
+public final class Actions {
+  private static final Map<String, Action> SQS =
+      Map.ofEntries(
+          onQueue("SendMessage", Permission.SEND, SendEntry.ACTION::single),
+          onQueue("SendMessageBatch", Permission.SEND, SendEntry.ACTION::batch),
+          onQueue("ReceiveMessage", Permission.RECEIVE, exchange -> new Receiving(exchange)::run),
+          onQueue("DeleteMessage", Permission.DELETE, ReceiptEntry.DELETE::single),
+          onQueue("DeleteMessageBatch", Permission.DELETE, ReceiptEntry.DELETE::batch),
+          onQueue(
+              "ChangeMessageVisibility", Permission.CHANGE_VISIBILITY, ReceiptEntry.CHANGE::single),
+          onQueue(
+              "ChangeMessageVisibilityBatch",
+              Permission.CHANGE_VISIBILITY,
+              ReceiptEntry.CHANGE::batch),
+          onQueue("ListMessages", Permission.RECEIVE, Peeking::list),
+          onQueue("GetMessage", Permission.RECEIVE, Peeking::get),
+          onQueue("PurgeQueue", Permission.PURGE, QueueActions::purge),
+          onQueue("GetQueueAttributes", Permission.GET_ATTRIBUTES, SettingsActions::getAttributes),
+          onQueue(
+              "ListDeadLetterSourceQueues",
+              Permission.LIST_SOURCES,
+              QueueListings::deadLetterSources),
+          named("CreateQueue", QueueActions::create),
+          named("GetQueueUrl", QueueActions::getUrl),
+          named("DeleteQueue", QueueActions::delete),
+          named("ListQueues", QueueListings::queues),
+          named("SetQueueAttributes", SettingsActions::setAttributes),
+          named("TagQueue", SettingsActions::tag),
+          named("UntagQueue", SettingsActions::untag),
+          named("ListQueueTags", SettingsActions::listTags),
+          named("AddPermission", SettingsActions::addPermission),
+          named("RemovePermission", SettingsActions::removePermission),
+          named("StartMessageMoveTask", MoveTasks::start),
+          named("ListMessageMoveTasks", MoveTasks::list),
+          named("CancelMessageMoveTask", MoveTasks::cancel));
+
+  private static final Map<String, Action> ADMIN =
+      Map.ofEntries(
+          named("CreateTenant", AdminActions::createTenant),
+          named("Status", AdminActions::status),
+          named("QueueInfo", AdminActions::queueInfo),
+          named("NodeInfo", AdminActions::nodeInfo));
+
+  private Actions() {}
+
+  public static Action find(ApiRequest request, boolean signedByAdmin) {
+    var action =
+        switch (request.service()) {
+          case ApiRequest.SQS -> SQS.get(request.action());
+          case ApiRequest.ADMIN -> ADMIN.get(request.action());
+          default -> null;
+        };
+    if (action == null)
+      throw SqsError.INVALID_ACTION.because(
+          "The action " + request.action() + " is not valid for this endpoint.");
+    if (request.service().equals(ApiRequest.ADMIN) != signedByAdmin) {
+      throw SqsError.ACCESS_DENIED.because(
+          "Admin actions need the admin key, and queues need a tenant's key.");
+    }
+    return action;
+  }
+
+  private static Map.Entry<String, Action> named(String name, Action action) {
+    return Map.entry(name, action);
+  }
+
+  private static Map.Entry<String, Action> onQueue(
+      String name, Permission permission, Function<Exchange, OnRoute<Result>> reader) {
+    return named(
+        name,
+        exchange ->
+            Routes.shared(exchange, exchange.queueName(), permission, reader.apply(exchange)));
+  }
+}

@@ -1,0 +1,98 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import java.util.concurrent.CompletableFuture;
+
+/** What operators can do with the admin key. These exist only in JSON. */
+final class AdminActions {
+  private AdminActions() {}
+
+  static CompletableFuture<Result> createTenant(Exchange exchange) {
+    String name = exchange.params().text("name");
+    if (!QueueName.isWord(name))
+      throw Params.invalid("name", "It has from 1 to 80 letters, digits, hyphens and underscores.");
+    String accountId = exchange.params().optionalText("accountId");
+    long account = accountId == null ? Credentials.newAccount() : QueueName.parseAccount(accountId);
+    if (account <= 0)
+      throw Params.invalid("accountId", "It must be twelve digits, not all of them zero.");
+    return admin(exchange)
+        .createTenant(name, Credentials.forTenant(account))
+        .thenApply(key ->
+            out -> {
+              out.text("accessKey", key.id());
+              out.text("secretKey", key.secret());
+              out.text("accountId", QueueName.accountId(key.account()));
+            });
+  }
+
+  static CompletableFuture<Result> status(Exchange exchange) {
+    return admin(exchange)
+        .status()
+        .thenApply(status ->
+            out -> {
+              out.structures(
+                  "nodes", "node", status.nodes().stream().map(AdminActions::node).toList());
+              out.structure("catalog", group(status.catalog()));
+              out.structures(
+                  "shards", "shard", status.shards().stream().map(AdminActions::shard).toList());
+            });
+  }
+
+  static CompletableFuture<Result> queueInfo(Exchange exchange) {
+    return admin(exchange)
+        .queue(exchange.params().text("tenant"), exchange.params().text("name"))
+        .thenApply(queue ->
+            out ->
+                out.numbers("shards", "shard", queue.parts().stream().map(Part::shard).toList()));
+  }
+
+  static CompletableFuture<Result> nodeInfo(Exchange exchange) {
+    return completedFuture(node(admin(exchange).self()));
+  }
+
+  private static Admin admin(Exchange exchange) {
+    return exchange.context().backend().admin();
+  }
+
+  private static Result node(ClusterStatus.NodeStatus node) {
+    return out -> {
+      out.number("id", node.id());
+      out.text("endpoint", node.endpoint());
+      out.bool("up", node.up());
+      out.number("cpuMillis", node.cpuMillis());
+    };
+  }
+
+  private static Result shard(ClusterStatus.ShardStatus shard) {
+    return out -> {
+      out.number("shard", shard.shard());
+      out.structure("stream", group(shard.stream()));
+      out.structure("state", group(shard.state()));
+    };
+  }
+
+  private static Result group(ClusterStatus.GroupStatus group) {
+    return out -> {
+      out.number("leader", group.leader());
+      out.number("term", group.term());
+      out.structures(
+          "replicas", "replica", group.replicas().stream().map(AdminActions::replica).toList());
+    };
+  }
+
+  private static Result replica(ClusterStatus.ReplicaStatus replica) {
+    return out -> {
+      out.number("node", replica.node());
+      out.number("lag", replica.lag());
+      out.bool("suspect", replica.suspect());
+    };
+  }
+}

@@ -1,0 +1,32 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.google.common.base.CharMatcher;
+import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.auth.Crypto;
+import com.tidewell.tideq.gateway.message.DedupKeys;
+import com.tidewell.tideq.gateway.message.Handles;
+import com.tidewell.tideq.gateway.message.MessageIds;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+
+/** What the actions on one loop share. */
+public record Context(
+    Backend backend,
+    @Nullable String publicUrl,
+    MessageIds ids,
+    Handles handles,
+    DedupKeys keys,
+    MessageDigest md5,
+    MessageDigest sha256) {
+  public static Context of(Backend backend, Bytes clusterSecret, @Nullable String publicUrl) {
+    return new Context(
+        backend,
+        publicUrl == null ? null : CharMatcher.is('/').trimTrailingFrom(publicUrl),
+        new MessageIds(clusterSecret),
+        new Handles(clusterSecret),
+        new DedupKeys(clusterSecret),
+        Crypto.md5(),
+        Crypto.sha256());
+  }
+}

@@ -1,0 +1,127 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.gateway.auth.Signature;
+import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.message.Invocation;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.ApiRequest;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One authenticated request, and its way to the cluster. */
+public final class Exchange {
+  private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
+
+  private final Context context;
+  private final HttpCall http;
+  private final ApiRequest request;
+  private final long account;
+  private final Signature signature;
+  private final long startMillis;
+  private @Nullable Invocation invocation;
+
+  public Exchange(
+      Context context, HttpCall http, ApiRequest request, long account, Signature signature) {
+    this.context = context;
+    this.http = http;
+    this.request = request;
+    this.account = account;
+    this.signature = signature;
+    startMillis = context.backend().loop().nowMillis();
+  }
+
+  Context context() {
+    return context;
+  }
+
+  Directory directory() {
+    return context.backend().directory();
+  }
+
+  String action() {
+    return request.action();
+  }
+
+  Params params() {
+    return request.params();
+  }
+
+  /** The caller's. */
+  long account() {
+    return account;
+  }
+
+  /** The region that the caller signed for, which the ARNs in its answer show. */
+  String region() {
+    return signature.region();
+  }
+
+  long elapsedMillis() {
+    return context.backend().loop().nowMillis() - startMillis;
+  }
+
+  Invocation invocation() {
+    if (invocation == null) {
+      invocation =
+          Invocation.of(
+              http.headers(), account, signature.signedSeconds(), context.keys()::freshId);
+    }
+    return invocation;
+  }
+
+  /** The queue that the request names, by a parameter or else by its path. */
+  QueueName queueName() {
+    boolean byPath = !params().has("QueueUrl") && http.path().length() > 1;
+    return QueueName.fromUrl(byPath ? http.path() : params().text("QueueUrl"), account);
+  }
+
+  /** For what only an owner may do. To others the queue does not exist. */
+  QueueName ownQueueName() {
+    var name = queueName();
+    if (name.account() != account) throw QueueName.notFound();
+    return name;
+  }
+
+  /** What queue URLs start with. */
+  String baseUrl() {
+    if (context.publicUrl() != null) return context.publicUrl();
+    String host = http.headers().get(HttpHeaderNames.HOST, "");
+    if (!HOST.matcher(host).matches())
+      throw SqsError.INVALID_ADDRESS.because("The Host header is not valid.");
+    return "http://" + host;
+  }
+
+  /** Starts nothing for a client that has gone: it may have retried long ago. */
+  <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
+    if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
+    var reply = context.backend().queues().call(queue, part, call);
+    if (call instanceof Call.Receive) http.onAbandon(() -> reply.cancel(false));
+    return reply;
+  }
+
+  /** Succeeds on every part or fails. */
+  <R extends Reply> CompletableFuture<List<R>> callEveryPart(Queue queue, Call<R> call) {
+    var replies = queue.parts().stream().map(part -> call(queue, part, call)).toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> replies.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Gives an answer that was made from the route alone, once a quorum has confirmed the route. */
+  <T> CompletableFuture<T> confirmed(Queue queue, T answer) {
+    return call(queue, queue.parts().getFirst(), new Call.Check()).thenApply(_ -> answer);
+  }
+}

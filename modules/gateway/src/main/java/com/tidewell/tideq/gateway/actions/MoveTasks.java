@@ -1,0 +1,180 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.gateway.message.Handles;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Tasks that drain a dead-letter queue. They run on its first part, where dead letters arrive. */
+final class MoveTasks {
+  private static final int MAX_PER_SECOND = 500;
+  private static final int MAX_LISTED = 10;
+
+  private MoveTasks() {}
+
+  static CompletableFuture<Result> start(Exchange exchange) {
+    var params = exchange.params();
+    var source = named(params, "SourceArn");
+    int perSecond = params.integer("MaxNumberOfMessagesPerSecond", 1, MAX_PER_SECOND, 0);
+    if (params.bytesOrEmpty("DestinationArn").length() == 0)
+      return start(exchange, source, null, perSecond);
+    var destination = named(params, "DestinationArn");
+    if (destination.equals(source)
+        || QueueName.isFifo(destination.name()) != QueueName.isFifo(source.name())) {
+      throw Params.invalid(
+          "DestinationArn", "It must be another queue of the same type, standard or FIFO.");
+    }
+    return Routes.other(exchange, destination, notFound("DestinationArn"))
+        .thenCompose(queue -> start(exchange, source, queue.parts().getFirst(), perSecond));
+  }
+
+  static CompletableFuture<Result> list(Exchange exchange) {
+    int max = exchange.params().integer("MaxResults", 1, MAX_LISTED, 1);
+    return onSource(
+        exchange,
+        named(exchange.params(), "SourceArn"),
+        "SourceArn",
+        queue ->
+            exchange
+                .call(queue, queue.parts().getFirst(), new Call.ListRedrives())
+                .thenApply(reply -> {
+                  var tasks =
+                      reply.tasks().stream()
+                          .limit(max)
+                          .map(task -> describe(exchange, queue, task))
+                          .toList();
+                  return out -> out.structures("Results", "ListMessageMoveTasksResultEntry", tasks);
+                }));
+  }
+
+  static CompletableFuture<Result> cancel(Exchange exchange) {
+    var handle =
+        exchange
+            .context()
+            .handles()
+            .open(Handles.Kind.MOVE_TASK, exchange.params().text("TaskHandle"));
+    if (handle == null) throw Params.invalid("TaskHandle", "It is not the handle of a task.");
+    var source = new QueueName(handle.number(), handle.text());
+    long subject = handle.number();
+    long id = handle.fixed64();
+    return onSource(
+        exchange,
+        source,
+        "TaskHandle",
+        queue -> {
+          var part = Routes.partOf(queue, subject);
+          if (part == null) throw notFound("TaskHandle");
+          return exchange
+              .call(queue, part, new Call.CancelRedrive(id))
+              .thenApply(reply -> {
+                var task =
+                    find(reply, id)
+                        .filter(MoveTasks::wasCancelled)
+                        .orElseThrow(() -> notFound("TaskHandle"));
+                return out -> out.number("ApproximateNumberOfMessagesMoved", task.moved());
+              });
+        });
+  }
+
+  private static CompletableFuture<Result> start(
+      Exchange exchange, QueueName source, @Nullable Part destination, int perSecond) {
+    return onSource(
+        exchange,
+        source,
+        "SourceArn",
+        queue ->
+            exchange
+                .confirmed(queue, queue)
+                .thenCompose(_ -> QueueListings.sourcesOf(exchange, queue, "", 1))
+                .thenCompose(sources -> {
+                  if (sources.isEmpty())
+                    throw Params.invalid(
+                        "SourceArn", "The queue must be the dead-letter queue of another.");
+                  long id = exchange.context().keys().moveTask(queue, exchange.invocation());
+                  return exchange
+                      .call(
+                          queue,
+                          queue.parts().getFirst(),
+                          new Call.StartRedrive(id, destination, perSecond))
+                      .thenApply(reply -> {
+                        if (find(reply, id).isEmpty())
+                          throw Params.invalid(
+                              "SourceArn", "The queue has an active move task already.");
+                        return out -> out.text("TaskHandle", handle(exchange, queue, id));
+                      });
+                }));
+  }
+
+  private static CompletableFuture<Result> onSource(
+      Exchange exchange, QueueName source, String parameter, OnRoute<Result> step) {
+    return Refusals.replacingNotFound(Routes.owned(exchange, source, step), notFound(parameter));
+  }
+
+  private static Result describe(Exchange exchange, Queue queue, Redrive task) {
+    var destination =
+        task.destination() == null
+            ? null
+            : exchange.directory().queueOf(task.destination().subject());
+    return out -> {
+      if (task.status() == Redrive.Status.RUNNING)
+        out.text("TaskHandle", handle(exchange, queue, task.id()));
+      out.text("SourceArn", QueueName.of(queue).arn(exchange.region()));
+      if (destination != null)
+        out.text("DestinationArn", QueueName.of(destination).arn(exchange.region()));
+      if (task.perSecond() > 0) out.number("MaxNumberOfMessagesPerSecond", task.perSecond());
+      out.number("ApproximateNumberOfMessagesMoved", task.moved());
+      out.number("ApproximateNumberOfMessagesToMove", task.toMove());
+      out.number("StartedTimestamp", task.startedWallMillis());
+      String failure = failureReason(task.status());
+      out.text("Status", failure == null ? task.status().name() : "FAILED");
+      out.optionalText("FailureReason", failure);
+    };
+  }
+
+  private static @Nullable String failureReason(Redrive.Status status) {
+    return switch (status) {
+      case RUNNING, COMPLETED, CANCELLING, CANCELLED -> null;
+      case FAILED_DESTINATION_GONE -> SqsError.QUEUE_DOES_NOT_EXIST.code();
+      case FAILED_NO_SOURCE -> "CouldNotDetermineMessageSource";
+    };
+  }
+
+  private static String handle(Exchange exchange, Queue queue, long id) {
+    long subject = queue.parts().getFirst().subject();
+    return exchange
+        .context()
+        .handles()
+        .seal(
+            Handles.Kind.MOVE_TASK,
+            out -> out.number(queue.account()).text(queue.name()).number(subject).fixed64(id));
+  }
+
+  private static Optional<Redrive> find(Reply.Redrives reply, long id) {
+    return reply.tasks().stream().filter(task -> task.id() == id).findFirst();
+  }
+
+  private static boolean wasCancelled(Redrive task) {
+    return task.status() == Redrive.Status.CANCELLING || task.status() == Redrive.Status.CANCELLED;
+  }
+
+  private static QueueName named(Params params, String parameter) {
+    var name = QueueName.fromArn(params.text(parameter));
+    if (name == null) throw Params.invalid(parameter, "It must be the ARN of a queue.");
+    return name;
+  }
+
+  private static SqsException notFound(String parameter) {
+    return SqsError.RESOURCE_NOT_FOUND.because(
+        "The queue or running task that " + parameter + " names does not exist.");
+  }
+}

@@ -1,0 +1,99 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.gateway.message.Handles;
+import com.tidewell.tideq.gateway.message.MessageIds;
+import com.tidewell.tideq.gateway.settings.Limits;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import org.jspecify.annotations.Nullable;
+
+/** ListMessages and GetMessage, our own actions, which read without consuming. */
+final class Peeking {
+  private static final int DEFAULT_PAGE_SIZE = 100;
+
+  private Peeking() {}
+
+  /** A page comes from one part. Its token leads on through that part, and then to the next. */
+  static OnRoute<Result> list(Exchange exchange) {
+    int max = exchange.params().integer("MaxResults", 1, Limits.MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
+    var token = QueueListings.token(exchange, Handles.Kind.MESSAGE_PAGE);
+    var after = token == null ? null : new MessageIds.Place(token.number(), token.number());
+    return queue -> {
+      var part = after == null ? queue.parts().getFirst() : Routes.partOf(queue, after.subject());
+      if (part == null) throw QueueListings.invalidToken();
+      var call = new Call.ListMessages(after == null ? 0 : after.sequence(), max);
+      return exchange
+          .call(queue, part, call)
+          .thenApply(page ->
+              out -> {
+                out.structures(
+                    "Messages",
+                    "Message",
+                    page.messages().stream()
+                        .map(listed -> describe(exchange, part, listed))
+                        .toList());
+                out.optionalText("NextToken", nextToken(exchange, queue, part, page.resumeAfter()));
+              });
+    };
+  }
+
+  static OnRoute<Result> get(Exchange exchange) {
+    var ids = exchange.context().ids();
+    var place = ids.locate(exchange.params().text("MessageId"));
+    if (place == null) throw Params.invalid("MessageId", "It must have the form of a UUID.");
+    return queue -> {
+      var part = Routes.partOf(queue, place.subject());
+      if (part == null || place.sequence() < 1) return exchange.confirmed(queue, _ -> {});
+      return exchange
+          .call(queue, part, new Call.Get(place.sequence()))
+          .thenApply(reply ->
+              out -> {
+                for (var message : reply.messages())
+                  out.structure("Message", describe(exchange, queue, part, message));
+              });
+    };
+  }
+
+  private static @Nullable String nextToken(
+      Exchange exchange, Queue queue, Part part, long resumeAfter) {
+    int next = queue.parts().indexOf(part) + (resumeAfter == 0 ? 1 : 0);
+    if (next == queue.parts().size()) return null;
+    long subject = queue.parts().get(next).subject();
+    return exchange
+        .context()
+        .handles()
+        .seal(Handles.Kind.MESSAGE_PAGE, out -> out.number(subject).number(resumeAfter));
+  }
+
+  private static Result describe(Exchange exchange, Part part, Reply.Listed listed) {
+    return out -> {
+      out.text("MessageId", exchange.context().ids().of(part.subject(), listed.sequence()));
+      out.text("State", name(listed.state()));
+      out.number("ReceiveCount", listed.receiveCount());
+      out.number("Size", listed.payloadBytes());
+    };
+  }
+
+  private static Result describe(Exchange exchange, Queue queue, Part part, Message message) {
+    var view = MessageView.complete(exchange);
+    return out -> {
+      out.text("MessageId", exchange.context().ids().of(part.subject(), message.sequence()));
+      if (message.origin() != null) out.text("OriginalMessageId", view.id(part, message));
+      out.text("State", name(message.state()));
+      view.write(out, queue, part, message);
+    };
+  }
+
+  private static String name(Message.State state) {
+    return switch (state) {
+      case VISIBLE -> "Visible";
+      case IN_FLIGHT -> "InFlight";
+      case DELAYED -> "Delayed";
+    };
+  }
+}

@@ -1,0 +1,62 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Turns the cluster's refusals into the errors of the API. */
+public final class Refusals {
+  private Refusals() {}
+
+  public static SqsException explain(Refusal refusal) {
+    return switch (refusal) {
+      case NO_SUCH_QUEUE -> QueueName.notFound();
+      case NO_SUCH_KEY ->
+          SqsError.UNKNOWN_KEY.because("The access key is not known to this cluster.");
+      case NO_SUCH_TENANT -> SqsError.NO_SUCH_TENANT.because("No tenant has that name.");
+      case TENANT_EXISTS ->
+          SqsError.TENANT_EXISTS.because("A tenant with that name or account ID exists already.");
+      case TOO_MANY_IN_FLIGHT ->
+          SqsError.OVER_LIMIT.because(
+              "The queue has too many messages in flight. Delete some first.");
+      case DISK_FULL ->
+          SqsError.UNAVAILABLE.because(
+              "The queue's shard is out of disk space. Receives and deletes still work.");
+      case OVERLOADED -> SqsError.UNAVAILABLE.because("The node is overloaded. Try again shortly.");
+      case STALE_ROUTE ->
+          SqsError.UNAVAILABLE.because("The queue is being changed. Try again shortly.");
+      case UNAVAILABLE ->
+          SqsError.UNAVAILABLE.because(
+              "No majority of replicas answered in time. The call may or may not have taken effect.");
+    };
+  }
+
+  /** What a future really failed with. */
+  public static Throwable unwrap(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  static boolean is(Throwable failure, Refusal refusal) {
+    return unwrap(failure) instanceof RefusedException refused && refused.refusal() == refusal;
+  }
+
+  /** For actions that name a queue by ARN, which have other errors for one that is absent. */
+  static <T> CompletableFuture<T> replacingNotFound(
+      CompletableFuture<T> future, SqsException replacement) {
+    return future.exceptionallyCompose(failure -> {
+      boolean notFound =
+          is(failure, Refusal.NO_SUCH_QUEUE)
+              || (unwrap(failure) instanceof SqsException known
+                  && known.error() == SqsError.QUEUE_DOES_NOT_EXIST);
+      return failedFuture(notFound ? replacement : failure);
+    });
+  }
+}

@@ -1,0 +1,81 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.gateway.settings.Permission;
+import com.tidewell.tideq.gateway.settings.Policy;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Looks a queue up, checks the caller's access, and runs a step until its route was current. */
+final class Routes {
+  /** Each further try needs another change to the queue, so few calls ever need a third. */
+  private static final int MAX_TRIES = 32;
+
+  private Routes() {}
+
+  /** For a queue of the caller's, or one whose policy grants the caller this permission. */
+  static <T> CompletableFuture<T> shared(
+      Exchange exchange, QueueName name, Permission needed, OnRoute<T> step) {
+    if (name.account() == exchange.account()) return run(exchange, name, step, 1);
+    return run(
+        exchange,
+        name,
+        queue -> {
+          var granted = Policy.permissions(queue.settings(), exchange.account());
+          if (granted.isEmpty()) throw QueueName.notFound();
+          if (!granted.contains(needed))
+            throw SqsError.ACCESS_DENIED.because(
+                "The queue's policy does not allow " + needed.action() + ".");
+          return step.run(queue);
+        },
+        1);
+  }
+
+  /** For a queue of the caller's. */
+  static <T> CompletableFuture<T> owned(Exchange exchange, QueueName name, OnRoute<T> step) {
+    return name.account() == exchange.account()
+        ? run(exchange, name, step, 1)
+        : failedFuture(QueueName.notFound());
+  }
+
+  /** The confirmed route to a second queue of the caller's, with its own error if there is none. */
+  static CompletableFuture<Queue> other(Exchange exchange, QueueName name, SqsException ifAbsent) {
+    return Refusals.replacingNotFound(
+        owned(exchange, name, queue -> exchange.confirmed(queue, queue)), ifAbsent);
+  }
+
+  /** The queue's part with this subject, if it has one. This is what ties a handle to its queue. */
+  static @Nullable Part partOf(Queue queue, long subject) {
+    for (var part : queue.parts()) {
+      if (part.subject() == subject) return part;
+    }
+    return null;
+  }
+
+  private static <T> CompletableFuture<T> run(
+      Exchange exchange, QueueName name, OnRoute<T> step, int tries) {
+    return exchange
+        .directory()
+        .queue(name.account(), name.name())
+        .thenCompose(queue -> runOnce(exchange, queue, step))
+        .exceptionallyCompose(failure ->
+            Refusals.is(failure, Refusal.STALE_ROUTE) && tries < MAX_TRIES
+                ? run(exchange, name, step, tries + 1)
+                : failedFuture(failure));
+  }
+
+  private static <T> CompletableFuture<T> runOnce(Exchange exchange, Queue queue, OnRoute<T> step) {
+    try {
+      return step.run(queue);
+    } catch (SqsException refusal) {
+      return exchange.confirmed(queue, refusal).thenCompose(CompletableFuture::failedFuture);
+    }
+  }
+}

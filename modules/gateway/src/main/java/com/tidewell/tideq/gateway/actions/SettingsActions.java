@@ -1,0 +1,133 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.gateway.settings.Permission;
+import com.tidewell.tideq.gateway.settings.Policy;
+import com.tidewell.tideq.gateway.settings.QueueAttributes;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.settings.RedrivePolicy;
+import com.tidewell.tideq.gateway.settings.SettingsEditor;
+import com.tidewell.tideq.gateway.wire.MapShape;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Reading and changing a queue's attributes, tags and permissions. */
+final class SettingsActions {
+  private static final Reply.Counts NO_COUNTS = new Reply.Counts(0, 0, 0, 0);
+
+  private SettingsActions() {}
+
+  static OnRoute<Result> getAttributes(Exchange exchange) {
+    var names = exchange.params().texts("AttributeNames");
+    return queue -> {
+      var counts =
+          QueueAttributes.needCounts(names)
+              ? exchange
+                  .callEveryPart(queue, new Call.Count())
+                  .thenApply(parts -> parts.stream().reduce(NO_COUNTS, SettingsActions::add))
+              : exchange.confirmed(queue, NO_COUNTS);
+      return counts.thenApply(total -> {
+        var attributes = QueueAttributes.select(names, queue, exchange.region(), total);
+        return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
+      });
+    };
+  }
+
+  static CompletableFuture<Result> setAttributes(Exchange exchange) {
+    var name = exchange.ownQueueName();
+    var attributes = exchange.params().textMap("Attributes");
+    if (attributes.isEmpty()) throw Params.missing("Attributes");
+    return deadLetterRule(exchange, name, attributes)
+        .thenCompose(rule ->
+            edit(exchange, (editor, _) -> editor.set(attributes).deadLetter(rule.orElse(null))));
+  }
+
+  static CompletableFuture<Result> tag(Exchange exchange) {
+    var tags = exchange.params().textMap("Tags");
+    if (tags.isEmpty()) throw Params.missing("Tags");
+    return edit(exchange, (editor, _) -> editor.tag(tags));
+  }
+
+  static CompletableFuture<Result> untag(Exchange exchange) {
+    var keys = exchange.params().texts("TagKeys");
+    if (keys.isEmpty()) throw Params.missing("TagKeys");
+    return edit(exchange, (editor, _) -> editor.untag(keys));
+  }
+
+  static CompletableFuture<Result> listTags(Exchange exchange) {
+    return Routes.owned(
+        exchange,
+        exchange.queueName(),
+        queue ->
+            exchange.confirmed(queue, out -> out.textMap(MapShape.TAGS, queue.settings().tags())));
+  }
+
+  static CompletableFuture<Result> addPermission(Exchange exchange) {
+    String label = label(exchange);
+    var accountIds = exchange.params().texts("AWSAccountIds");
+    var actions = exchange.params().texts("Actions");
+    if (accountIds.isEmpty()) throw Params.missing("AWSAccountIds");
+    if (actions.isEmpty()) throw Params.missing("Actions");
+    if (accountIds.stream().anyMatch(id -> QueueName.parseAccount(id) < 0))
+      throw Params.invalid("AWSAccountIds", "Each must be twelve digits.");
+    for (String action : actions) {
+      if (Permission.named(action).isEmpty())
+        throw Params.invalid("Actions", action + " cannot be granted to another account.");
+    }
+    String arn = exchange.queueName().arn(exchange.region());
+    return edit(
+        exchange,
+        (editor, current) -> editor.set(Policy.adding(current, arn, label, accountIds, actions)));
+  }
+
+  static CompletableFuture<Result> removePermission(Exchange exchange) {
+    String label = label(exchange);
+    return edit(exchange, (editor, current) -> editor.set(Policy.removing(current, label)));
+  }
+
+  /** Looks up the target of the RedrivePolicy that these attributes set, if they set one. */
+  static CompletableFuture<Optional<Rules.DeadLetter>> deadLetterRule(
+      Exchange exchange, QueueName source, Map<String, String> attributes) {
+    var policy = RedrivePolicy.in(attributes, source);
+    if (policy == null) return completedFuture(Optional.empty());
+    return Routes.other(exchange, policy.target(), RedrivePolicy.noSuchTarget())
+        .thenApply(target -> Optional.of(policy.rule(source, target)));
+  }
+
+  private static CompletableFuture<Result> edit(
+      Exchange exchange, BiFunction<SettingsEditor, QueueSettings, SettingsEditor> change) {
+    var name = exchange.ownQueueName();
+    return exchange
+        .directory()
+        .update(
+            name.account(),
+            name.name(),
+            current -> change.apply(new SettingsEditor(name, current), current).settings())
+        .thenApply(_ -> Result.NONE);
+  }
+
+  private static String label(Exchange exchange) {
+    String label = exchange.params().text("Label");
+    if (!QueueName.isWord(label))
+      throw Params.invalid(
+          "Label", "It has from 1 to 80 letters, digits, hyphens and underscores.");
+    return label;
+  }
+
+  private static Reply.Counts add(Reply.Counts a, Reply.Counts b) {
+    return new Reply.Counts(
+        a.visible() + b.visible(),
+        a.inFlight() + b.inFlight(),
+        a.delayed() + b.delayed(),
+        Math.max(a.oldestAgeMillis(), b.oldestAgeMillis()));
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * The operations of the API, each written once for both protocols. {@code Actions} lists them.
+ *
+ * <p>An action on a queue has two steps. It first reads its parameters, once. It then runs against
+ * a route from this node's copy of the catalog, which may be stale, so that step may be repeated;
+ * {@code Routes} sees to it that nothing is answered from a stale route.
+ */
+package com.tidewell.tideq.gateway.actions;

@@ -1,0 +1,44 @@
+package com.tidewell.tideq.gateway.auth;
+
+import com.google.common.io.BaseEncoding;
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.base.Bytes;
+import java.security.SecureRandom;
+
+/** Makes access keys and account IDs, in the shapes that AWS tools expect. */
+public final class Credentials {
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int ID_BYTES = 10;
+  private static final int SECRET_BYTES = 30;
+
+  private Credentials() {}
+
+  public static AccessKey admin(Bytes clusterSecret) {
+    return key(
+        "TQAD",
+        Crypto.derive(clusterSecret, "admin key ID"),
+        Crypto.derive(clusterSecret, "admin secret"),
+        0);
+  }
+
+  public static AccessKey forTenant(long account) {
+    return key("TQAK", randomBytes(ID_BYTES), randomBytes(SECRET_BYTES), account);
+  }
+
+  public static long newAccount() {
+    return RANDOM.nextLong(100_000_000_000L, 1_000_000_000_000L);
+  }
+
+  public static byte[] randomBytes(int count) {
+    var bytes = new byte[count];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static AccessKey key(String prefix, byte[] id, byte[] secret, long account) {
+    return new AccessKey(
+        prefix + BaseEncoding.base32().encode(id, 0, ID_BYTES),
+        BaseEncoding.base64().encode(secret, 0, SECRET_BYTES),
+        account);
+  }
+}

@@ -1,0 +1,101 @@
+package com.tidewell.tideq.gateway.http;
+
+import com.tidewell.tideq.base.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One request, from its head to its answer. */
+public final class HttpCall {
+  /** An estimate for the headers, parsed parameters and futures. It also bounds the calls held. */
+  private static final int OVERHEAD_BYTES = 2 << 10;
+
+  /** A body is held twice: as it came, and as the payloads made from it. */
+  private static final int BODY_COPIES = 2;
+
+  private static final byte[] NO_BODY = new byte[0];
+
+  private final Connection connection;
+  private final HttpRequest head;
+  private final MemoryBudget budget;
+  private byte[] body = NO_BODY;
+  private int size;
+  private long heldBytes;
+  private boolean abandoned;
+  private @Nullable Runnable onAbandon;
+
+  HttpCall(Connection connection, HttpRequest head, MemoryBudget budget) {
+    this.connection = connection;
+    this.head = head;
+    this.budget = budget;
+  }
+
+  public String method() {
+    return head.method().name();
+  }
+
+  /** As it was sent, not decoded. */
+  public String path() {
+    int mark = head.uri().indexOf('?');
+    return mark < 0 ? head.uri() : head.uri().substring(0, mark);
+  }
+
+  /** As it was sent, not decoded. Empty if there is none. */
+  public String query() {
+    int mark = head.uri().indexOf('?');
+    return mark < 0 ? "" : head.uri().substring(mark + 1);
+  }
+
+  public HttpHeaders headers() {
+    return head.headers();
+  }
+
+  /** The array is this call's alone, so a parser may decode it in place. */
+  public Bytes body() {
+    return Bytes.wrap(body, 0, size);
+  }
+
+  /** Whether the connection has closed, so that nobody will read the answer. */
+  public boolean isAbandoned() {
+    return abandoned;
+  }
+
+  /** Replaces any earlier task. */
+  public void onAbandon(Runnable task) {
+    onAbandon = task;
+  }
+
+  public void respond(Response response) {
+    release();
+    if (!abandoned) connection.respond(response, head);
+  }
+
+  /**
+   * Adds to the body, unless the budget is spent. Memory is taken as bytes arrive, not as they are
+   * announced, so that a sender has to pay for what it pins.
+   */
+  boolean append(ByteBuf content, int maxBytes) {
+    int count = content.readableBytes();
+    int capacity =
+        size + count <= body.length ? body.length : Math.min(2 * (size + count), maxBytes);
+    long moreBytes = OVERHEAD_BYTES + (long) BODY_COPIES * capacity - heldBytes;
+    if (moreBytes > 0 && !budget.tryHold(moreBytes)) return false;
+    heldBytes += moreBytes;
+    if (capacity > body.length) body = Arrays.copyOf(body, capacity);
+    content.readBytes(body, size, count);
+    size += count;
+    return true;
+  }
+
+  void abandon() {
+    abandoned = true;
+    if (onAbandon != null) onAbandon.run();
+  }
+
+  void release() {
+    budget.release(heldBytes);
+    heldBytes = 0;
+  }
+}

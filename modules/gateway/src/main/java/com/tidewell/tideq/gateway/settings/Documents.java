@@ -1,0 +1,58 @@
+package com.tidewell.tideq.gateway.settings;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads the attributes whose values are JSON documents. */
+final class Documents {
+  private static final int MAX_BYTES = 8_192;
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private Documents() {}
+
+  static ObjectNode parse(String attribute, String text) {
+    if (Bytes.utf8(text).length() > MAX_BYTES)
+      throw invalid(attribute, "It may have at most " + MAX_BYTES + " bytes.");
+    try {
+      if (JSON.readTree(text) instanceof ObjectNode object) return object;
+    } catch (JacksonException _) {
+      throw invalid(attribute, "It is not valid JSON.");
+    }
+    throw invalid(attribute, "It must be a JSON object.");
+  }
+
+  static ObjectNode object() {
+    return JSON.createObjectNode();
+  }
+
+  static void allowOnly(String attribute, JsonNode object, String... members) {
+    for (String name : object.propertyNames()) {
+      if (!List.of(members).contains(name))
+        throw invalid(attribute, "Tideq does not enforce '" + name + "', so it cannot be set.");
+    }
+  }
+
+  /** The items of an array, or else the value itself, as policies allow both. */
+  static List<JsonNode> items(JsonNode value) {
+    if (value.isMissingNode()) return List.of();
+    return value.isArray() ? List.copyOf(value.values()) : List.of(value);
+  }
+
+  /** Empty unless it is a string or a number. */
+  static String text(JsonNode value) {
+    return value.isString() || value.isIntegralNumber() ? value.asString() : "";
+  }
+
+  static SqsException invalid(String attribute, String reason) {
+    return SqsError.INVALID_ATTRIBUTE_VALUE.because(
+        "Invalid value for the attribute " + attribute + ". " + reason);
+  }
+}

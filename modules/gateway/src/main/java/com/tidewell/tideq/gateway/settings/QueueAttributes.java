@@ -1,0 +1,85 @@
+package com.tidewell.tideq.gateway.settings;
+
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** Reads a queue's attributes. */
+public final class QueueAttributes {
+  private static final String ALL = "All";
+
+  private static final Map<String, ToLongFunction<Reply.Counts>> COUNTS =
+      Map.of(
+          "ApproximateNumberOfMessages", Reply.Counts::visible,
+          "ApproximateNumberOfMessagesNotVisible", Reply.Counts::inFlight,
+          "ApproximateNumberOfMessagesDelayed", Reply.Counts::delayed,
+          "ApproximateAgeOfOldestMessage", counts -> counts.oldestAgeMillis() / 1000);
+
+  /** Names that may be asked of any queue, although it need not have them. */
+  private static final Set<String> OPTIONAL =
+      Set.of(
+          ALL,
+          Policy.ATTRIBUTE,
+          RedrivePolicy.ATTRIBUTE,
+          RedriveAllowPolicy.ATTRIBUTE,
+          "KmsMasterKeyId",
+          "KmsDataKeyReusePeriodSeconds",
+          "FifoQueue",
+          SettingsEditor.CONTENT_DEDUP,
+          SettingsEditor.DEDUP_SCOPE,
+          SettingsEditor.THROUGHPUT_LIMIT);
+
+  private QueueAttributes() {}
+
+  public static boolean needCounts(List<String> names) {
+    return names.contains(ALL) || names.stream().anyMatch(COUNTS::containsKey);
+  }
+
+  /** Those that are named and that the queue has. */
+  public static SortedMap<String, String> select(
+      List<String> names, Queue queue, String region, Reply.Counts counts) {
+    var attributes = all(queue, region);
+    COUNTS.forEach((name, count) -> attributes.put(name, Long.toString(count.applyAsLong(counts))));
+    for (String name : names) {
+      if (!attributes.containsKey(name) && !OPTIONAL.contains(name)) throw unknown(name);
+    }
+    if (!names.contains(ALL)) attributes.keySet().retainAll(names);
+    return attributes;
+  }
+
+  public static boolean dedupsByContent(QueueSettings settings) {
+    return "true".equals(settings.documents().get(SettingsEditor.CONTENT_DEDUP));
+  }
+
+  public static boolean dedupsPerGroup(QueueSettings settings) {
+    return "messageGroup".equals(settings.documents().get(SettingsEditor.DEDUP_SCOPE));
+  }
+
+  static SqsException unknown(String name) {
+    return SqsError.INVALID_ATTRIBUTE_NAME.because("Unknown Attribute " + name + ".");
+  }
+
+  private static SortedMap<String, String> all(Queue queue, String region) {
+    var settings = queue.settings();
+    var all = new TreeMap<>(settings.documents());
+    all.put("QueueArn", QueueName.of(queue).arn(region));
+    all.put("CreatedTimestamp", Long.toString(queue.createdSeconds()));
+    all.put("LastModifiedTimestamp", Long.toString(queue.modifiedSeconds()));
+    all.put("VisibilityTimeout", Integer.toString(settings.visibilitySeconds()));
+    all.put("DelaySeconds", Integer.toString(settings.delaySeconds()));
+    all.put("ReceiveMessageWaitTimeSeconds", Integer.toString(settings.waitSeconds()));
+    all.put("MessageRetentionPeriod", Integer.toString(settings.rules().retentionSeconds()));
+    all.put("MaximumMessageSize", Integer.toString(settings.maxMessageBytes()));
+    all.put("SqsManagedSseEnabled", "false");
+    if (settings.rules().fifo()) all.put("FifoQueue", "true");
+    return all;
+  }
+}

@@ -1,0 +1,186 @@
+package com.tidewell.tideq.gateway.settings;
+
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.gateway.wire.Params;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Applies attributes and tags to a queue's settings. A bad value throws, and nothing changes. */
+public final class SettingsEditor {
+  static final String CONTENT_DEDUP = "ContentBasedDeduplication";
+  static final String DEDUP_SCOPE = "DeduplicationScope";
+  static final String THROUGHPUT_LIMIT = "FifoThroughputLimit";
+
+  private static final int MAX_IN_FLIGHT = 2_000_000;
+  private static final int MAX_TAGS = 50;
+  private static final int MAX_TAG_KEY_LENGTH = 128;
+  private static final int MAX_TAG_VALUE_LENGTH = 256;
+
+  private final QueueName queue;
+  private final boolean fifo;
+  private final int maxInFlight;
+  private final NavigableMap<String, String> documents;
+  private final NavigableMap<String, String> tags;
+  private int retentionSeconds;
+  private Rules.@Nullable DeadLetter deadLetter;
+  private int visibilitySeconds;
+  private int delaySeconds;
+  private int waitSeconds;
+  private int maxMessageBytes;
+
+  public SettingsEditor(QueueName queue, QueueSettings current) {
+    this.queue = queue;
+    fifo = current.rules().fifo();
+    maxInFlight = current.rules().maxInFlight();
+    retentionSeconds = current.rules().retentionSeconds();
+    deadLetter = current.rules().deadLetter();
+    visibilitySeconds = current.visibilitySeconds();
+    delaySeconds = current.delaySeconds();
+    waitSeconds = current.waitSeconds();
+    maxMessageBytes = current.maxMessageBytes();
+    documents = new TreeMap<>(current.documents());
+    tags = new TreeMap<>(current.tags());
+  }
+
+  public static QueueSettings defaults(boolean fifo) {
+    var documents = new TreeMap<String, String>();
+    if (fifo)
+      documents.putAll(
+          Map.of(CONTENT_DEDUP, "false", DEDUP_SCOPE, "queue", THROUGHPUT_LIMIT, "perQueue"));
+    return new QueueSettings(
+        new Rules(fifo, 345_600, MAX_IN_FLIGHT, null),
+        30,
+        0,
+        0,
+        Limits.MAX_MESSAGE_BYTES,
+        documents,
+        new TreeMap<>());
+  }
+
+  public SettingsEditor set(Map<String, String> attributes) {
+    attributes.forEach(this::set);
+    if ("perMessageGroupId".equals(documents.get(THROUGHPUT_LIMIT))
+        && "queue".equals(documents.get(DEDUP_SCOPE))) {
+      throw Documents.invalid(
+          THROUGHPUT_LIMIT, "perMessageGroupId needs DeduplicationScope to be messageGroup.");
+    }
+    return this;
+  }
+
+  /**
+   * Gives a new RedrivePolicy its effect, once its target has been looked up. Null does nothing.
+   */
+  public SettingsEditor deadLetter(Rules.@Nullable DeadLetter rule) {
+    if (rule != null) deadLetter = rule;
+    return this;
+  }
+
+  public SettingsEditor tag(Map<String, String> added) {
+    added.forEach((key, value) -> {
+      if (key.isEmpty()
+          || length(key) > MAX_TAG_KEY_LENGTH
+          || length(value) > MAX_TAG_VALUE_LENGTH) {
+        throw Params.invalid(
+            "Tags", "A key has from 1 to 128 characters, and a value at most 256.");
+      }
+    });
+    tags.putAll(added);
+    if (tags.size() > MAX_TAGS)
+      throw Params.invalid("Tags", "A queue may have at most " + MAX_TAGS + ".");
+    return this;
+  }
+
+  public SettingsEditor untag(List<String> keys) {
+    keys.forEach(tags::remove);
+    return this;
+  }
+
+  public QueueSettings settings() {
+    var rules = new Rules(fifo, retentionSeconds, maxInFlight, deadLetter);
+    return new QueueSettings(
+        rules, visibilitySeconds, delaySeconds, waitSeconds, maxMessageBytes, documents, tags);
+  }
+
+  private void set(String name, String value) {
+    switch (name) {
+      case "VisibilityTimeout" ->
+          visibilitySeconds = number(name, value, 0, Limits.MAX_VISIBILITY_SECONDS);
+      case "DelaySeconds" -> delaySeconds = number(name, value, 0, Limits.MAX_DELAY_SECONDS);
+      case "ReceiveMessageWaitTimeSeconds" ->
+          waitSeconds = number(name, value, 0, Limits.MAX_WAIT_SECONDS);
+      case "MessageRetentionPeriod" -> retentionSeconds = number(name, value, 60, 1_209_600);
+      case "MaximumMessageSize" ->
+          maxMessageBytes = number(name, value, 1_024, Limits.MAX_MESSAGE_BYTES);
+      case Policy.ATTRIBUTE, RedrivePolicy.ATTRIBUTE, RedriveAllowPolicy.ATTRIBUTE ->
+          setDocument(name, value);
+      case "FifoQueue" -> checkFifo(name, value);
+      case CONTENT_DEDUP -> setFifoChoice(name, Ascii.toLowerCase(value), "true", "false");
+      case DEDUP_SCOPE -> setFifoChoice(name, value, "queue", "messageGroup");
+      case THROUGHPUT_LIMIT -> setFifoChoice(name, value, "perQueue", "perMessageGroupId");
+      case "SqsManagedSseEnabled" -> refuseEncryptionIf(bool(name, value), name);
+      case "KmsMasterKeyId", "KmsDataKeyReusePeriodSeconds" ->
+          refuseEncryptionIf(!value.isEmpty(), name);
+      default -> throw QueueAttributes.unknown(name);
+    }
+  }
+
+  private void setDocument(String name, String value) {
+    if (value.isEmpty()) {
+      documents.remove(name);
+      if (name.equals(RedrivePolicy.ATTRIBUTE)) deadLetter = null;
+    } else if (name.equals(RedrivePolicy.ATTRIBUTE)) {
+      documents.put(name, RedrivePolicy.parse(value, queue).toJson());
+    } else {
+      if (name.equals(Policy.ATTRIBUTE)) Policy.check(value, queue);
+      if (name.equals(RedriveAllowPolicy.ATTRIBUTE)) {
+        var _ = RedriveAllowPolicy.parse(value);
+      }
+      documents.put(name, value);
+    }
+  }
+
+  private void checkFifo(String name, String value) {
+    if (bool(name, value) == fifo) return;
+    throw fifo
+        ? Documents.invalid(name, "A queue's type cannot be changed.")
+        : QueueAttributes.unknown(name);
+  }
+
+  private void setFifoChoice(String name, String value, String first, String second) {
+    if (!fifo) throw QueueAttributes.unknown(name);
+    documents.put(name, choice(name, value, first, second));
+  }
+
+  private static void refuseEncryptionIf(boolean asked, String name) {
+    if (asked)
+      throw Documents.invalid(
+          name, "Tideq does not encrypt messages at rest, so this cannot be set.");
+  }
+
+  private static boolean bool(String name, String value) {
+    return choice(name, Ascii.toLowerCase(value), "true", "false").equals("true");
+  }
+
+  private static String choice(String name, String value, String first, String second) {
+    if (!value.equals(first) && !value.equals(second))
+      throw Documents.invalid(name, "It must be " + first + " or " + second + ".");
+    return value;
+  }
+
+  private static int number(String name, String text, int min, int max) {
+    Integer value = Ints.tryParse(text);
+    if (value == null || value < min || value > max)
+      throw Documents.invalid(name, "It must be a whole number from " + min + " to " + max + ".");
+    return value;
+  }
+
+  private static int length(String text) {
+    return text.codePointCount(0, text.length());
+  }
+}

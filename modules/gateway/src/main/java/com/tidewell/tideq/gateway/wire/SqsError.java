@@ -1,0 +1,81 @@
+package com.tidewell.tideq.gateway.wire;
+
+/** Every error that a client can see, with its names in the two protocols and its status. */
+public enum SqsError {
+  QUEUE_DOES_NOT_EXIST(400, "QueueDoesNotExist", "AWS.SimpleQueueService.NonExistentQueue"),
+  QUEUE_NAME_EXISTS(400, "QueueNameExists", "QueueAlreadyExists"),
+  EMPTY_BATCH(400, "EmptyBatchRequest", "AWS.SimpleQueueService.EmptyBatchRequest"),
+  TOO_MANY_ENTRIES(
+      400, "TooManyEntriesInBatchRequest", "AWS.SimpleQueueService.TooManyEntriesInBatchRequest"),
+  ENTRY_IDS_NOT_DISTINCT(
+      400, "BatchEntryIdsNotDistinct", "AWS.SimpleQueueService.BatchEntryIdsNotDistinct"),
+  INVALID_ENTRY_ID(400, "InvalidBatchEntryId", "AWS.SimpleQueueService.InvalidBatchEntryId"),
+  BATCH_TOO_LONG(400, "BatchRequestTooLong", "AWS.SimpleQueueService.BatchRequestTooLong"),
+  INVALID_RECEIPT(404, "ReceiptHandleIsInvalid"),
+  INVALID_MESSAGE_CONTENTS(400, "InvalidMessageContents"),
+  INVALID_ATTRIBUTE_NAME(400, "InvalidAttributeName"),
+  INVALID_ATTRIBUTE_VALUE(400, "InvalidAttributeValue"),
+  OVER_LIMIT(403, "OverLimit"),
+  RESOURCE_NOT_FOUND(404, "ResourceNotFoundException"),
+  INVALID_ADDRESS(404, "InvalidAddress"),
+  TENANT_EXISTS(400, "TenantExists"),
+  NO_SUCH_TENANT(400, "NoSuchTenant"),
+
+  INVALID_PARAMETER(
+      400, "com.amazon.coral.service#InvalidParameterValueException", "InvalidParameterValue"),
+  REQUEST_TOO_LARGE(
+      413, "com.amazon.coral.service#InvalidParameterValueException", "InvalidParameterValue"),
+  MISSING_PARAMETER(
+      400, "com.amazon.coral.service#MissingRequiredParameterException", "MissingParameter"),
+  MALFORMED_REQUEST(400, "com.amazon.coral.service#SerializationException", "MalformedInput"),
+  REQUEST_TIMEOUT(408, "com.amazon.coral.service#RequestTimeout", "RequestTimeout"),
+  INVALID_ACTION(400, "com.amazon.coral.service#InvalidAction", "InvalidAction"),
+  MISSING_SIGNATURE(
+      403, "com.amazon.coral.service#MissingAuthenticationToken", "MissingAuthenticationToken"),
+  INCOMPLETE_SIGNATURE(400, "com.amazon.coral.service#IncompleteSignature", "IncompleteSignature"),
+  UNKNOWN_KEY(403, "com.amazon.coral.service#InvalidClientTokenId", "InvalidClientTokenId"),
+  WRONG_SIGNATURE(403, "com.amazon.coral.service#SignatureDoesNotMatch", "SignatureDoesNotMatch"),
+  ACCESS_DENIED(403, "com.amazon.coral.service#AccessDenied", "AccessDenied"),
+  INTERNAL_FAILURE(500, "com.amazon.coral.service#InternalFailure", "InternalFailure"),
+  UNAVAILABLE(503, "com.amazon.coral.service#ServiceUnavailable", "ServiceUnavailable");
+
+  private final int status;
+  private final String type;
+  private final String code;
+
+  SqsError(int status, String shape) {
+    this(status, shape, shape);
+  }
+
+  /** A shape with no namespace is in that of SQS. */
+  SqsError(int status, String shape, String code) {
+    this.status = status;
+    this.type = shape.contains("#") ? shape : "com.amazonaws.sqs#" + shape;
+    this.code = code;
+  }
+
+  public SqsException because(String message) {
+    return new SqsException(this, message);
+  }
+
+  /** The Query code, which JSON answers carry in a header. */
+  public String code() {
+    return code;
+  }
+
+  public boolean isSendersFault() {
+    return status < 500;
+  }
+
+  int status() {
+    return status;
+  }
+
+  String type() {
+    return type;
+  }
+
+  String fault() {
+    return isSendersFault() ? "Sender" : "Receiver";
+  }
+}
