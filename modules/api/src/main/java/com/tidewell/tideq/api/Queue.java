@@ -1,5 +1,8 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import java.util.List;
 
 /**
@@ -14,4 +17,22 @@ public record Queue(
     List<Part> parts,
     QueueSettings settings,
     long createdSeconds,
-    long modifiedSeconds) {}
+    long modifiedSeconds)
+    implements Encodable {
+  @Override
+  public void encode(Encoder out) {
+    out.number(account).text(name).number(version).list(parts).value(settings);
+    out.number(createdSeconds).number(modifiedSeconds);
+  }
+
+  public static Queue decode(Decoder in) {
+    return new Queue(
+        in.number(),
+        in.text(),
+        in.number(),
+        List.copyOf(in.list(Part::decode)),
+        QueueSettings.decode(in),
+        in.number(),
+        in.number());
+  }
+}

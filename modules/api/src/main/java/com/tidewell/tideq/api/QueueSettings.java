@@ -1,5 +1,10 @@
 package com.tidewell.tideq.api;
 
+import com.google.common.collect.ImmutableSortedMap;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import java.util.Map;
 import java.util.SortedMap;
 
 /**
@@ -15,4 +20,32 @@ public record QueueSettings(
     int waitSeconds,
     int maxMessageBytes,
     SortedMap<String, String> documents,
-    SortedMap<String, String> tags) {}
+    SortedMap<String, String> tags)
+    implements Encodable {
+  @Override
+  public void encode(Encoder out) {
+    out.value(rules).number(visibilitySeconds).number(delaySeconds).number(waitSeconds);
+    out.number(maxMessageBytes);
+    encode(out, documents);
+    encode(out, tags);
+  }
+
+  private static void encode(Encoder out, SortedMap<String, String> map) {
+    out.list(map.entrySet(), (to, entry) -> to.text(entry.getKey()).text(entry.getValue()));
+  }
+
+  public static QueueSettings decode(Decoder in) {
+    return new QueueSettings(
+        Rules.decode(in),
+        in.smallNumber(),
+        in.smallNumber(),
+        in.smallNumber(),
+        in.smallNumber(),
+        decodeMap(in),
+        decodeMap(in));
+  }
+
+  private static SortedMap<String, String> decodeMap(Decoder in) {
+    return ImmutableSortedMap.copyOf(in.list(from -> Map.entry(from.text(), from.text())));
+  }
+}

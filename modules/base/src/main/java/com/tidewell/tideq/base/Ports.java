@@ -5,8 +5,8 @@ public final class Ports {
   /** Node-wide service: reads and changes of the catalog. */
   public static final int CATALOG = port(0, 0);
 
-  /** Node-wide service: keeps this node's copy of the catalog current. */
-  public static final int CATALOG_COPY = port(0, 1);
+  /** Node-wide service: passes a message on to a node that its sender cannot reach. */
+  public static final int RELAY = port(0, 1);
 
   /** Node-wide service: status, and commands from operators. */
   public static final int CONTROL = port(0, 2);

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster;
 
+import com.tidewell.tideq.cluster.placement.Member;
+
 /**
  * A node that the cluster was created with. Every node lists the same founders, for ever.
  *
@@ -7,4 +9,8 @@ package com.tidewell.tideq.cluster;
  * @param endpoint the URL at which clients reach it
  * @param zone empty if unknown, as is {@code machine}
  */
-public record Founder(int id, String peer, String endpoint, String zone, String machine) {}
+public record Founder(int id, String peer, String endpoint, String zone, String machine) {
+  Member asMember() {
+    return new Member(id, peer, endpoint, zone, machine, Member.Role.ACTIVE);
+  }
+}

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster;
 
+import com.tidewell.tideq.cluster.placement.Placement;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -11,4 +12,9 @@ import java.util.function.LongSupplier;
  * @param memoryBytes what the process may use; held calls get a share of it
  */
 public record NodeSpec(
-    int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes) {}
+    int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes) {
+  /** How many shards a node holds a replica of, on average, when the cluster is founded. */
+  public int shardsPerNode() {
+    return Math.min(shards, Math.ceilDiv(shards * Placement.REPLICAS, founders.size()));
+  }
+}

@@ -1,0 +1,111 @@
+package com.tidewell.tideq.cluster;
+
+import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.control.Control;
+import com.tidewell.tideq.cluster.control.LaneAdmin;
+import com.tidewell.tideq.cluster.directory.LaneDirectory;
+import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.hosting.Hosting;
+import com.tidewell.tideq.cluster.hosting.LaneHost;
+import com.tidewell.tideq.cluster.hosting.LocalShard;
+import com.tidewell.tideq.cluster.routing.Post;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.raft.RaftNode;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a cluster: all of it but its disk, its sockets and HTTP. Safe for any thread. */
+public final class Node {
+  /** The parts of the node's memory that held calls, and the shards' caches, may take. */
+  private static final int HELD_CALLS_DIVISOR = 8;
+
+  private static final int CACHES_DIVISOR = 16;
+
+  private final Catalog catalog;
+  private final Hosting hosting;
+  private final List<Backend> backends;
+
+  private Node(Catalog catalog, Hosting hosting, List<Backend> backends) {
+    this.catalog = catalog;
+    this.hosting = hosting;
+    this.backends = backends;
+  }
+
+  /**
+   * Returns at once. The node sets itself up on its loops, ahead of any task given to them later.
+   */
+  public static Node start(NodeSpec spec, Storage storage, RaftNode raft, List<Lane> lanes) {
+    var home = lanes.getFirst();
+    var catalog =
+        new Catalog(
+            home.loop(),
+            home.peers(),
+            spec.founders().stream().map(Founder::asMember).toList(),
+            spec.shards());
+    var index = QueueIndex.of(catalog);
+    var posts =
+        Post.connect(
+            lanes.stream().map(Lane::loop).toList(), lanes.stream().map(Lane::peers).toList());
+    long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / lanes.size();
+    long cacheBytes = spec.memoryBytes() / CACHES_DIVISOR / spec.shardsPerNode();
+
+    var hosts = new ArrayList<LaneHost>();
+    var directories = new ArrayList<LaneDirectory>();
+    for (var post : posts) {
+      var router = new Router(post, catalog.topology(), heldBytes);
+      post.loop().execute(router::start);
+      hosts.add(new LaneHost(post, router, raft, catalog, cacheBytes));
+      directories.add(new LaneDirectory(post.loop(), catalog, index, router));
+    }
+    var hosting = new Hosting(spec.id(), catalog, hosts);
+    var control = new Control(home.loop(), home.peers(), hosting, spec.cpuMillis());
+    home.loop()
+        .execute(() -> {
+          catalog.start(storage);
+          hosting.start(storage);
+          control.start();
+          directories.getFirst().startReconciler();
+        });
+
+    var backends = new ArrayList<Backend>();
+    for (var directory : directories) {
+      var loop = lanes.get(backends.size()).loop();
+      backends.add(
+          new Backend(loop, directory.queues(), directory, new LaneAdmin(loop, catalog, control)));
+    }
+    return new Node(catalog, hosting, backends);
+  }
+
+  /** To be used on that lane's loop. */
+  public Backend backend(int lane) {
+    return backends.get(lane);
+  }
+
+  /** Where to dial that node, if this one knows of it. */
+  public @Nullable String peerAddress(int node) {
+    return catalog.topology().peerAddress(node);
+  }
+
+  /**
+   * Prepares for a stop: the node turns unready and passes its leads on, for a few seconds at most.
+   * It goes on serving calls. {@code done} runs on the first loop.
+   */
+  public void handOver(Runnable done) {
+    hosting.handOver(done);
+  }
+
+  /** The replicas of shards that run here now. */
+  public List<LocalShard> shards() {
+    return hosting.shards();
+  }
+
+  /** This node's member of each Raft group, by the numbers of {@code Groups}. */
+  public Map<Integer, Replica<?>> replicas() {
+    return hosting.replicas();
+  }
+}

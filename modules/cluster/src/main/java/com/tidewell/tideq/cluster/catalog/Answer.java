@@ -1,0 +1,52 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.cluster.placement.Member;
+import java.util.List;
+
+/** What a node hears back from the catalog. */
+sealed interface Answer extends Encodable {
+  /**
+   * A quorum has confirmed the revision. {@code written} is true if it is that of the asker's
+   * write.
+   */
+  record Confirmed(long revision, boolean written) implements Answer {}
+
+  /**
+   * The keys whose latest change lies after {@code since} and not after {@code through}.
+   *
+   * @param reloadAt 0, or the revision at which a reload of everything began
+   * @param complete whether nothing newer was left out. Only then is the copy whole as of {@code
+   *     through}: a page lacks the keys that were changed again after it.
+   */
+  record Changes(long since, long reloadAt, long through, boolean complete, List<Entry> entries)
+      implements Answer {}
+
+  /** This node cannot help now. These run the catalog, as far as it knows. */
+  record Elsewhere(List<Member> replicas) implements Answer {}
+
+  @Override
+  default void encode(Encoder out) {
+    switch (this) {
+      case Confirmed confirmed -> out.u8(1).number(confirmed.revision).bool(confirmed.written);
+      case Changes changes -> {
+        out.u8(2).number(changes.since).number(changes.reloadAt).number(changes.through);
+        out.bool(changes.complete).list(changes.entries);
+      }
+      case Elsewhere elsewhere -> out.u8(3).list(elsewhere.replicas);
+    }
+  }
+
+  static Answer decode(Decoder in) {
+    return switch (in.u8()) {
+      case 1 -> new Confirmed(in.number(), in.bool());
+      case 2 ->
+          new Changes(in.number(), in.number(), in.number(), in.bool(), in.list(Entry::decode));
+      case 3 -> new Elsewhere(in.list(Member::decode));
+      default -> throw new MalformedException("unknown catalog answer");
+    };
+  }
+}

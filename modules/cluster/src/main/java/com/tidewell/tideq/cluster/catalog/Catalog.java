@@ -1,0 +1,224 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Member;
+import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.raft.GroupHost;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's access to the catalog. Reads go to {@link #tables}. {@link #sync} and {@link #write} may
+ * be called from any loop; they try until their job is over, and go on with it on its own loop.
+ */
+public final class Catalog {
+  private static final long ANSWER_MILLIS = 1_500;
+
+  /** A job that goes on when the copy has reached a revision, or sooner if it shows enough. */
+  private static final class Waiter {
+    final Job<?> job;
+    final BooleanSupplier enough;
+    final Consumer<Boolean> next;
+    long revision = Long.MAX_VALUE;
+
+    Waiter(Job<?> job, BooleanSupplier enough, Consumer<Boolean> next) {
+      this.job = job;
+      this.enough = enough;
+      this.next = next;
+    }
+  }
+
+  private final Loop home;
+  private final Tables tables = new Tables();
+  private final Topology topology;
+  private final Exchange exchange;
+  private final Contact contact;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final long restMillis;
+  private volatile @Nullable Feed feed;
+  private @Nullable CatalogCopy copy;
+  private @Nullable CatalogServer server;
+  private boolean barrierOpen;
+  private long wantedRevision;
+
+  public Catalog(Loop home, Peers peers, List<Member> founders, int shards) {
+    this.home = home;
+    topology = new Topology(founders, shards, tables);
+    exchange = new Exchange(home, peers, Ports.CATALOG);
+    contact = new Contact(peers.self(), home, exchange, topology, () -> feed().restart());
+    restMillis = Math.max(5, founders.size() / 2);
+  }
+
+  /** Loads the copy, and keeps it current from then on. Call it first, on the home loop. */
+  public void start(Storage storage) {
+    copy = new CatalogCopy(storage, home, tables);
+    copy.load();
+    feed = new Feed(home, contact, copy, restMillis, () -> wantedRevision, this::wake);
+    exchange.serve(Contact.METHOD, this::handle);
+    exchange.start();
+    feed().poll();
+  }
+
+  public Tables tables() {
+    return tables;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  /**
+   * The tables show every write up to this revision. Read it before them, to base a write on them.
+   */
+  public long revision() {
+    var running = feed;
+    return running == null ? 0 : Math.max(0, running.revision());
+  }
+
+  /** Goes on once the tables show every write that was acknowledged before this call. */
+  public void sync(Job<?> job, Runnable next) {
+    syncUnless(job, () -> false, _ -> next.run());
+  }
+
+  /**
+   * Like {@link #sync}, but goes on early, with false, once the tables show enough. That needs no
+   * majority.
+   */
+  public void syncUnless(Job<?> job, BooleanSupplier enough, Consumer<Boolean> next) {
+    home.execute(() -> {
+      if (enough.getAsBoolean()) {
+        job.resume(() -> next.accept(false));
+        return;
+      }
+      waiters.add(new Waiter(job, enough, next));
+      if (!barrierOpen) barrier();
+    });
+  }
+
+  /**
+   * Makes the edits atomically, if none of their keys has changed since {@code asOf}, and goes on
+   * once the tables show the outcome. It gives the write's revision, or 0 if a key had changed,
+   * which an earlier attempt at this very write may have done.
+   */
+  public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
+    home.execute(() -> submit(job, new Question.Write(asOf, edits), next));
+  }
+
+  /** Whether this node has a copy to serve from, however old. Call it on the home loop. */
+  public boolean hasCopy() {
+    return isInTouch() || !Invariant.present(copy, "the copy").isEmpty();
+  }
+
+  /** Whether a catalog replica has brought the copy level with itself since this node started. */
+  public boolean isInTouch() {
+    return feed().revision() >= 0;
+  }
+
+  /**
+   * Runs the task once all that the tables show would outlast a power cut. Call it on the home
+   * loop.
+   */
+  public void whenDurable(Runnable task) {
+    Invariant.present(copy, "the copy").whenDurable(task);
+  }
+
+  /** Runs a replica of the catalog here. Call it on the home loop. */
+  public Replica<?> host(GroupHost host) {
+    server = new CatalogServer(host, this::elsewhere);
+    server.start();
+    return server.replica();
+  }
+
+  public void stopHosting() {
+    server = null;
+  }
+
+  /** Whether this node leads the catalog. Only a hint. Call it on the home loop. */
+  public boolean isLeader() {
+    return server != null && server.replica().isLeader();
+  }
+
+  private void handle(int from, Question question, Consumer<Answer> answer) {
+    if (server == null) {
+      answer.accept(elsewhere());
+    } else {
+      server.handle(from, question, answer);
+    }
+  }
+
+  private Answer elsewhere() {
+    var replicas = new ArrayList<Member>();
+    for (int node : topology.placement(Groups.CATALOG_SHARD).replicas()) {
+      var member = topology.member(node);
+      if (member != null) replicas.add(member);
+    }
+    return new Answer.Elsewhere(replicas);
+  }
+
+  /** One barrier at a time serves all who were waiting when it was sent. */
+  private void barrier() {
+    waiters.removeIf(waiter -> waiter.job.isOver());
+    var batch = waiters.stream().filter(waiter -> waiter.revision == Long.MAX_VALUE).toList();
+    barrierOpen = !batch.isEmpty();
+    if (!barrierOpen) return;
+    contact.ask(
+        new Question.Barrier(),
+        ANSWER_MILLIS,
+        answer -> {
+          awaitRevision(batch, ((Answer.Confirmed) answer).revision());
+          barrier();
+        },
+        this::barrier);
+  }
+
+  private void submit(Job<?> job, Question.Write write, LongConsumer next) {
+    if (job.isOver()) return;
+    contact.ask(
+        write,
+        ANSWER_MILLIS,
+        answer -> {
+          var outcome = (Answer.Confirmed) answer;
+          var waiter =
+              new Waiter(
+                  job, () -> false, _ -> next.accept(outcome.written() ? outcome.revision() : 0));
+          waiters.add(waiter);
+          awaitRevision(List.of(waiter), outcome.revision());
+        },
+        () -> submit(job, write, next));
+  }
+
+  private void awaitRevision(List<Waiter> batch, long revision) {
+    batch.forEach(waiter -> waiter.revision = revision);
+    wantedRevision = Math.max(wantedRevision, revision);
+    if (feed().revision() >= revision) {
+      wake();
+    } else {
+      feed().hurry();
+    }
+  }
+
+  private void wake() {
+    long revision = feed().revision();
+    waiters.removeIf(waiter -> {
+      boolean current = waiter.revision <= revision;
+      if (!current && !waiter.enough.getAsBoolean()) return waiter.job.isOver();
+      waiter.job.resume(() -> waiter.next.accept(current));
+      return true;
+    });
+  }
+
+  private Feed feed() {
+    return Invariant.present(feed, "the feed");
+  }
+}

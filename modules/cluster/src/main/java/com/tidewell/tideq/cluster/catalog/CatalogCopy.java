@@ -1,0 +1,117 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.Pages;
+import com.tidewell.tideq.storage.Storage;
+import java.util.ArrayList;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Keeps this node's copy of the catalog in its tables and on its disk, where it outlasts a restart
+ * while the catalog has no majority. Each page of changes goes to the node's log as it arrives.
+ */
+final class CatalogCopy {
+  private static final int GROUP = -2;
+  private static final int ENTRIES_TABLE = 16;
+  private static final int POSITION_TABLE = 17;
+  private static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
+
+  private final Tables tables;
+  private final GroupStorage storage;
+  private final Pages entries;
+  private final Pages position;
+
+  /** Every change up to this revision is on disk. A reload moves it only when it ends. */
+  private long saved;
+
+  /** Where the next page starts. */
+  private long cursor;
+
+  private long reloadAt;
+
+  /** During a reload, the keys that it has not brought yet. They stay readable until it ends. */
+  private final SortedSet<Bytes> unseen = new TreeSet<>();
+
+  CatalogCopy(Storage nodeStorage, Loop loop, Tables tables) {
+    this.tables = tables;
+    storage = nodeStorage.attach(GROUP, loop);
+    entries = storage.pages(ENTRIES_TABLE);
+    position = storage.pages(POSITION_TABLE);
+  }
+
+  void load() {
+    var stored = position.get(POSITION_KEY);
+    saved = stored == null ? 0 : new Decoder(stored).number();
+    entries.scanFrom(
+        Bytes.EMPTY,
+        (_, value) -> {
+          tables.show(Entry.decode(new Decoder(value)));
+          return true;
+        });
+    storage.replay((_, record) -> {
+      var changes = (Answer.Changes) Answer.decode(new Decoder(record.body()));
+      // After a gap left by damage, the rest is fetched again.
+      if (changes.since() == saved) apply(changes);
+    });
+    cursor = saved;
+  }
+
+  boolean isEmpty() {
+    return saved == 0;
+  }
+
+  Question.Poll nextPoll(boolean park) {
+    return new Question.Poll(cursor, reloadAt, park);
+  }
+
+  /** Takes the answer to the latest poll. */
+  void take(Answer.Changes page) {
+    if (page.since() == 0 && page.reloadAt() != 0) beginReload(page.reloadAt());
+    var changed = new ArrayList<>(page.entries());
+    page.entries().forEach(entry -> unseen.remove(entry.key()));
+    if (page.complete()) {
+      unseen.forEach(key -> changed.add(new Entry(key, page.through(), Bytes.EMPTY)));
+      unseen.clear();
+      reloadAt = 0;
+    }
+    cursor = page.through();
+    if (changed.isEmpty() && cursor == saved) return;
+    var record =
+        new Answer.Changes(saved, 0, reloadAt == 0 ? cursor : saved, page.complete(), changed);
+    storage.append(Bytes.EMPTY, record.toBytes());
+    apply(record);
+  }
+
+  /** Runs the task once all that the tables show would be there after a power cut. */
+  void whenDurable(Runnable task) {
+    storage.whenSynced(task);
+  }
+
+  private void beginReload(long revision) {
+    reloadAt = revision;
+    entries.scanFrom(
+        Bytes.EMPTY,
+        (key, _) -> {
+          unseen.add(key);
+          return true;
+        });
+  }
+
+  private void apply(Answer.Changes changes) {
+    for (var entry : changes.entries()) {
+      if (entry.isRemoval()) {
+        entries.delete(entry.key());
+      } else {
+        entries.put(entry.key(), entry.toBytes());
+      }
+      tables.show(entry);
+    }
+    saved = changes.through();
+    position.put(POSITION_KEY, new Encoder(10).number(saved).toBytes());
+  }
+}

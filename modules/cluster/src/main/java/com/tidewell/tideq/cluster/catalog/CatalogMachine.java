@@ -1,0 +1,134 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.Pages;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's replicated state: keys and values, each with the revision of its last change.
+ *
+ * <p>A removed key leaves a marker, which tells copies and late writers of the removal. Only the
+ * newest markers are kept; whoever is older than the {@code horizon} must start afresh.
+ */
+final class CatalogMachine implements StateMachine<Answer.Confirmed> {
+  static final int KEPT_REMOVALS = 10_000;
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /** Below every key, since tables are numbered from 1. */
+  private static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
+
+  private static final Comparator<Entry> BY_REVISION =
+      Comparator.comparingLong(Entry::revision).thenComparing(Entry::key);
+
+  private final Map<Bytes, Entry> byKey = new HashMap<>();
+  private final TreeSet<Entry> byRevision = new TreeSet<>(BY_REVISION);
+  private final TreeSet<Entry> removals = new TreeSet<>(BY_REVISION);
+  private @Nullable Pages pages;
+  private long revision;
+
+  /** No removal after this revision has been forgotten. */
+  private long horizon;
+
+  long revision() {
+    return revision;
+  }
+
+  @Override
+  public void load(Pages from) {
+    pages = from;
+    byKey.clear();
+    byRevision.clear();
+    removals.clear();
+    revision = 0;
+    horizon = 0;
+    from.scanFrom(
+        Bytes.EMPTY,
+        (key, value) -> {
+          var in = new Decoder(value);
+          if (key.equals(POSITION_KEY)) {
+            revision = in.number();
+            horizon = in.number();
+          } else {
+            remember(Entry.decode(in));
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public Answer.Confirmed apply(long index, long timeMillis, Bytes command, Location location) {
+    var write = (Question.Write) Question.decode(new Decoder(command));
+    if (write.edits().stream().anyMatch(edit -> changedAt(edit.key()) > write.asOf())) {
+      return new Answer.Confirmed(revision, false);
+    }
+    revision++;
+    for (var edit : write.edits()) {
+      var entry = new Entry(edit.key(), revision, edit.value());
+      remember(entry);
+      pages().put(entry.key(), entry.toBytes());
+    }
+    while (removals.size() > KEPT_REMOVALS) forget(removals.removeFirst());
+    return new Answer.Confirmed(revision, true);
+  }
+
+  @Override
+  public void save() {
+    pages().put(POSITION_KEY, new Encoder(20).number(revision).number(horizon).toBytes());
+  }
+
+  /**
+   * The next page for a copy, or the first of a reload if the copy has fallen behind the horizon.
+   */
+  Answer.Changes changes(Question.Poll poll) {
+    boolean lost = Math.max(poll.since(), poll.reloadAt()) < horizon;
+    long since = lost ? 0 : poll.since();
+    long reloadAt = lost ? revision : poll.reloadAt();
+    var page = new ArrayList<Entry>();
+    long bytes = 0;
+    for (var entry : byRevision.tailSet(new Entry(Bytes.EMPTY, since + 1, Bytes.EMPTY))) {
+      if (bytes > PAGE_BYTES && entry.revision() != page.getLast().revision()) {
+        return new Answer.Changes(since, reloadAt, page.getLast().revision(), false, page);
+      }
+      page.add(entry);
+      bytes += entry.key().length() + entry.value().length();
+    }
+    return new Answer.Changes(since, reloadAt, revision, true, page);
+  }
+
+  /** The latest revision at which the key may have changed. */
+  private long changedAt(Bytes key) {
+    var entry = byKey.get(key);
+    return entry == null ? horizon : entry.revision();
+  }
+
+  private void remember(Entry entry) {
+    var before = byKey.put(entry.key(), entry);
+    if (before != null) {
+      byRevision.remove(before);
+      removals.remove(before);
+    }
+    byRevision.add(entry);
+    if (entry.isRemoval()) removals.add(entry);
+  }
+
+  private void forget(Entry removal) {
+    byKey.remove(removal.key());
+    byRevision.remove(removal);
+    pages().delete(removal.key());
+    horizon = Math.max(horizon, removal.revision());
+  }
+
+  private Pages pages() {
+    return Invariant.present(pages, "the catalog's pages");
+  }
+}

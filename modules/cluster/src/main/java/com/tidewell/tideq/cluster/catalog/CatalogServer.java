@@ -1,0 +1,99 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.raft.GroupHost;
+import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.raft.Replica;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** This node's replica of the catalog, and what it answers to other nodes. */
+final class CatalogServer {
+  /** How long a poll waits for a change, at most. */
+  static final long PARK_MILLIS = 5_000;
+
+  private record Parked(Question.Poll poll, Consumer<Answer> answer) {}
+
+  private final CatalogMachine machine = new CatalogMachine();
+  private final Replica<Answer.Confirmed> replica;
+  private final Loop loop;
+  private final Supplier<Answer> elsewhere;
+
+  /** At most one for each node. */
+  private final Map<Integer, Parked> parked = new LinkedHashMap<>();
+
+  private long announcedRevision;
+
+  CatalogServer(GroupHost host, Supplier<Answer> elsewhere) {
+    this.loop = host.loop();
+    this.elsewhere = elsewhere;
+    this.replica = host.start(machine);
+  }
+
+  void start() {
+    replica.onApplied(this::announce);
+  }
+
+  Replica<?> replica() {
+    return replica;
+  }
+
+  void handle(int from, Question question, Consumer<Answer> answer) {
+    switch (question) {
+      case Question.Barrier _ ->
+          replica.barrier(passed ->
+              answer.accept(
+                  passed ? new Answer.Confirmed(machine.revision(), false) : elsewhere.get()));
+      case Question.Write write ->
+          replica.submit(
+              List.of(write.toBytes()),
+              Replica.NO_DEADLINE,
+              outcomes ->
+                  answer.accept(
+                      outcomes.getFirst()
+                              instanceof Proposal.Applied<Answer.Confirmed>(var confirmed)
+                          ? confirmed
+                          : elsewhere.get()));
+      case Question.Poll poll -> poll(from, new Parked(poll, answer));
+    }
+  }
+
+  private void poll(int from, Parked asked) {
+    if (!asked.poll.park() || hasNews(asked.poll)) {
+      answer(asked);
+      return;
+    }
+    parked.put(from, asked);
+    loop.schedule(
+        PARK_MILLIS,
+        () -> {
+          if (parked.remove(from, asked)) answer(asked);
+        });
+  }
+
+  private void announce() {
+    if (machine.revision() == announcedRevision) return;
+    announcedRevision = machine.revision();
+    for (var each = parked.values().iterator(); each.hasNext(); ) {
+      var asked = each.next();
+      if (!hasNews(asked.poll)) continue;
+      each.remove();
+      answer(asked);
+    }
+  }
+
+  private boolean hasNews(Question.Poll poll) {
+    return machine.revision() > poll.since() && machine.revision() >= poll.reloadAt();
+  }
+
+  /** Without a leader, "nothing new" may only mean that this replica is cut off. */
+  private void answer(Parked asked) {
+    boolean level =
+        machine.revision() == asked.poll.since() && machine.revision() >= asked.poll.reloadAt();
+    boolean useful = hasNews(asked.poll) || (level && replica.leader() != 0);
+    asked.answer.accept(useful ? machine.changes(asked.poll) : elsewhere.get());
+  }
+}

@@ -1,0 +1,106 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Member;
+import com.tidewell.tideq.cluster.rpc.Exchange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The catalog replica that this node talks to. Any will do, since followers pass writes and
+ * barriers on to their leader; so a node keeps one for as long as it answers, and the load spreads.
+ */
+final class Contact {
+  static final Exchange.Method<Question, Answer> METHOD =
+      new Exchange.Method<>(1, Question::decode, Answer::decode);
+
+  private static final long RETRY_MILLIS = 50;
+
+  private final int self;
+  private final Loop loop;
+  private final Exchange exchange;
+  private final Topology topology;
+  private final Runnable onChange;
+  private final ArrayDeque<Integer> untried = new ArrayDeque<>();
+
+  /** Who has been tried since one last answered. */
+  private final Set<Integer> tried = new HashSet<>();
+
+  private int node;
+
+  Contact(int self, Loop loop, Exchange exchange, Topology topology, Runnable onChange) {
+    this.self = self;
+    this.loop = loop;
+    this.exchange = exchange;
+    this.topology = topology;
+    this.onChange = onChange;
+  }
+
+  /**
+   * If this one does not help, another becomes the contact, and {@code failed} runs a little later.
+   */
+  void ask(Question question, long timeoutMillis, Consumer<Answer> answered, Runnable failed) {
+    if (node == 0) node = next();
+    int asked = node;
+    exchange.ask(
+        asked,
+        METHOD,
+        question,
+        timeoutMillis,
+        answer -> {
+          if (answer == null || answer instanceof Answer.Elsewhere) {
+            if (answer instanceof Answer.Elsewhere(var replicas)) hearOf(replicas);
+            loop.schedule(
+                RETRY_MILLIS,
+                () -> {
+                  leave(asked);
+                  failed.run();
+                });
+          } else {
+            untried.clear();
+            tried.clear();
+            answered.accept(answer);
+          }
+        });
+  }
+
+  private void hearOf(List<Member> replicas) {
+    for (var replica : replicas) {
+      topology.hearOf(replica);
+      if (!tried.contains(replica.id()) && !untried.contains(replica.id()))
+        untried.addFirst(replica.id());
+    }
+  }
+
+  private void leave(int failed) {
+    if (node != failed) return;
+    tried.add(failed);
+    node = next();
+    onChange.run();
+  }
+
+  /**
+   * The replicas in turn, and then some other node, in case the catalog has moved without this one
+   * hearing of it.
+   */
+  private int next() {
+    if (untried.isEmpty()) {
+      var replicas = new ArrayList<>(topology.placement(Groups.CATALOG_SHARD).replicas());
+      Collections.rotate(replicas, replicas.contains(self) ? -replicas.indexOf(self) : self);
+      var members = topology.members();
+      replicas.add(members.get(loop.random().nextInt(members.size())).id());
+      if (tried.containsAll(replicas.subList(0, replicas.size() - 1))) tried.clear();
+      replicas.stream()
+          .filter(replica -> !tried.contains(replica))
+          .distinct()
+          .forEach(untried::add);
+    }
+    return untried.remove();
+  }
+}

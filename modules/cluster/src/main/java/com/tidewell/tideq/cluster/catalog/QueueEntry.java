@@ -1,0 +1,64 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import java.util.List;
+
+/**
+ * A queue, and how far its latest change has come.
+ *
+ * <p>The revision of the write that begins a change becomes the queue's version, and the subject of
+ * a new part. Revisions never repeat, so neither do those, and no counter is contended for.
+ */
+public record QueueEntry(Phase phase, Queue queue) implements Encodable {
+  /** Written for a version or a subject that is to be the revision of the write. */
+  public static final long THIS_REVISION = 0;
+
+  /** Whether the queue's shards have been told. */
+  public enum Phase {
+    /** They may not have this version yet. */
+    CONFIGURING,
+    SETTLED,
+    /** They may still hold the queue. */
+    DELETING
+  }
+
+  /** The entry that begins a change. */
+  public static QueueEntry begin(Phase phase, Queue queue) {
+    return new QueueEntry(phase, with(queue, THIS_REVISION, queue.parts()));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.choice(phase).value(queue);
+  }
+
+  static QueueEntry decode(Decoder in, long revision) {
+    var phase = in.choice(Phase.values());
+    var queue = Queue.decode(in);
+    return new QueueEntry(phase, queue.version() == THIS_REVISION ? at(revision, queue) : queue);
+  }
+
+  /** What the queue becomes when a change to it begins at that revision. */
+  public static Queue at(long revision, Queue queue) {
+    var parts =
+        queue.parts().stream()
+            .map(part -> part.subject() == THIS_REVISION ? new Part(part.shard(), revision) : part)
+            .toList();
+    return with(queue, revision, parts);
+  }
+
+  private static Queue with(Queue queue, long version, List<Part> parts) {
+    return new Queue(
+        queue.account(),
+        queue.name(),
+        version,
+        parts,
+        queue.settings(),
+        queue.createdSeconds(),
+        queue.modifiedSeconds());
+  }
+}

@@ -1,0 +1,50 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.catalog.Table.Codec;
+import com.tidewell.tideq.cluster.placement.Member;
+import com.tidewell.tideq.cluster.placement.Placement;
+import java.util.List;
+
+/**
+ * All that the catalog holds. A table's number is the first byte of its keys, and never changes.
+ */
+public final class Tables {
+  private static final Codec<String> TEXT = new Codec<>(Encoder::text, Decoder::text);
+  private static final Codec<Long> NUMBER = new Codec<>(Encoder::number, Decoder::number);
+  private static final Codec<Integer> ID =
+      new Codec<>((out, id) -> out.signed(id), in -> Math.toIntExact(in.signed()));
+
+  /** Each tenant's account, by the tenant's name. */
+  public final Table<String, Long> tenants = new Table<>(1, TEXT, NUMBER);
+
+  /** Each account's tenant, which keeps two tenants from sharing an account. */
+  public final Table<Long, String> accounts = new Table<>(2, NUMBER, TEXT);
+
+  public final Table<String, AccessKey> keys =
+      new Table<>(3, TEXT, new Codec<>(Encoder::value, AccessKey::decode));
+
+  public final Table<QueueName, QueueEntry> queues =
+      new Table<>(
+          4, new Codec<>(Encoder::value, QueueName::decode), Encoder::value, QueueEntry::decode);
+
+  /** The nodes that joined later, and the founders whose role has changed. */
+  public final Table<Integer, Member> members =
+      new Table<>(5, ID, new Codec<>(Encoder::value, Member::decode));
+
+  /** The shards that have ever left their first placement. An entry is never removed. */
+  public final Table<Integer, Placement> placements =
+      new Table<>(6, ID, new Codec<>(Encoder::value, Placement::decode));
+
+  private final List<Table<?, ?>> all =
+      List.of(tenants, accounts, keys, queues, members, placements);
+
+  /** An entry of a table that only a newer build knows is skipped. */
+  void show(Entry entry) {
+    for (var table : all) {
+      if (table.holds(entry)) table.show(entry);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.cluster.placement.FirstPlacement;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Member;
+import com.tidewell.tideq.cluster.placement.Placement;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes and the placement as this node knows them: the founding ones, under the catalog's
+ * changes. Any thread may read it.
+ */
+public final class Topology {
+  private final SortedMap<Integer, Member> founders = new TreeMap<>();
+  private final List<Placement> first;
+  private final Tables tables;
+
+  /**
+   * Catalog replicas that other nodes have named, for a node whose copy is too old to know them.
+   */
+  private final Map<Integer, Member> hearsay = new ConcurrentHashMap<>();
+
+  Topology(List<Member> founders, int shards, Tables tables) {
+    founders.forEach(founder -> this.founders.put(founder.id(), founder));
+    this.first = FirstPlacement.of(founders, shards);
+    this.tables = tables;
+  }
+
+  public int shards() {
+    return first.size();
+  }
+
+  /** Every shard's number, after that which stands for the catalog. */
+  public IntStream catalogAndShards() {
+    return IntStream.range(Groups.CATALOG_SHARD, shards());
+  }
+
+  public Placement placement(int shard) {
+    var changed = tables.placements.get(shard);
+    return changed != null ? changed : firstPlacement(shard);
+  }
+
+  public Placement firstPlacement(int shard) {
+    return first.get(shard == Groups.CATALOG_SHARD ? 0 : shard);
+  }
+
+  /** Removed nodes too. */
+  public @Nullable Member member(int node) {
+    var changed = tables.members.get(node);
+    return changed != null ? changed : founders.get(node);
+  }
+
+  /** By ID, without those that have been removed. */
+  public List<Member> members() {
+    var members = new TreeMap<>(founders);
+    members.putAll(tables.members.sorted());
+    return members.values().stream()
+        .filter(member -> member.role() != Member.Role.REMOVED)
+        .toList();
+  }
+
+  /**
+   * A founder's address is the one in this node's own settings, which may differ from node to node.
+   */
+  public @Nullable String peerAddress(int node) {
+    var member = founders.get(node);
+    if (member == null) member = tables.members.get(node);
+    if (member == null) member = hearsay.get(node);
+    return member == null ? null : member.peer();
+  }
+
+  void hearOf(Member member) {
+    hearsay.put(member.id(), member);
+  }
+}

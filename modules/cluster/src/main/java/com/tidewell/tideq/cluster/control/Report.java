@@ -1,0 +1,55 @@
+package com.tidewell.tideq.cluster.control;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.raft.ReplicaStatus;
+import java.util.List;
+
+/** What one node says of itself and of each of its replicas. */
+record Report(int node, long cpuMillis, List<Seen> groups) implements Encodable {
+  /** One replica's view of its group. */
+  record Seen(int node, int group, ReplicaStatus status) implements Encodable {
+    boolean leads() {
+      return status.leader() == node;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(node).number(group).number(status.leader()).number(status.term());
+      out.number(status.commitIndex()).number(status.appliedIndex()).bool(status.suspect());
+      out.list(
+          status.members(),
+          (to, member) ->
+              to.number(member.node())
+                  .bool(member.voter())
+                  .number(member.lagEntries())
+                  .bool(member.active())
+                  .bool(member.suspect()));
+    }
+
+    static Seen decode(Decoder in) {
+      return new Seen(
+          in.smallNumber(),
+          in.smallNumber(),
+          new ReplicaStatus(
+              in.smallNumber(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.bool(),
+              in.list(from ->
+                  new ReplicaStatus.Member(
+                      from.smallNumber(), from.bool(), from.number(), from.bool(), from.bool()))));
+    }
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(node).number(cpuMillis).list(groups);
+  }
+
+  static Report decode(Decoder in) {
+    return new Report(in.smallNumber(), in.number(), in.list(Seen::decode));
+  }
+}

@@ -1,0 +1,174 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries changes of queues through, from one loop. Every change has the same three steps:
+ *
+ * <ol>
+ *   <li>The catalog entry is written as pending. From here on the change will happen.
+ *   <li>The queue's shards commit it, and refuse older routes.
+ *   <li>The entry is settled or removed, and the caller is answered.
+ * </ol>
+ *
+ * <p>Anyone who meets a pending entry may do the last two, any number of times. A newer change may
+ * overwrite a pending one, because it is made from that one's settings.
+ */
+final class QueueChanges {
+  private final Loop loop;
+  private final Catalog catalog;
+  private final Table<QueueName, QueueEntry> queues;
+  private final Routes routes;
+  private final ShardPicker picker;
+
+  QueueChanges(Loop loop, Catalog catalog, Routes routes, ShardPicker picker) {
+    this.loop = loop;
+    this.catalog = catalog;
+    this.queues = catalog.tables().queues;
+    this.routes = routes;
+    this.picker = picker;
+  }
+
+  /**
+   * Creates the queue unless its name is taken.
+   *
+   * @param current whether the copy has been brought up to date since the call began
+   */
+  void create(Job<Queue> job, QueueName name, QueueSettings settings, boolean current) {
+    long asOf = catalog.revision();
+    var entry = queues.get(name);
+    Runnable again = () -> create(job, name, settings, true);
+    if (entry == null) {
+      picker.pick(
+          job,
+          shard -> {
+            long now = loop.wallMillis() / 1000;
+            var parts = List.of(new Part(shard, QueueEntry.THIS_REVISION));
+            var queue =
+                new Queue(
+                    name.account(),
+                    name.name(),
+                    QueueEntry.THIS_REVISION,
+                    parts,
+                    settings,
+                    now,
+                    now);
+            begin(job, asOf, QueueEntry.Phase.CONFIGURING, queue, _ -> again.run());
+          });
+    } else if (!current) {
+      catalog.sync(job, again);
+    } else if (entry.phase() == QueueEntry.Phase.SETTLED) {
+      job.succeed(entry.queue());
+    } else {
+      finish(job, entry, again);
+    }
+  }
+
+  /** The copy must have been brought up to date since the call began, as for {@link #delete}. */
+  void update(Job<Queue> job, QueueName name, UnaryOperator<QueueSettings> change) {
+    long asOf = catalog.revision();
+    var entry = queues.get(name);
+    if (entry == null || entry.phase() == QueueEntry.Phase.DELETING) {
+      finish(job, entry, () -> job.refuse(Refusal.NO_SUCH_QUEUE));
+      return;
+    }
+    var old = entry.queue();
+    QueueSettings settings;
+    try {
+      settings = change.apply(old.settings());
+    } catch (RuntimeException refused) {
+      job.fail(refused);
+      return;
+    }
+    var queue =
+        new Queue(
+            old.account(),
+            old.name(),
+            old.version(),
+            old.parts(),
+            settings,
+            old.createdSeconds(),
+            loop.wallMillis() / 1000);
+    begin(
+        job,
+        asOf,
+        QueueEntry.Phase.CONFIGURING,
+        queue,
+        revision -> {
+          var now = queues.get(name);
+          if (revision != 0) {
+            finish(job, now, () -> job.succeed(QueueEntry.at(revision, queue)));
+          } else if (now != null
+              && now.phase() != QueueEntry.Phase.DELETING
+              && now.queue().version() != old.version()
+              && now.queue().settings().equals(settings)) {
+            // A write whose answer was lost conflicts with itself. The change must not be made
+            // twice.
+            finish(job, now, () -> job.succeed(now.queue()));
+          } else {
+            update(job, name, change);
+          }
+        });
+  }
+
+  void delete(Job<Queue> job, QueueName name) {
+    var entry = queues.get(name);
+    if (entry == null) {
+      job.refuse(Refusal.NO_SUCH_QUEUE);
+    } else {
+      delete(job, entry.queue());
+    }
+  }
+
+  /** Leaves alone any queue that has taken the name since. */
+  private void delete(Job<Queue> job, Queue target) {
+    long asOf = catalog.revision();
+    var entry = queues.get(QueueName.of(target));
+    if (entry == null || Collections.disjoint(entry.queue().parts(), target.parts())) {
+      job.succeed(target);
+    } else if (entry.phase() == QueueEntry.Phase.DELETING) {
+      finish(job, entry, () -> delete(job, target));
+    } else {
+      begin(job, asOf, QueueEntry.Phase.DELETING, entry.queue(), _ -> delete(job, target));
+    }
+  }
+
+  /** Goes on once the entry's change, or one that has overwritten it, has been carried through. */
+  void finish(Job<?> job, @Nullable QueueEntry entry, Runnable next) {
+    if (entry == null || entry.phase() == QueueEntry.Phase.SETTLED) {
+      next.run();
+      return;
+    }
+    var queue = entry.queue();
+    var name = QueueName.of(queue);
+    var edit =
+        entry.phase() == QueueEntry.Phase.DELETING
+            ? queues.remove(name)
+            : queues.put(name, new QueueEntry(QueueEntry.Phase.SETTLED, queue));
+    routes.enact(
+        job,
+        entry,
+        () -> catalog.write(job, queue.version(), List.of(edit), _ -> next.run()),
+        () -> finish(job, queues.get(name), next));
+  }
+
+  private void begin(
+      Job<?> job, long asOf, QueueEntry.Phase phase, Queue queue, LongConsumer next) {
+    catalog.write(
+        job, asOf, List.of(queues.put(QueueName.of(queue), QueueEntry.begin(phase, queue))), next);
+  }
+}

@@ -1,0 +1,63 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
+
+/** What is worked out from the copy's queues, once for the whole node. Any thread may read it. */
+public final class QueueIndex {
+  private final Map<Long, Queue> bySubject = new ConcurrentHashMap<>();
+  private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
+  private final AtomicIntegerArray partsByShard;
+
+  private QueueIndex(int shards) {
+    partsByShard = new AtomicIntegerArray(shards);
+  }
+
+  /** Call it before the catalog starts. */
+  public static QueueIndex of(Catalog catalog) {
+    var index = new QueueIndex(catalog.topology().shards());
+    catalog.tables().queues.listen(index::changed);
+    return index;
+  }
+
+  @Nullable Queue withSubject(long subject) {
+    return bySubject.get(subject);
+  }
+
+  int partsOn(int shard) {
+    return partsByShard.get(shard);
+  }
+
+  Collection<QueueEntry> pending() {
+    return pending.values();
+  }
+
+  private void changed(QueueName name, @Nullable QueueEntry before, @Nullable QueueEntry after) {
+    if (after != null) {
+      for (var part : after.queue().parts()) {
+        bySubject.put(part.subject(), after.queue());
+        partsByShard.incrementAndGet(part.shard());
+      }
+    }
+    if (before != null) {
+      for (var part : before.queue().parts()) {
+        if (after == null || !after.queue().parts().contains(part))
+          bySubject.remove(part.subject());
+        partsByShard.decrementAndGet(part.shard());
+      }
+    }
+    if (after == null || after.phase() == QueueEntry.Phase.SETTLED) {
+      pending.remove(name);
+    } else {
+      pending.put(name, after);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.rpc.Gather;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives routes that their shards know of, from one loop, and mends those that they refuse. */
+final class Routes {
+  private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+  private static final int REMEMBERED_VERSIONS = 1024;
+
+  private final Catalog catalog;
+  private final Table<QueueName, QueueEntry> queues;
+  private final Router router;
+
+  /** Who waits for each version that is on its way to its shards. A busy queue has many. */
+  private final Map<Long, List<Consumer<Reply>>> enacting = new HashMap<>();
+
+  /** Versions that their shards have, though the catalog may lack the majority to say so. */
+  private final LinkedHashSet<Long> enacted = new LinkedHashSet<>();
+
+  Routes(Catalog catalog, Router router) {
+    this.catalog = catalog;
+    this.queues = catalog.tables().queues;
+    this.router = router;
+  }
+
+  /** The route, if it can be used without asking anyone. */
+  @Nullable Queue known(QueueName name) {
+    var entry = queues.get(name);
+    if (entry == null) return null;
+    return switch (entry.phase()) {
+      case SETTLED -> entry.queue();
+      case CONFIGURING -> enacted.contains(entry.queue().version()) ? entry.queue() : null;
+      case DELETING -> null;
+    };
+  }
+
+  /**
+   * Finds the route, or has a quorum confirm that there is none.
+   *
+   * @param current whether the copy has been brought up to date since the call began
+   */
+  void find(Job<Queue> job, QueueName name, boolean current) {
+    var entry = queues.get(name);
+    Runnable again = () -> find(job, name, current);
+    if (entry != null && entry.phase() != QueueEntry.Phase.DELETING) {
+      enact(job, entry, () -> job.succeed(entry.queue()), again);
+    } else if (!current) {
+      catalog.syncUnless(job, () -> isLive(queues.get(name)), synced -> find(job, name, synced));
+    } else if (entry == null) {
+      job.refuse(Refusal.NO_SUCH_QUEUE);
+    } else {
+      enact(job, entry, () -> job.refuse(Refusal.NO_SUCH_QUEUE), again);
+    }
+  }
+
+  /**
+   * Has the queue's shards commit the entry's change.
+   *
+   * @param superseded runs instead, once the copy shows a later change
+   */
+  void enact(Job<?> job, QueueEntry entry, Runnable next, Runnable superseded) {
+    long version = entry.queue().version();
+    if (entry.phase() == QueueEntry.Phase.SETTLED || enacted.contains(version)) {
+      next.run();
+      return;
+    }
+    boolean first = !enacting.containsKey(version);
+    enacting
+        .computeIfAbsent(version, _ -> new ArrayList<>())
+        .add(reply ->
+            job.resume(() -> {
+              switch (reply) {
+                case Reply.Refused(var refusal) when refusal == Refusal.STALE_ROUTE ->
+                    awaitNewer(
+                        job, entry.queue(), superseded, () -> job.refuse(Refusal.UNAVAILABLE));
+                case Reply.Refused(var refusal) when refusal == Refusal.UNAVAILABLE ->
+                    enact(job, entry, next, superseded);
+                case Reply.Refused(var refusal) -> job.refuse(refusal);
+                default -> next.run();
+              }
+            }));
+    if (first) tellShards(entry);
+  }
+
+  /** Goes on once the copy no longer gives this route, which a shard has refused. */
+  void refresh(Job<?> job, Queue stale, Runnable next) {
+    awaitNewer(
+        job,
+        stale,
+        next,
+        () -> {
+          // Only an accepted loss of data leaves a shard and the catalog at odds. A new version
+          // ends that.
+          LOG.warn(
+              "A shard refuses the current route to queue {}; configuring it again", stale.name());
+          var name = QueueName.of(stale);
+          long asOf = catalog.revision();
+          if (isNewer(stale)) {
+            next.run();
+          } else {
+            catalog.write(
+                job,
+                asOf,
+                List.of(queues.put(name, QueueEntry.begin(QueueEntry.Phase.CONFIGURING, stale))),
+                _ -> next.run());
+          }
+        });
+  }
+
+  private void awaitNewer(Job<?> job, Queue stale, Runnable next, Runnable thereIsNone) {
+    catalog.syncUnless(job, () -> isNewer(stale), _ -> (isNewer(stale) ? next : thereIsNone).run());
+  }
+
+  private boolean isNewer(Queue than) {
+    var entry = queues.get(QueueName.of(than));
+    return entry == null || entry.queue().version() != than.version();
+  }
+
+  private void tellShards(QueueEntry entry) {
+    var queue = entry.queue();
+    Call<?> call = isLive(entry) ? new Call.Configure(queue.settings().rules()) : new Call.Drop();
+    Gather.<Part, Reply>all(
+        queue.parts(),
+        (part, done) -> router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, done),
+        replies -> {
+          var worst = replies.stream().filter(Reply.Refused.class::isInstance).findFirst();
+          if (worst.isEmpty()) enacted.add(queue.version());
+          if (enacted.size() > REMEMBERED_VERSIONS) enacted.removeFirst();
+          Invariant.present(enacting.remove(queue.version()), "who waits")
+              .forEach(waiter -> waiter.accept(worst.orElse(replies.getFirst())));
+        });
+  }
+
+  private static boolean isLive(@Nullable QueueEntry entry) {
+    return entry != null && entry.phase() != QueueEntry.Phase.DELETING;
+  }
+}

@@ -1,0 +1,79 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the shard for a new queue, from one loop: the emptiest of a few, if it is serving. Always
+ * taking the emptiest of all would send every creation under way to the same one.
+ */
+final class ShardPicker {
+  private static final int CHOICES = 4;
+  private static final long SERVED_MILLIS = 500;
+  private static final long TRIAL_MILLIS = 400;
+  private static final long AVOID_MILLIS = 3_000;
+
+  private final Loop loop;
+  private final Router router;
+  private final QueueIndex index;
+  private final int shards;
+
+  /** When each shard last failed a trial. */
+  private final Map<Integer, Long> failedMillis = new HashMap<>();
+
+  ShardPicker(Loop loop, Router router, QueueIndex index, int shards) {
+    this.loop = loop;
+    this.router = router;
+    this.index = index;
+    this.shards = shards;
+  }
+
+  void pick(Job<?> job, IntConsumer next) {
+    int shard = candidate();
+    if (router.hasServed(shard, SERVED_MILLIS)) {
+      next.accept(shard);
+      return;
+    }
+    // No queue has subject 0, but only a shard with a majority can say so.
+    router.call(
+        new Part(shard, 0),
+        Request.ANY_VERSION,
+        new Call.Check(),
+        TRIAL_MILLIS,
+        reply ->
+            job.resume(() -> {
+              switch (reply) {
+                case Reply.Refused(var refusal) when refusal == Refusal.OVERLOADED ->
+                    job.refuse(refusal);
+                case Reply.Refused(var refusal) when refusal == Refusal.UNAVAILABLE -> {
+                  failedMillis.put(shard, loop.nowMillis());
+                  pick(job, next);
+                }
+                default -> next.accept(shard);
+              }
+            }));
+  }
+
+  private int candidate() {
+    failedMillis.values().removeIf(millis -> loop.nowMillis() - millis > AVOID_MILLIS);
+    int start = loop.random().nextInt(shards);
+    return IntStream.range(0, shards)
+        .map(step -> (start + step) % shards)
+        .filter(shard -> !failedMillis.containsKey(shard))
+        .limit(CHOICES)
+        .boxed()
+        .min(Comparator.comparingInt(index::partsOn))
+        .orElse(start);
+  }
+}

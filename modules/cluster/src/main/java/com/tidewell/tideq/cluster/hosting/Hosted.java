@@ -1,0 +1,93 @@
+package com.tidewell.tideq.cluster.hosting;
+
+import com.tidewell.tideq.raft.Replica;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replicas of one shard's groups, or its replica of the catalog. It belongs to their
+ * loop.
+ */
+final class Hosted {
+  /** How long a group may lack a leader before it no longer keeps the node from being ready. */
+  private static final long LEADERLESS_MILLIS = 10_000;
+
+  /** By group. */
+  final SortedMap<Integer, Replica<?>> replicas;
+
+  /** Null for the catalog. */
+  final @Nullable LocalShard local;
+
+  private final int self;
+  private final @Nullable Steering steering;
+  private final Runnable stopAndDrop;
+  private final Set<Integer> confirmed = new HashSet<>();
+  private int openBarriers;
+  private long ledMillis;
+  private volatile boolean caughtUp;
+  private volatile boolean leaderless;
+
+  Hosted(
+      int self,
+      SortedMap<Integer, Replica<?>> replicas,
+      @Nullable LocalShard local,
+      Runnable stopAndDrop,
+      long nowMillis) {
+    this.self = self;
+    this.replicas = replicas;
+    this.local = local;
+    this.stopAndDrop = stopAndDrop;
+    steering =
+        local == null
+            ? null
+            : new Steering(self, local.stream().replica(), local.state().replica());
+    ledMillis = nowMillis;
+  }
+
+  /** Whether each replica has passed a barrier since it started. Safe for any thread. */
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  /** Safe for any thread. */
+  boolean isLeaderless() {
+    return leaderless;
+  }
+
+  void tick(int preferred, long now) {
+    if (!caughtUp) catchUp(now);
+    if (steering != null) steering.tick(preferred, now);
+  }
+
+  /** Passes on every lead that another node can take. Returns whether any is still to go. */
+  boolean handOver() {
+    int heir = 0;
+    for (var replica : replicas.values()) {
+      if (replica.leader() != self) continue;
+      if (heir == 0 || !Steering.isFit(replica, heir)) heir = Steering.fittest(replica, self);
+      if (heir != 0) replica.transferLeadership(heir);
+    }
+    return heir != 0;
+  }
+
+  void stopAndDrop() {
+    stopAndDrop.run();
+  }
+
+  private void catchUp(long now) {
+    if (replicas.values().stream().allMatch(replica -> replica.leader() != 0)) ledMillis = now;
+    leaderless = now - ledMillis > LEADERLESS_MILLIS;
+    if (openBarriers > 0) return;
+    replicas.forEach((group, replica) -> {
+      if (replica.leader() == 0 || confirmed.contains(group)) return;
+      openBarriers++;
+      replica.barrier(passed -> {
+        openBarriers--;
+        if (passed && !replica.status().suspect()) confirmed.add(group);
+        caughtUp = confirmed.size() == replicas.size();
+      });
+    });
+  }
+}

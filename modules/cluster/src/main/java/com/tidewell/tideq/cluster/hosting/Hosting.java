@@ -1,0 +1,209 @@
+package com.tidewell.tideq.cluster.hosting;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.rpc.Gather;
+import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.storage.Storage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the replicas on this node match the placement in its copy of the catalog. It belongs to the
+ * home loop, except where a method says otherwise.
+ *
+ * <p>A placement is on disk before a replica is started or dropped for it. Otherwise a restart
+ * could find the first placement and no data, and found the group a second time.
+ */
+public final class Hosting {
+  private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
+  private static final long POLL_MILLIS = 50;
+  private static final long HAND_OVER_MILLIS = 3_000;
+
+  private final int self;
+  private final Loop home;
+  private final Catalog catalog;
+  private final Topology topology;
+  private final List<LaneHost> lanes;
+
+  /** The shards that their loops have been told to run. */
+  private final Set<Integer> running = new TreeSet<>();
+
+  /** The shards that run here, or have data here. */
+  private final Set<Integer> present = new TreeSet<>();
+
+  private boolean reviewDue;
+  private boolean dropping;
+  private volatile boolean ready;
+  private volatile boolean leaving;
+
+  public Hosting(int self, Catalog catalog, List<LaneHost> lanes) {
+    this.self = self;
+    this.home = lanes.getFirst().loop();
+    this.catalog = catalog;
+    this.topology = catalog.topology();
+    this.lanes = lanes;
+  }
+
+  /** Call it once the catalog's copy is loaded. */
+  public void start(Storage storage) {
+    storage.groups().stream()
+        .filter(group -> group >= 0)
+        .map(Groups::shardOf)
+        .forEach(present::add);
+    catalog.tables().placements.listen((_, _, _) -> reviewSoon());
+    lanes.forEach(lane -> lane.loop().execute(lane::tick));
+    review();
+    awaitReadiness();
+  }
+
+  /** Safe for any thread. */
+  public boolean isReady() {
+    return ready && !leaving;
+  }
+
+  /** Safe for any thread. */
+  public List<LocalShard> shards() {
+    var shards = new ArrayList<LocalShard>();
+    for (var each : hosted()) {
+      if (each.local != null) shards.add(each.local);
+    }
+    shards.sort(Comparator.comparingInt(LocalShard::shard));
+    return shards;
+  }
+
+  /** By group. Safe for any thread, though each replica belongs to its own loop. */
+  public SortedMap<Integer, Replica<?>> replicas() {
+    var replicas = new TreeMap<Integer, Replica<?>>();
+    hosted().forEach(each -> replicas.putAll(each.replicas));
+    return replicas;
+  }
+
+  /** Works on a replica on its own loop, and gives the result on the home loop. */
+  public <R> void withReplica(
+      int group, R ifAbsent, BiConsumer<Replica<?>, Consumer<R>> work, Consumer<R> done) {
+    int shard = Groups.shardOf(group);
+    var lane = lane(shard);
+    lane.loop()
+        .execute(() -> {
+          var hosted = lane.hosted.get(shard);
+          var replica = hosted == null ? null : hosted.replicas.get(group);
+          Consumer<R> answer = result -> home.execute(() -> done.accept(result));
+          if (replica == null) {
+            answer.accept(ifAbsent);
+          } else {
+            work.accept(replica, answer);
+          }
+        });
+  }
+
+  /** Passes this node's leads on. It gives up after a few seconds. Safe for any thread. */
+  public void handOver(Runnable done) {
+    leaving = true;
+    home.execute(() -> handOverUntil(home.nowMillis() + HAND_OVER_MILLIS, done));
+  }
+
+  private void handOverUntil(long deadlineMillis, Runnable done) {
+    Gather.<LaneHost, Boolean>all(
+        lanes,
+        (lane, result) ->
+            lane.loop()
+                .execute(() -> {
+                  boolean leads = lane.handOver();
+                  home.execute(() -> result.accept(leads));
+                }),
+        leads -> {
+          if (leads.contains(true) && home.nowMillis() < deadlineMillis) {
+            home.schedule(POLL_MILLIS, () -> handOverUntil(deadlineMillis, done));
+          } else {
+            done.run();
+          }
+        });
+  }
+
+  private void reviewSoon() {
+    if (reviewDue) return;
+    reviewDue = true;
+    home.execute(() -> {
+      reviewDue = false;
+      review();
+    });
+  }
+
+  private void review() {
+    for (int shard : topology.catalogAndShards().filter(this::belongsHere).toArray()) {
+      if (!running.add(shard)) continue;
+      present.add(shard);
+      var founders =
+          catalog.tables().placements.get(shard) == null
+              ? topology.firstPlacement(shard).replicas()
+              : List.<Integer>of();
+      onLaneWhenDurable(shard, lane -> lane.start(shard, founders));
+    }
+    if (!dropping && !present.stream().allMatch(this::belongsHere)) dropStrays();
+  }
+
+  /**
+   * A copy that was damaged may be too old to know that a replica belongs here, so a quorum is
+   * asked.
+   */
+  private void dropStrays() {
+    dropping = true;
+    Job<Boolean> job = Job.detached(home);
+    job.whenOver(() -> {
+      dropping = false;
+      reviewSoon();
+    });
+    catalog.sync(
+        job,
+        () -> {
+          for (int shard : present.stream().filter(each -> !belongsHere(each)).toList()) {
+            LOG.info("Dropping the replica of {}, which has moved", Groups.describe(shard));
+            present.remove(shard);
+            running.remove(shard);
+            onLaneWhenDurable(shard, lane -> lane.drop(shard));
+          }
+          job.succeed(true);
+        });
+  }
+
+  private void onLaneWhenDurable(int shard, Consumer<LaneHost> task) {
+    var lane = lane(shard);
+    catalog.whenDurable(() -> lane.loop().execute(() -> task.accept(lane)));
+  }
+
+  /** A node stays ready once it is: taking it from a load balancer would not mend a shard. */
+  private void awaitReadiness() {
+    var hosted = hosted();
+    ready =
+        catalog.hasCopy()
+            && hosted.size() >= running.size()
+            && hosted.stream().allMatch(each -> each.hasCaughtUp() || each.isLeaderless())
+            && (catalog.isInTouch() || hosted.stream().anyMatch(Hosted::hasCaughtUp));
+    if (!ready) home.schedule(POLL_MILLIS, this::awaitReadiness);
+  }
+
+  private boolean belongsHere(int shard) {
+    return topology.placement(shard).hosts().contains(self);
+  }
+
+  private List<Hosted> hosted() {
+    return lanes.stream().flatMap(lane -> lane.hosted.values().stream()).toList();
+  }
+
+  private LaneHost lane(int shard) {
+    return lanes.get(Groups.lane(shard, lanes.size()));
+  }
+}

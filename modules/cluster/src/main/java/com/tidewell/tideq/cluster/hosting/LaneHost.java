@@ -1,0 +1,125 @@
+package com.tidewell.tideq.cluster.hosting;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.routing.Post;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.routing.ShardHost;
+import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.raft.RaftNode;
+import com.tidewell.tideq.state.ReplicatedStateStore;
+import com.tidewell.tideq.stream.ReplicatedStream;
+import com.tidewell.tideq.stream.StreamSettings;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** Starts, steers and drops the replicas that one loop owns. It belongs to that loop. */
+public final class LaneHost {
+  private static final long TICK_MILLIS = 100;
+
+  private final Loop loop;
+  private final Post post;
+  private final Router router;
+  private final RaftNode raft;
+  private final Catalog catalog;
+  private final long cacheBytesPerShard;
+
+  /** By shard. Other threads may look at what is here. */
+  final SortedMap<Integer, Hosted> hosted = new ConcurrentSkipListMap<>();
+
+  private boolean leaving;
+
+  public LaneHost(
+      Post post, Router router, RaftNode raft, Catalog catalog, long cacheBytesPerShard) {
+    this.loop = post.loop();
+    this.post = post;
+    this.router = router;
+    this.raft = raft;
+    this.catalog = catalog;
+    this.cacheBytesPerShard = cacheBytesPerShard;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  void tick() {
+    loop.schedule(TICK_MILLIS, this::tick);
+    if (leaving) return;
+    long now = loop.nowMillis();
+    hosted.forEach(
+        (shard, each) -> each.tick(catalog.topology().placement(shard).preferred(), now));
+  }
+
+  /** Stops steering, and passes leads on. Returns whether any is still to go. */
+  boolean handOver() {
+    leaving = true;
+    boolean leads = false;
+    for (var each : hosted.values()) leads |= each.handOver();
+    return leads;
+  }
+
+  /** The founders are empty for a replica that joins groups which exist already. */
+  void start(int shard, List<Integer> founders) {
+    hosted.put(
+        shard,
+        shard == Groups.CATALOG_SHARD ? startCatalog(founders) : startShard(shard, founders));
+  }
+
+  /** Also for data that an earlier run left behind. */
+  void drop(int shard) {
+    if (!hosted.containsKey(shard)) start(shard, List.of());
+    Invariant.present(hosted.remove(shard), "the replica").stopAndDrop();
+  }
+
+  private static Engine engine(Engine.Courier courier) {
+    return Invariant.present(null, "QueueEngine for " + courier);
+  }
+
+  private Hosted startCatalog(List<Integer> founders) {
+    var host = raft.host(Groups.CATALOG, loop, post.peers(), founders);
+    var replica = catalog.host(host);
+    Runnable stopAndDrop =
+        () -> {
+          catalog.stopHosting();
+          replica.close();
+          host.storage().drop();
+        };
+    return new Hosted(
+        post.peers().self(),
+        ImmutableSortedMap.of(Groups.CATALOG, replica),
+        null,
+        stopAndDrop,
+        loop.nowMillis());
+  }
+
+  private Hosted startShard(int shard, List<Integer> founders) {
+    var streamHost = raft.host(Groups.stream(shard), loop, post.peers(), founders);
+    var stateHost = raft.host(Groups.state(shard), loop, post.peers(), founders);
+    var stream = new ReplicatedStream(streamHost, StreamSettings.ofHeap(cacheBytesPerShard));
+    var state = new ReplicatedStateStore(stateHost);
+    var engine = engine(router.courier());
+    var door = new ShardHost(shard, post, engine, state.replica());
+    door.start();
+    Runnable stopAndDrop =
+        () -> {
+          door.close();
+          engine.close();
+          state.close();
+          stream.close();
+          stateHost.storage().drop();
+          streamHost.storage().drop();
+        };
+    return new Hosted(
+        post.peers().self(),
+        ImmutableSortedMap.of(
+            streamHost.group(), stream.replica(), stateHost.group(), state.replica()),
+        new LocalShard(shard, loop, stream, state, engine),
+        stopAndDrop,
+        loop.nowMillis());
+  }
+}

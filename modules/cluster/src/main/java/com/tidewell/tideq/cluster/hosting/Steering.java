@@ -1,0 +1,105 @@
+package com.tidewell.tideq.cluster.hosting;
+
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.raft.ReplicaStatus;
+import java.util.Comparator;
+
+/**
+ * Brings the leaders of one shard's groups together, on its preferred node if that is fit to lead.
+ * This is for speed and balance alone. It runs on every replica, and only leaders act.
+ */
+final class Steering {
+  /** The most that a replica may lag and still take over without a noticeable pause. */
+  private static final long CLOSE_ENTRIES = 1_000;
+
+  /**
+   * How long leaders may be apart before the stream's moves, and before the state's does instead.
+   */
+  private static final long FOLLOW_MILLIS = 200;
+
+  private static final long YIELD_MILLIS = 3_000;
+
+  /**
+   * How long the preferred node must stay fit. It doubles each time that the lead soon comes back.
+   */
+  private static final long LEAST_TRIAL_MILLIS = 2_000;
+
+  private static final long MOST_TRIAL_MILLIS = 300_000;
+  private static final long FORGIVE_MILLIS = 30_000;
+
+  /** For how long a condition has held at every tick. */
+  private static final class Streak {
+    private boolean holds;
+    private long sinceMillis;
+
+    long update(boolean condition, long now) {
+      if (!holds) sinceMillis = now;
+      holds = condition;
+      return holds ? now - sinceMillis : -1;
+    }
+  }
+
+  private final int self;
+  private final Replica<?> stream;
+  private final Replica<?> state;
+  private final Streak apart = new Streak();
+  private final Streak preferredFit = new Streak();
+  private final Streak led = new Streak();
+  private long trialMillis = LEAST_TRIAL_MILLIS;
+
+  Steering(int self, Replica<?> stream, Replica<?> state) {
+    this.self = self;
+    this.stream = stream;
+    this.state = state;
+  }
+
+  void tick(int preferred, long now) {
+    long apartMillis = apart.update(stream.isLeader() != state.isLeader(), now);
+    if (stream.isLeader() && apartMillis >= FOLLOW_MILLIS) handTo(stream, state.leader());
+    // By now the stream's leader would have come, had this node's stream replica been current.
+    if (state.isLeader() && apartMillis >= YIELD_MILLIS) {
+      handTo(state, stream.leader() != 0 ? stream.leader() : fittest(state, self));
+      apart.update(false, now);
+    }
+
+    if (led.update(state.leader() == preferred, now) > FORGIVE_MILLIS)
+      trialMillis = LEAST_TRIAL_MILLIS;
+    boolean fit =
+        preferred != self
+            && stream.isLeader()
+            && state.isLeader()
+            && isFit(stream, preferred)
+            && isFit(state, preferred);
+    if (preferredFit.update(fit, now) >= trialMillis) {
+      preferredFit.update(false, now);
+      trialMillis = Math.min(2 * trialMillis, MOST_TRIAL_MILLIS);
+      state.transferLeadership(preferred);
+      stream.transferLeadership(preferred);
+    }
+  }
+
+  /** The voter other than this node that is best placed to take the lead, or 0. */
+  static int fittest(Replica<?> replica, int self) {
+    return replica.status().members().stream()
+        .filter(member -> member.node() != self && isFit(member))
+        .min(Comparator.comparingLong(member -> member.lagEntries()))
+        .map(member -> member.node())
+        .orElse(0);
+  }
+
+  private void handTo(Replica<?> replica, int node) {
+    if (node != self && isFit(replica, node)) replica.transferLeadership(node);
+  }
+
+  static boolean isFit(Replica<?> replica, int node) {
+    return replica.status().members().stream()
+        .anyMatch(member -> member.node() == node && isFit(member));
+  }
+
+  private static boolean isFit(ReplicaStatus.Member member) {
+    return member.voter()
+        && member.active()
+        && !member.suspect()
+        && member.lagEntries() <= CLOSE_ENTRIES;
+  }
+}

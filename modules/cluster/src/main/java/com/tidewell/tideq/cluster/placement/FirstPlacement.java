@@ -1,0 +1,89 @@
+package com.tidewell.tideq.cluster.placement;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Where shards start: a pure function of the founders, so that every node works it out alone. It is
+ * part of the stored format, since a change would point nodes at replicas that do not exist.
+ *
+ * <p>It makes at most one replica set per node, and deals the shards out over them. Few distinct
+ * sets mean that two nodes which fail together rarely share a shard.
+ */
+public final class FirstPlacement {
+  private FirstPlacement() {}
+
+  private static final class Seat {
+    final int node;
+    final String domain;
+    final int order;
+    int sets;
+    int leads;
+
+    Seat(int node, String domain, int order) {
+      this.node = node;
+      this.domain = domain;
+      this.order = order;
+    }
+  }
+
+  /** A placement for each shard. The catalog starts on the replicas of shard 0. */
+  public static List<Placement> of(Collection<Member> founders, int shards) {
+    var seats =
+        new TreeSet<>(
+            Comparator.<Seat>comparingInt(seat -> seat.sets).thenComparingInt(seat -> seat.order));
+    seats.addAll(seats(founders));
+    var sets = new ArrayList<List<Seat>>();
+    while (sets.size() < Math.min(shards, founders.size())) sets.add(takeLeastLoaded(seats));
+
+    var placements = new ArrayList<Placement>();
+    for (int shard = 0; shard < shards; shard++) {
+      var set = sets.get(shard % sets.size());
+      var leader = Collections.min(set, Comparator.comparingInt(seat -> seat.leads));
+      leader.leads++;
+      placements.add(
+          Placement.settled(set.stream().map(seat -> seat.node).sorted().toList(), leader.node));
+    }
+    return placements;
+  }
+
+  /** Ordered so that each domain is spread evenly along the list, however large it is. */
+  private static List<Seat> seats(Collection<Member> founders) {
+    record Ranked(int node, String domain, double rank) {}
+    var domains = Domains.among(founders);
+    var byDomain = new TreeMap<String, List<Integer>>();
+    founders.stream()
+        .sorted(Comparator.comparingInt(Member::id))
+        .forEach(member ->
+            byDomain.computeIfAbsent(domains.of(member), _ -> new ArrayList<>()).add(member.id()));
+    var ranked = new ArrayList<Ranked>();
+    byDomain.forEach((domain, nodes) -> {
+      for (int i = 0; i < nodes.size(); i++)
+        ranked.add(new Ranked(nodes.get(i), domain, (double) i / nodes.size()));
+    });
+    ranked.sort(Comparator.comparingDouble(Ranked::rank).thenComparingInt(Ranked::node));
+    return IntStream.range(0, ranked.size())
+        .mapToObj(i -> new Seat(ranked.get(i).node, ranked.get(i).domain, i))
+        .toList();
+  }
+
+  private static List<Seat> takeLeastLoaded(SortedSet<Seat> seats) {
+    var set = new ArrayList<Seat>();
+    for (var each = seats.iterator(); each.hasNext() && set.size() < Placement.REPLICAS; ) {
+      var seat = each.next();
+      if (set.stream().anyMatch(taken -> taken.domain.equals(seat.domain))) continue;
+      each.remove();
+      seat.sets++;
+      set.add(seat);
+    }
+    seats.addAll(set);
+    return set;
+  }
+}

@@ -1,0 +1,92 @@
+package com.tidewell.tideq.cluster.routing;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.api.ShardTime;
+import java.util.function.Consumer;
+
+/** A call that a router holds until it is answered, cancelled or out of time. */
+final class Held {
+  private static final int OVERHEAD_BYTES = 512;
+
+  final long id;
+  final long subject;
+  final long version;
+  final Call<?> call;
+  final Consumer<Reply> done;
+  final long startMillis;
+  final long giveUpMillis;
+  final int bytes;
+
+  int attempts;
+
+  /** The node that has the latest attempt, or 0 if none is under way. */
+  int sentTo;
+
+  /** The route's {@code epoch} when the latest attempt was sent. */
+  int epoch;
+
+  /** When to send it again. */
+  long dueMillis;
+
+  Held(
+      long id,
+      long subject,
+      long version,
+      Call<?> call,
+      Consumer<Reply> done,
+      long nowMillis,
+      long patienceMillis) {
+    this.id = id;
+    this.subject = subject;
+    this.version = version;
+    this.call = call;
+    this.done = done;
+    startMillis = nowMillis;
+    giveUpMillis = nowMillis + patienceMillis + Deadlines.waitMillis(call);
+    bytes = OVERHEAD_BYTES + payloadBytes(call);
+  }
+
+  /** Whether a long silence is to be expected. */
+  boolean parks() {
+    return Deadlines.waitMillis(call) > 0;
+  }
+
+  boolean hasPayload() {
+    return bytes > OVERHEAD_BYTES;
+  }
+
+  int waitLeftMillis(long nowMillis) {
+    return (int) Math.max(0, startMillis + Deadlines.waitMillis(call) - nowMillis);
+  }
+
+  /** A receive waits only for what is left, and asks for whatever an earlier attempt claimed. */
+  Request nextAttempt(ShardTime lastSeen, long nowMillis) {
+    var attempt = call;
+    int waitMillis = waitLeftMillis(nowMillis);
+    if (call instanceof Call.Receive receive
+        && (attempts > 0 || waitMillis != receive.waitMillis())) {
+      attempt =
+          new Call.Receive(
+              receive.max(),
+              receive.visibilitySeconds(),
+              waitMillis,
+              receive.attempt(),
+              attempts > 0 || receive.replay());
+    }
+    attempts++;
+    long ageMillis = Math.max(0, nowMillis - startMillis - Deadlines.waitMillis(call));
+    return new Request(subject, version, Deadlines.of(lastSeen, ageMillis, waitMillis), attempt);
+  }
+
+  private static int payloadBytes(Call<?> call) {
+    int bytes = 0;
+    if (call instanceof Call.Send(var messages)) {
+      for (var message : messages) bytes += message.payload().length();
+    } else if (call instanceof Call.Admit admit) {
+      for (var message : admit.messages()) bytes += message.body().length();
+    }
+    return bytes;
+  }
+}

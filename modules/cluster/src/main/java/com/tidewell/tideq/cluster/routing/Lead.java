@@ -1,0 +1,90 @@
+package com.tidewell.tideq.cluster.routing;
+
+import com.tidewell.tideq.api.ShardTime;
+
+/** What one router believes about who leads one shard, and how to reach it. */
+final class Lead {
+  static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** A deposed leader has stepped down by then, so whoever says that it leads may be believed. */
+  private static final long CLAIM_MILLIS = 2_000;
+
+  /** An older time leaves too little of a deadline to be worth sending a call with. */
+  private static final long TIME_FRESH_MILLIS = 8_000;
+
+  /** Longer than an election takes, so that a leader is relayed to only if it is alive. */
+  private static final long RELAY_AFTER_MILLIS = 1_500;
+
+  /** 0 while unknown. */
+  int node;
+
+  /** 0, or a follower that passes messages on because the leader cannot be reached from here. */
+  int via;
+
+  /** Rises whenever the attempts under way must be taken for lost. */
+  int epoch;
+
+  /** The last that a leader reported. */
+  ShardTime time = new ShardTime(0, 0);
+
+  long heardMillis = NEVER;
+
+  /** When the first probe was sent that no leader has answered. */
+  private long unansweredMillis = NEVER;
+
+  private long term;
+
+  boolean isUsable(long nowMillis) {
+    return node != 0 && nowMillis - heardMillis < TIME_FRESH_MILLIS;
+  }
+
+  void probed(long nowMillis) {
+    if (unansweredMillis == NEVER) unansweredMillis = nowMillis;
+  }
+
+  void stopProbing() {
+    unansweredMillis = NEVER;
+  }
+
+  /** For how long probes have gone without a leader's answer. */
+  long ignoredMillis(long nowMillis) {
+    return unansweredMillis == NEVER ? 0 : nowMillis - unansweredMillis;
+  }
+
+  /** Takes a node's word that it leads, unless a later term is known. */
+  void claimed(FromShard.Beacon beacon, long nowMillis) {
+    if (beacon.term() < term && nowMillis - heardMillis < CLAIM_MILLIS) return;
+    if (beacon.term() != term || beacon.sender() != node) redirect(beacon.sender(), beacon.via());
+    if (beacon.via() == 0) via = 0;
+    term = beacon.term();
+    time = beacon.time();
+    heardMillis = nowMillis;
+    unansweredMillis = NEVER;
+  }
+
+  /** Takes the word of a node that does not lead. */
+  void disclaimed(FromShard.Beacon beacon, long nowMillis, int self) {
+    if (beacon.term() < term) return;
+    boolean canRelay =
+        beacon.leader() != 0
+            && beacon.leader() != self
+            && beacon.sender() != self
+            && beacon.sender() != via;
+    if (beacon.sender() == node) {
+      redirect(0, 0);
+    } else if (canRelay && ignoredMillis(nowMillis) > RELAY_AFTER_MILLIS) {
+      redirect(beacon.leader(), beacon.sender());
+      unansweredMillis = nowMillis;
+    }
+  }
+
+  void linkLost(int peer) {
+    if (peer == (via != 0 ? via : node)) redirect(0, 0);
+  }
+
+  private void redirect(int leader, int relay) {
+    node = leader;
+    via = relay;
+    epoch++;
+  }
+}

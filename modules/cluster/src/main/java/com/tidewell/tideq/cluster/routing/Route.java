@@ -1,0 +1,229 @@
+package com.tidewell.tideq.cluster.routing;
+
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.cluster.catalog.Topology;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The calls that one router holds for one shard.
+ *
+ * <p>A call is sent only to a node that has said that it leads, so an outage costs small probes and
+ * no payloads. A probe also subscribes: a replica that wins an election tells the routers that
+ * probed it lately. That is how parked polls leave a leader that is paused or cut off.
+ */
+final class Route {
+  /** A silence after which something may be wrong. */
+  private static final long QUIET_MILLIS = 200;
+
+  private static final long PROBE_MILLIS = 100;
+  private static final long SUBSCRIBE_MILLIS = ShardHost.WATCH_MILLIS / 3;
+
+  /** Only a lost message needs this. It doubles, so that a slow shard is not buried. */
+  private static final long RESEND_MILLIS = 1_000;
+
+  private static final long BACK_OFF_MILLIS = 25;
+  private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
+
+  private final int shard;
+  private final Post post;
+  private final Topology topology;
+  private final Budget budget;
+  private final Caller direct;
+  private final Lead lead = new Lead();
+  private final Long2ObjectLinkedOpenHashMap<Held> calls = new Long2ObjectLinkedOpenHashMap<>();
+  private long bytes;
+
+  /** How many calls should be answered promptly, and since when there have been any. */
+  private int prompt;
+
+  private long promptSinceMillis;
+  private long probedMillis = Lead.NEVER;
+  private long servedMillis = Lead.NEVER;
+
+  /** The node last probed on its own. Asking it once a tick keeps stale hints from looping. */
+  private int guess;
+
+  /** No call needs attention before this. */
+  private long dueMillis = Long.MAX_VALUE;
+
+  /** Whether the router ticks this route. */
+  boolean ticking;
+
+  Route(int shard, Post post, Topology topology, Budget budget) {
+    this.shard = shard;
+    this.post = post;
+    this.topology = topology;
+    this.budget = budget;
+    direct = new Caller(post.peers().self(), post.lane(), 0);
+  }
+
+  boolean hasServedSince(long millis) {
+    return servedMillis >= millis;
+  }
+
+  /** Returns false if there is no room. */
+  boolean hold(Held call) {
+    if (!budget.take(call.bytes, bytes)) return false;
+    long now = call.startMillis;
+    bytes += call.bytes;
+    calls.put(call.id, call);
+    if (!call.parks() && prompt++ == 0) promptSinceMillis = now;
+    send(call, now);
+    if (!lead.isUsable(now) && guess == 0) {
+      probeGuess(lead.node != 0 ? lead.node : topology.placement(shard).preferred(), now);
+    }
+    return true;
+  }
+
+  void cancel(long id) {
+    var call = calls.get(id);
+    if (call == null) return;
+    release(call);
+    withdraw(call);
+  }
+
+  void receive(FromShard message, long now) {
+    var beacon = message.beacon();
+    int epoch = lead.epoch;
+    boolean wasUsable = lead.isUsable(now);
+    if (beacon.isFromLeader()) {
+      lead.claimed(beacon, now);
+    } else {
+      lead.disclaimed(beacon, now, direct.node());
+      if (!lead.isUsable(now) && beacon.leader() != 0) probeGuess(beacon.leader(), now);
+    }
+    if (message instanceof FromShard.Answered answered) answered(answered, now);
+    if (lead.isUsable(now) && (lead.epoch != epoch || !wasUsable)) {
+      for (var call : calls.values()) {
+        if (call.sentTo == 0 || call.epoch != lead.epoch) send(call, now);
+      }
+    }
+  }
+
+  void linkLost(int node, long now) {
+    int epoch = lead.epoch;
+    lead.linkLost(node);
+    if (lead.epoch != epoch && !calls.isEmpty()) probeAll(now);
+  }
+
+  /** Returns whether it still holds calls. */
+  boolean tick(long now) {
+    guess = 0;
+    if (now >= dueMillis) attendToCalls(now);
+    if (calls.isEmpty()) {
+      lead.stopProbing();
+      return false;
+    }
+    boolean quiet =
+        prompt > 0 && now - Math.max(lead.heardMillis, promptSinceMillis) > QUIET_MILLIS;
+    if (quiet || !lead.isUsable(now) || lead.ignoredMillis(now) > QUIET_MILLIS) {
+      if (now - probedMillis >= PROBE_MILLIS) probeAll(now);
+    } else if ((calls.size() > prompt || lead.via != 0) && now - probedMillis >= SUBSCRIBE_MILLIS) {
+      probeAll(now);
+    }
+    return true;
+  }
+
+  void giveUpAll() {
+    List.copyOf(calls.values()).forEach(this::giveUp);
+  }
+
+  private void answered(FromShard.Answered answer, long now) {
+    var call = calls.get(answer.id());
+    if (call == null) return;
+    boolean latest = answer.attempt() == call.attempts;
+    if (!(answer.reply() instanceof Reply.Retry)) {
+      servedMillis = now;
+      release(call);
+      if (!latest) withdraw(call);
+      call.done.accept(answer.reply());
+    } else if (latest && call.attempts == 1) {
+      send(call, now);
+    } else if (latest) {
+      call.sentTo = 0;
+      postpone(call, now + (BACK_OFF_MILLIS << Math.min(call.attempts - 2, 3)));
+    }
+  }
+
+  private void attendToCalls(long now) {
+    dueMillis = Long.MAX_VALUE;
+    var late = new ArrayList<Held>();
+    for (var call : calls.values()) {
+      if (now >= call.giveUpMillis) {
+        late.add(call);
+      } else if (now >= call.dueMillis) {
+        send(call, now);
+      } else {
+        postpone(call, call.dueMillis);
+      }
+    }
+    late.forEach(this::giveUp);
+  }
+
+  private void send(Held call, long now) {
+    if (!lead.isUsable(now) || now >= call.giveUpMillis) {
+      call.sentTo = 0;
+      postpone(call, call.giveUpMillis);
+    } else if (call.hasPayload()
+        && lead.node != direct.node()
+        && post.peers().isCongested(lead.via != 0 ? lead.via : lead.node)) {
+      call.sentTo = 0;
+      postpone(call, now);
+    } else {
+      var request = call.nextAttempt(lead.time, now);
+      call.sentTo = lead.node;
+      call.epoch = lead.epoch;
+      postpone(
+          call, now + call.waitLeftMillis(now) + (RESEND_MILLIS << Math.min(call.attempts - 1, 2)));
+      post.toShard(lead.node, shard, new ToShard.Ask(caller(), call.id, call.attempts, request));
+    }
+  }
+
+  private void postpone(Held call, long untilMillis) {
+    call.dueMillis = Math.min(untilMillis, call.giveUpMillis);
+    dueMillis = Math.min(dueMillis, call.dueMillis);
+  }
+
+  private void giveUp(Held call) {
+    // An earlier callback may have cancelled it.
+    if (!calls.containsKey(call.id)) return;
+    cancel(call.id);
+    call.done.accept(UNAVAILABLE);
+  }
+
+  private void release(Held call) {
+    calls.remove(call.id);
+    if (!call.parks()) prompt--;
+    bytes -= call.bytes;
+    budget.giveBack(call.bytes);
+  }
+
+  private void withdraw(Held call) {
+    int node = call.sentTo != 0 ? call.sentTo : lead.node;
+    if (call.parks() && call.attempts > 0 && node != 0)
+      post.toShard(node, shard, new ToShard.Cancel(caller(), call.id));
+  }
+
+  private void probeGuess(int node, long now) {
+    if (guess == node) return;
+    guess = node;
+    lead.probed(now);
+    post.toShard(node, shard, new ToShard.Probe(direct));
+  }
+
+  private void probeAll(long now) {
+    probedMillis = now;
+    lead.probed(now);
+    var hosts = topology.placement(shard).hosts();
+    for (int node : hosts) post.toShard(node, shard, new ToShard.Probe(direct));
+    if (lead.node != 0 && (lead.via != 0 || !hosts.contains(lead.node)))
+      post.toShard(lead.node, shard, new ToShard.Probe(caller()));
+  }
+
+  private Caller caller() {
+    return lead.via == 0 ? direct : new Caller(direct.node(), direct.lane(), lead.via);
+  }
+}

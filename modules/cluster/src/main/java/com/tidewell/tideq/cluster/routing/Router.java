@@ -1,0 +1,143 @@
+package com.tidewell.tideq.cluster.routing;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.queue.Engine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds one loop's calls until their shards have answered them. It belongs to that loop. */
+public final class Router {
+  private static final long TICK_MILLIS = 50;
+
+  /** After a longer pause, a held call may be older than its dedup key. */
+  private static final long PAUSE_MILLIS = 10_000;
+
+  private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
+
+  private final Post post;
+  private final Loop loop;
+  private final Topology topology;
+  private final Budget budget;
+  private final @Nullable Route[] routes;
+
+  /**
+   * The routes that held calls at the last tick, or have since. There is a timer only if there are
+   * any.
+   */
+  private List<Route> ticking = new ArrayList<>();
+
+  private boolean timerSet;
+  private long tickedMillis;
+  private long lastId;
+
+  public Router(Post post, Topology topology, long maxHeldBytes) {
+    this.post = post;
+    this.loop = post.loop();
+    this.topology = topology;
+    budget = new Budget(maxHeldBytes);
+    routes = new Route[topology.shards()];
+  }
+
+  public void start() {
+    // So that an answer meant for an earlier run of this node, or another loop, matches nothing.
+    lastId = loop.random().nextLong();
+    post.start(this::receive);
+    post.peers().onLinkLost(this::linkLost);
+  }
+
+  /**
+   * Holds and repeats a call for that long, not counting a receive's wait. The reply is never a
+   * {@code Retry}, and never comes inside this call.
+   *
+   * @return what {@link #cancel} takes
+   */
+  @CanIgnoreReturnValue
+  public long call(
+      Part part, long version, Call<?> call, long patienceMillis, Consumer<Reply> done) {
+    long now = loop.nowMillis();
+    var route = route(part.shard());
+    long id = ++lastId;
+    dropAllIfPaused(now);
+    if (!route.hold(new Held(id, part.subject(), version, call, done, now, patienceMillis))) {
+      loop.atEndOfTurn(() -> done.accept(OVERLOADED));
+    } else if (!route.ticking) {
+      route.ticking = true;
+      ticking.add(route);
+      setTimer(now);
+    }
+    return id;
+  }
+
+  /** Ends a call without a reply. */
+  public void cancel(int shard, long id) {
+    route(shard).cancel(id);
+  }
+
+  /** Whether the shard has answered one of this loop's calls within that time. */
+  public boolean hasServed(int shard, long withinMillis) {
+    return route(shard).hasServedSince(loop.nowMillis() - withinMillis);
+  }
+
+  /** How this loop's engines reach other shards. */
+  public Engine.Courier courier() {
+    return (part, call, done) -> call(part, Request.ANY_VERSION, call, Job.PATIENCE_MILLIS, done);
+  }
+
+  private Route route(int shard) {
+    var route = routes[shard];
+    if (route == null) {
+      route = new Route(shard, post, topology, budget);
+      routes[shard] = route;
+    }
+    return route;
+  }
+
+  private void receive(FromShard message) {
+    long now = loop.nowMillis();
+    dropAllIfPaused(now);
+    route(message.beacon().shard()).receive(message, now);
+  }
+
+  private void linkLost(int node) {
+    long now = loop.nowMillis();
+    for (var route : routes) {
+      if (route != null) route.linkLost(node, now);
+    }
+  }
+
+  private void setTimer(long now) {
+    if (timerSet) return;
+    timerSet = true;
+    tickedMillis = now;
+    loop.schedule(TICK_MILLIS, this::tick);
+  }
+
+  private void tick() {
+    long now = loop.nowMillis();
+    dropAllIfPaused(now);
+    timerSet = false;
+    var due = ticking;
+    ticking = new ArrayList<>();
+    for (var route : due) {
+      route.ticking = route.tick(now);
+      if (route.ticking) ticking.add(route);
+    }
+    if (!ticking.isEmpty()) setTimer(now);
+  }
+
+  private void dropAllIfPaused(long now) {
+    if (!timerSet || now - tickedMillis <= PAUSE_MILLIS) return;
+    tickedMillis = now;
+    List.copyOf(ticking).forEach(Route::giveUpAll);
+  }
+}

@@ -1,0 +1,139 @@
+package com.tidewell.tideq.cluster.routing;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.raft.Replica;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Puts this node's engine for a shard within reach of routers. It belongs to the shard's loop. */
+public final class ShardHost {
+  /** How long after its probe a router is told that this replica has come to lead. */
+  static final long WATCH_MILLIS = 10_000;
+
+  private record CallId(int node, long id) {}
+
+  /** A receive that the engine has not answered. */
+  private static final class Waiting {
+    ToShard.Ask latest;
+    Runnable cancel = () -> {};
+
+    Waiting(ToShard.Ask ask) {
+      latest = ask;
+    }
+  }
+
+  private final int shard;
+  private final Post post;
+  private final Engine engine;
+  private final Replica<?> state;
+  private final Map<CallId, Waiting> receives = new LinkedHashMap<>();
+
+  /** When each router last probed, the oldest first. */
+  private final LinkedHashMap<Caller, Long> watchers = new LinkedHashMap<>();
+
+  private Runnable stopWatchingLinks = () -> {};
+  private long term;
+
+  public ShardHost(int shard, Post post, Engine engine, Replica<?> state) {
+    this.shard = shard;
+    this.post = post;
+    this.engine = engine;
+    this.state = state;
+  }
+
+  public void start() {
+    post.attach(shard, this);
+    state.onLeaderChange(this::leaderChanged);
+    stopWatchingLinks = post.peers().onLinkLost(this::linkLost);
+    leaderChanged();
+  }
+
+  public void close() {
+    post.detach(shard);
+    stopWatchingLinks.run();
+  }
+
+  void receive(ToShard message) {
+    switch (message) {
+      case ToShard.Ask ask -> ask(ask);
+      case ToShard.Cancel(var caller, long id) -> cancel(new CallId(caller.node(), id));
+      case ToShard.Probe(var caller) -> {
+        forgetOldWatchers();
+        watchers.putLast(caller, post.loop().nowMillis());
+        post.toRouter(caller, beacon(caller));
+      }
+    }
+  }
+
+  private void ask(ToShard.Ask ask) {
+    if (!state.isLeader() || !Deadlines.isPlausible(ask.request(), engine.time())) {
+      answer(ask, new Reply.Retry(state.leader()));
+    } else if (ask.request().call() instanceof Call.Receive) {
+      receiveOnce(ask);
+    } else {
+      engine.handle(ask.request(), reply -> answer(ask, reply));
+    }
+  }
+
+  /** A second attempt joins one that is still under way, or both could claim messages. */
+  private void receiveOnce(ToShard.Ask ask) {
+    var id = new CallId(ask.caller().node(), ask.id());
+    var waiting = new Waiting(ask);
+    var earlier = receives.putIfAbsent(id, waiting);
+    if (earlier != null) {
+      if (ask.attempt() > earlier.latest.attempt()) earlier.latest = ask;
+      return;
+    }
+    waiting.cancel =
+        engine.handle(
+            ask.request(),
+            reply -> {
+              receives.remove(id, waiting);
+              answer(waiting.latest, reply);
+            });
+  }
+
+  private void cancel(CallId id) {
+    var waiting = receives.remove(id);
+    if (waiting != null) waiting.cancel.run();
+  }
+
+  /** The polls of a dead gateway would claim messages that nobody gets. A live one asks again. */
+  private void linkLost(int node) {
+    var orphans =
+        receives.values().stream()
+            .map(waiting -> waiting.latest)
+            .filter(ask -> ask.caller().node() == node && ask.caller().via() == 0)
+            .toList();
+    for (var ask : orphans) {
+      cancel(new CallId(node, ask.id()));
+      answer(ask, new Reply.Retry(state.leader()));
+    }
+  }
+
+  private void answer(ToShard.Ask ask, Reply reply) {
+    post.toRouter(
+        ask.caller(), new FromShard.Answered(beacon(ask.caller()), ask.id(), ask.attempt(), reply));
+  }
+
+  private void leaderChanged() {
+    term = state.status().term();
+    if (!state.isLeader()) return;
+    forgetOldWatchers();
+    watchers.keySet().forEach(caller -> post.toRouter(caller, beacon(caller)));
+  }
+
+  private void forgetOldWatchers() {
+    long oldest = post.loop().nowMillis() - WATCH_MILLIS;
+    while (!watchers.isEmpty() && watchers.firstEntry().getValue() < oldest)
+      watchers.pollFirstEntry();
+  }
+
+  private FromShard.Beacon beacon(Caller to) {
+    int self = post.peers().self();
+    int leader = state.leader() == self && !state.isLeader() ? 0 : state.leader();
+    return new FromShard.Beacon(shard, self, to.via(), leader, term, engine.time());
+  }
+}

@@ -1,0 +1,81 @@
+package com.tidewell.tideq.cluster.rpc;
+
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.base.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * An operation of several steps, and the future that its caller holds. It is refused as UNAVAILABLE
+ * when its time is up, whatever step it is at; later steps then do nothing.
+ */
+public final class Job<T> {
+  /** How long a caller is held while no majority answers. */
+  public static final long PATIENCE_MILLIS = 10_000;
+
+  private final Loop loop;
+  private final CompletableFuture<T> future;
+  private final Loop.Timer timer;
+  private Runnable epilogue = () -> {};
+
+  private Job(Loop loop, CompletableFuture<T> future) {
+    this.future = future;
+    this.loop = loop;
+    timer =
+        loop.schedule(
+            PATIENCE_MILLIS,
+            () -> {
+              future.completeExceptionally(new RefusedException(Refusal.UNAVAILABLE));
+              epilogue.run();
+            });
+  }
+
+  /** Runs the first step at once. Call it on the loop. */
+  public static <T> CompletableFuture<T> start(Loop loop, Consumer<Job<T>> firstStep) {
+    Job<T> job = detached(loop);
+    firstStep.accept(job);
+    return job.future;
+  }
+
+  /** For background work whose outcome nobody waits for. */
+  public static <T> Job<T> detached(Loop loop) {
+    return completing(loop, new CompletableFuture<>());
+  }
+
+  /** For a caller that holds its future already. */
+  public static <T> Job<T> completing(Loop loop, CompletableFuture<T> future) {
+    return new Job<>(loop, future);
+  }
+
+  /** Runs a step on the job's loop, unless the job is over by then. Safe for any thread. */
+  public void resume(Runnable step) {
+    loop.execute(() -> {
+      if (!isOver()) step.run();
+    });
+  }
+
+  /** Safe for any thread. */
+  public boolean isOver() {
+    return future.isDone();
+  }
+
+  /** Sets what runs when the job ends, whichever way. */
+  public void whenOver(Runnable task) {
+    epilogue = task;
+  }
+
+  public void succeed(T result) {
+    timer.cancel();
+    if (future.complete(result)) epilogue.run();
+  }
+
+  public void refuse(Refusal refusal) {
+    fail(new RefusedException(refusal));
+  }
+
+  public void fail(RuntimeException cause) {
+    timer.cancel();
+    if (future.completeExceptionally(cause)) epilogue.run();
+  }
+}
