@@ -1,0 +1,52 @@
+package com.tidewell.tideq.queue;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
+
+/** Which messages each receive attempt holds. It only narrows the search: records decide. */
+final class Attempts {
+  /** An attempt's messages lie under neighbouring keys, which saves a list for each. */
+  private static final int SLOTS = 16;
+
+  private @Nullable Long2LongOpenHashMap sequences;
+
+  void add(long attempt, long sequence) {
+    if (attempt == 0) return;
+    if (sequences == null) sequences = new Long2LongOpenHashMap(2);
+    for (int slot = 0; slot < SLOTS; slot++) {
+      if (sequences.putIfAbsent(key(attempt, slot), sequence) == 0) return;
+    }
+  }
+
+  void remove(long attempt, long sequence) {
+    if (attempt == 0 || sequences == null) return;
+    for (int slot = 0; slot < SLOTS; slot++) {
+      if (sequences.remove(key(attempt, slot), sequence)) break;
+    }
+    if (sequences.isEmpty()) sequences = null;
+  }
+
+  void removeThrough(long last) {
+    if (sequences == null) return;
+    sequences.values().removeIf((long sequence) -> sequence <= last);
+    if (sequences.isEmpty()) sequences = null;
+  }
+
+  /** In rising order. */
+  LongList of(long attempt) {
+    var found = new LongArrayList();
+    for (int slot = 0; sequences != null && slot < SLOTS; slot++) {
+      long sequence = sequences.get(key(attempt, slot));
+      if (sequence != 0) found.add(sequence);
+    }
+    found.sort(null);
+    return found;
+  }
+
+  private static long key(long attempt, int slot) {
+    return HashCommon.murmurHash3(attempt) + slot;
+  }
+}

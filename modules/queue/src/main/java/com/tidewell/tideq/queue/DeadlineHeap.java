@@ -1,0 +1,68 @@
+package com.tidewell.tideq.queue;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Sequence numbers by deadline, the earliest first, at 16 bytes each. */
+final class DeadlineHeap {
+  @FunctionalInterface
+  interface Filter {
+    boolean keeps(long deadlineMillis, long sequence);
+  }
+
+  /** A binary heap of pairs: a deadline, then its sequence number. */
+  private final LongArrayList pairs = new LongArrayList(2);
+
+  int size() {
+    return pairs.size() / 2;
+  }
+
+  /** {@link Long#MAX_VALUE} if the heap is empty. */
+  long firstDeadlineMillis() {
+    return pairs.isEmpty() ? Long.MAX_VALUE : deadline(0);
+  }
+
+  void add(long deadlineMillis, long sequence) {
+    int place = size();
+    pairs.add(deadlineMillis);
+    pairs.add(sequence);
+    while (place > 0 && deadline((place - 1) / 2) > deadlineMillis) {
+      swap(place, (place - 1) / 2);
+      place = (place - 1) / 2;
+    }
+  }
+
+  long removeFirst() {
+    long first = sequence(0);
+    swap(0, size() - 1);
+    pairs.size(pairs.size() - 2);
+    for (int place = 0, child = 1; child < size(); place = child, child = 2 * child + 1) {
+      if (child + 1 < size() && deadline(child + 1) < deadline(child)) child++;
+      if (deadline(place) <= deadline(child)) break;
+      swap(place, child);
+    }
+    return first;
+  }
+
+  DeadlineHeap filtered(Filter filter) {
+    var kept = new DeadlineHeap();
+    for (int place = 0; place < size(); place++) {
+      if (filter.keeps(deadline(place), sequence(place)))
+        kept.add(deadline(place), sequence(place));
+    }
+    return kept;
+  }
+
+  private long deadline(int place) {
+    return pairs.getLong(2 * place);
+  }
+
+  private long sequence(int place) {
+    return pairs.getLong(2 * place + 1);
+  }
+
+  private void swap(int a, int b) {
+    for (int field = 0; field < 2; field++) {
+      pairs.set(2 * a + field, pairs.set(2 * b + field, pairs.getLong(2 * a + field)));
+    }
+  }
+}

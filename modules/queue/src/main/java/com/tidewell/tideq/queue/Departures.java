@@ -1,0 +1,46 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Part;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A queue's moves that have begun and not ended, in their order for each target. */
+final class Departures {
+  /** For each target, sequence numbers by the number of their move. No lane is empty. */
+  private final Map<Part, TreeMap<Long, Long>> lanes = new LinkedHashMap<>();
+
+  private final SequenceSet sequences = new SequenceSet();
+
+  boolean isEmpty() {
+    return sequences.isEmpty();
+  }
+
+  /** The lowest sequence number that is not below {@code from}. */
+  long next(long from) {
+    return sequences.next(from);
+  }
+
+  List<Part> targets() {
+    return List.copyOf(lanes.keySet());
+  }
+
+  /** Sequence numbers, in the order in which the target must get them. */
+  Collection<Long> to(Part target) {
+    var lane = lanes.get(target);
+    return lane == null ? List.of() : lane.values();
+  }
+
+  void add(Part target, long number, long sequence) {
+    lanes.computeIfAbsent(target, _ -> new TreeMap<>()).put(number, sequence);
+    sequences.add(sequence);
+  }
+
+  void remove(Part target, long number, long sequence) {
+    var lane = lanes.get(target);
+    if (lane != null && lane.remove(number) != null && lane.isEmpty()) lanes.remove(target);
+    sequences.remove(sequence);
+  }
+}

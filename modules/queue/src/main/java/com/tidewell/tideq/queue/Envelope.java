@@ -1,0 +1,74 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.queue.MessageState.History;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored body: the gateway's payload and, for a moved message, what it brings from its past. A
+ * message that was sent directly is its payload alone, so the main job copies nothing.
+ */
+record Envelope(
+    Message.@Nullable Origin origin,
+    long firstReceiveWallMillis,
+    long redrivenWallMillis,
+    Bytes payload) {
+  /** Fixed, so that a listing knows a payload's size without reading it. */
+  private static final int HEADER_BYTES = 45;
+
+  private static final Message.Origin NO_ORIGIN = new Message.Origin(0, 0, new Part(0, 0));
+
+  static Envelope open(long tag, Bytes body) {
+    if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, body);
+    var in = new Decoder(body);
+    boolean hasOrigin = in.bool();
+    var origin =
+        new Message.Origin(in.fixed64(), in.fixed64(), new Part(in.fixed32(), in.fixed64()));
+    return new Envelope(hasOrigin ? origin : null, in.fixed64(), in.fixed64(), in.rest());
+  }
+
+  static int payloadBytes(long tag, int bodyBytes) {
+    return Tag.isMoved(tag) ? bodyBytes - HEADER_BYTES : bodyBytes;
+  }
+
+  /** A dead letter keeps the ID that it had. */
+  Envelope deadLettered(Part source, long sequence, History history) {
+    var past =
+        origin == null
+            ? new Message.Origin(source.subject(), sequence, source)
+            : new Message.Origin(origin.idSubject(), origin.idSequence(), source);
+    return new Envelope(past, firstReceive(history), redrivenWallMillis, payload);
+  }
+
+  Envelope redriven(long wallMillis) {
+    return new Envelope(null, 0, wallMillis, payload);
+  }
+
+  Bytes toBody() {
+    var past = origin == null ? NO_ORIGIN : origin;
+    var out = new Encoder(HEADER_BYTES + payload.length());
+    out.bool(origin != null).fixed64(past.idSubject()).fixed64(past.idSequence());
+    out.fixed32(past.source().shard()).fixed64(past.source().subject());
+    return out.fixed64(firstReceiveWallMillis).fixed64(redrivenWallMillis).raw(payload).toBytes();
+  }
+
+  Message toMessage(long sequence, Message.State state, long claim, History history) {
+    return new Message(
+        sequence,
+        payload,
+        state,
+        claim,
+        history.allReceives(),
+        firstReceive(history),
+        origin,
+        redrivenWallMillis);
+  }
+
+  private long firstReceive(History history) {
+    return firstReceiveWallMillis != 0 ? firstReceiveWallMillis : history.firstReceiveWallMillis();
+  }
+}

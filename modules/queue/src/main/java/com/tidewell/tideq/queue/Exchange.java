@@ -1,0 +1,149 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its one reply, with the checks that stand between them. */
+final class Exchange {
+  private static final int CONSISTENCY_TRIES = 4;
+
+  private final Shard shard;
+  private final Stores stores;
+  private final Request request;
+  private final Quota quota;
+  private @Nullable Consumer<Reply> done;
+
+  /** The caller has taken one from the quota. It is given back when the exchange ends. */
+  Exchange(Shard shard, Request request, Quota quota, Consumer<Reply> done) {
+    this.shard = shard;
+    this.stores = shard.stores();
+    this.request = request;
+    this.quota = quota;
+    this.done = done;
+  }
+
+  Request request() {
+    return request;
+  }
+
+  long subject() {
+    return request.subject();
+  }
+
+  boolean isOpen() {
+    return done != null;
+  }
+
+  /** Does nothing once the exchange has ended. */
+  void answer(Reply reply) {
+    var listener = done;
+    abandon();
+    if (listener != null) listener.accept(reply);
+  }
+
+  void abandon() {
+    if (done != null) quota.giveBack(1);
+    done = null;
+  }
+
+  void refuse(Refusal refusal) {
+    answer(new Reply.Refused(refusal));
+  }
+
+  void retry() {
+    answer(new Reply.Retry(stores.state().replica().leader()));
+  }
+
+  void fail(Proposal.Failure failure) {
+    if (failure == Proposal.Failure.BUSY) refuse(Refusal.OVERLOADED);
+    else retry();
+  }
+
+  /** Answers for a write to the stream that was not done. */
+  void fail(StreamOutcome outcome) {
+    if (outcome instanceof StreamOutcome.Failed failed) fail(failed.failure());
+    else
+      refuse(outcome == StreamOutcome.Refused.DISK_FULL ? Refusal.DISK_FULL : Refusal.STALE_ROUTE);
+  }
+
+  /** The next step after a write to the stream, which takes the sequence number that it gave. */
+  Consumer<StreamOutcome> ifDone(LongConsumer next) {
+    return outcome -> {
+      if (outcome instanceof StreamOutcome.Done written) next.accept(written.sequence());
+      else fail(outcome);
+    };
+  }
+
+  /** The next step after one that gives false when its outcome is not known. */
+  Consumer<Boolean> ifSure(Runnable next) {
+    return sure -> {
+      if (sure) next.run();
+      else retry();
+    };
+  }
+
+  /**
+   * Goes on if the route is current as far as this replica knows, and expired messages are closed.
+   * That is enough before a write, since the write's commit is what proves it.
+   */
+  void enter(Consumer<QueueView> next) {
+    enterWithoutExpiry(view -> {
+      if (!shard.retention().isDue(view)) next.accept(view);
+      else shard.retention().enforce(view, ifSure(() -> enterWithoutExpiry(next)));
+    });
+  }
+
+  void enterWithoutExpiry(Consumer<QueueView> next) {
+    if (!stillLeads()) return;
+    var view = servingView();
+    if (view != null) next.accept(view);
+    else confirmState(next);
+  }
+
+  /** Goes on once a quorum has confirmed that the state store is current, and the route with it. */
+  void confirmState(Consumer<QueueView> next) {
+    stores.state().replica().barrier(ifSure(() -> proceed(next)));
+  }
+
+  /** Goes on once both stores are current and consistent, and the view is up to the clock. */
+  void confirmBoth(Consumer<QueueView> next) {
+    confirmBoth(
+        CONSISTENCY_TRIES,
+        view -> {
+          view.catchUpWithTime();
+          next.accept(view);
+        });
+  }
+
+  private void confirmBoth(int triesLeft, Consumer<QueueView> next) {
+    stores.barriers(
+        ifSure(() -> {
+          if (stores.areConsistent()) proceed(next);
+          else if (triesLeft > 1) confirmBoth(triesLeft - 1, next);
+          else retry();
+        }));
+  }
+
+  private void proceed(Consumer<QueueView> next) {
+    if (!stillLeads()) return;
+    var view = servingView();
+    if (view != null) next.accept(view);
+    else refuse(Refusal.STALE_ROUTE);
+  }
+
+  private boolean stillLeads() {
+    if (!shard.leads()) retry();
+    return isOpen();
+  }
+
+  private @Nullable QueueView servingView() {
+    var view = shard.views().get(request.subject());
+    return view != null && view.profile().serves(request.version()) ? view : null;
+  }
+}

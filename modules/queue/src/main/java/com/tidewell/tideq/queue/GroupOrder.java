@@ -1,0 +1,243 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.stream.Stream;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * The order of a FIFO queue: a group's messages are delivered from its oldest on, up to the first
+ * that is in flight.
+ *
+ * <p>The stream's tags are searched only as far as receives have needed, so a group is known here
+ * only while it has a record or the search has passed one of its messages. A group remembers a few
+ * of those. Past them it remembers only where to search again, so a deep backlog costs no memory.
+ */
+final class GroupOrder implements Order {
+  private static final int REMEMBERED_PER_GROUP = 32;
+  private static final int SEARCH_STEPS = 8192;
+
+  private static final class Group {
+    final long id;
+
+    /**
+     * Live messages in rising order: all that have a record, and all up to {@link #knownThrough}.
+     */
+    final LongArrayList members = new LongArrayList(2);
+
+    /** {@link SequenceSet#NONE} unless the search has passed messages for which it had no room. */
+    long knownThrough = SequenceSet.NONE;
+
+    /** The last message for which there was no room. */
+    long lastPassed;
+
+    /** Its place in {@code unblocked}, or 0. */
+    long rank;
+
+    Group(long id) {
+      this.id = id;
+    }
+
+    boolean hasForgotten() {
+      return knownThrough != SequenceSet.NONE;
+    }
+
+    boolean hasRoom() {
+      return members.size() < REMEMBERED_PER_GROUP;
+    }
+
+    void add(long sequence) {
+      int place = Arrays.binarySearch(members.elements(), 0, members.size(), sequence);
+      if (place < 0) members.add(-place - 1, sequence);
+    }
+
+    void knowThrough(long sequence) {
+      knownThrough = sequence >= lastPassed ? SequenceSet.NONE : Math.max(knownThrough, sequence);
+    }
+  }
+
+  private final QueueView view;
+  private final Stream stream;
+  private final Long2ObjectMap<Group> groups = new Long2ObjectOpenHashMap<>(2);
+
+  /** The groups whose oldest message is not in flight, the oldest first. */
+  private final TreeSet<Group> unblocked =
+      new TreeSet<>(
+          Comparator.<Group>comparingLong(group -> group.rank)
+              .thenComparingLong(group -> group.id));
+
+  private long searchedThrough;
+  private int stepsLeft = SEARCH_STEPS;
+  private int wanted;
+  private boolean moreToSearch;
+
+  GroupOrder(QueueView view, Stream stream) {
+    this.view = view;
+    this.stream = stream;
+  }
+
+  @Override
+  public LongList pick(int max) {
+    stepsLeft = SEARCH_STEPS;
+    var picked = deliverable(max);
+    if (picked.size() < max && searchedThrough < view.lastSequence()) {
+      wanted = max - picked.size();
+      search(view.lastSequence(), true);
+      picked = deliverable(max);
+    }
+    moreToSearch = stepsLeft <= 0;
+    return picked;
+  }
+
+  @Override
+  public boolean hasMoreToSearch() {
+    return moreToSearch;
+  }
+
+  @Override
+  public boolean mayFollow(long sequence, long tag, LongList ahead) {
+    var group = groups.get(Tag.group(tag));
+    if (group == null) return false;
+    for (long member : group.members) {
+      if (member == sequence) return true;
+      if (!ahead.contains(member)) return false;
+    }
+    return false;
+  }
+
+  @Override
+  public void offered(long sequence) {}
+
+  @Override
+  public void changed(long sequence, long tag) {
+    var group = groups.computeIfAbsent(Tag.group(tag), Group::new);
+    group.add(sequence);
+    rank(group);
+  }
+
+  /** A follower picks nothing, so this is where its search keeps up with its leader's. */
+  @Override
+  public void finished(long sequence, long tag) {
+    stepsLeft = SEARCH_STEPS;
+    search(Math.min(sequence, view.lastSequence()), false);
+    var group = groups.get(Tag.group(tag));
+    if (group == null) return;
+    group.members.rem(sequence);
+    if (group.members.isEmpty() && group.hasForgotten()) searchAgain(group);
+    rank(group);
+  }
+
+  @Override
+  public void closedThrough(long last) {
+    searchedThrough = Math.max(searchedThrough, last);
+    for (var group : List.copyOf(groups.values())) {
+      group.members.removeIf((long member) -> member <= last);
+      if (group.hasForgotten()) group.knowThrough(last);
+      rank(group);
+    }
+  }
+
+  private LongList deliverable(int max) {
+    var picked = new LongArrayList(max);
+    var groupsLeft = unblocked.iterator();
+    while (picked.size() < max && groupsLeft.hasNext()) {
+      var group = groupsLeft.next();
+      boolean headUnknown =
+          group.members.isEmpty() || group.members.getLong(0) > group.knownThrough;
+      if (headUnknown && stepsLeft > 0 && group.hasRoom()) {
+        searchAgain(group);
+        picked.clear();
+        groupsLeft = unblocked.iterator();
+        continue;
+      }
+      long knownThrough = Math.min(group.knownThrough, searchedThrough);
+      for (long member : group.members) {
+        if (picked.size() == max || member > knownThrough || !isFree(member)) break;
+        picked.add(member);
+      }
+    }
+    return picked;
+  }
+
+  /** For a pick it stops once it has what is wanted, or at the first message that is delayed. */
+  private void search(long through, boolean forPick) {
+    if (searchedThrough >= through) return;
+    long from = searchedThrough;
+    searchedThrough = through;
+    stream.scan(
+        view.subject(),
+        from,
+        (sequence, _, tag, _) -> {
+          if (sequence > through) return false;
+          boolean delayed = view.isDelayed(sequence, tag);
+          if ((forPick && (wanted <= 0 || delayed)) || --stepsLeft < 0) {
+            searchedThrough = sequence - 1;
+            return false;
+          }
+          if (delayed || view.visible().contains(sequence)) found(sequence, tag);
+          return true;
+        });
+  }
+
+  private void found(long sequence, long tag) {
+    var group = groups.computeIfAbsent(Tag.group(tag), Group::new);
+    if (group.hasForgotten() || !group.hasRoom()) {
+      if (!group.hasForgotten()) group.knownThrough = sequence - 1;
+      group.lastPassed = sequence;
+      return;
+    }
+    group.add(sequence);
+    rank(group);
+    if (isFree(group.members.getLong(0))) wanted--;
+  }
+
+  /** Finds the group's next messages, and those of every other group that it can on the way. */
+  private void searchAgain(Group group) {
+    long from = group.knownThrough;
+    long[] reached = {group.lastPassed};
+    stream.scan(
+        view.subject(),
+        from,
+        (sequence, _, tag, _) -> {
+          if (!group.hasForgotten() || sequence > group.lastPassed) return false;
+          if (!group.hasRoom() || --stepsLeft < 0) {
+            reached[0] = sequence - 1;
+            return false;
+          }
+          var owner = groups.get(Tag.group(tag));
+          if (owner != null
+              && owner.knownThrough >= from
+              && owner.knownThrough < sequence
+              && owner.hasRoom()) {
+            if (view.visible().contains(sequence) || view.isDelayed(sequence, tag))
+              owner.add(sequence);
+            owner.knowThrough(sequence);
+            rank(owner);
+          }
+          return true;
+        });
+    group.knowThrough(reached[0]);
+    rank(group);
+  }
+
+  private boolean isFree(long sequence) {
+    return view.visible().contains(sequence) && !view.isReserved(sequence);
+  }
+
+  /** Puts the group where it now belongs, which is nowhere if it has no message left. */
+  private void rank(Group group) {
+    long head = group.members.isEmpty() ? SequenceSet.NONE : group.members.getLong(0);
+    long rank = head > group.knownThrough ? group.knownThrough + 1 : head;
+    if (rank == SequenceSet.NONE) groups.remove(group.id, group);
+    if (rank == SequenceSet.NONE || (rank == head && view.inFlight().contains(head))) rank = 0;
+    if (rank == group.rank) return;
+    if (group.rank != 0) unblocked.remove(group);
+    group.rank = rank;
+    if (rank != 0) unblocked.add(group);
+  }
+}

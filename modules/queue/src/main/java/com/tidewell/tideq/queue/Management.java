@@ -1,0 +1,114 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * Calls on a queue as a whole. Each is a few idempotent steps, so a repeat finishes a broken one.
+ */
+final class Management {
+  private static final long MOVES_POLL_MILLIS = 20;
+  private static final int MOVES_POLLS = 100;
+
+  private final Stores stores;
+
+  Management(Stores stores) {
+    this.stores = stores;
+  }
+
+  void configure(Exchange exchange, Call.Configure call) {
+    long subject = exchange.subject();
+    long version = exchange.request().version();
+    Runnable save =
+        () ->
+            stores.updateProfile(
+                subject, profile -> profile.configured(version, call.rules()), done(exchange));
+    stores.stream()
+        .fence(
+            subject,
+            version,
+            outcome -> {
+              if (outcome instanceof StreamOutcome.Failed) exchange.fail(outcome);
+              else save.run();
+            });
+  }
+
+  /** A subject is never used again, so a drop is final whatever its version. */
+  void drop(Exchange exchange) {
+    long subject = exchange.subject();
+    stores.stream()
+        .seal(
+            subject,
+            exchange.ifDone(last ->
+                stores.updateProfile(
+                    subject,
+                    Profile::asDropped,
+                    exchange.ifSure(() -> stores.raiseFloor(subject, last, done(exchange))))));
+  }
+
+  /** The mark is kept under the call's key, so that a late retry cannot take newer sends. */
+  void purge(Exchange exchange, Call.Purge call) {
+    var request = exchange.request();
+    exchange.enterWithoutExpiry(_ ->
+        stores.stream()
+            .mark(
+                request.subject(),
+                request.version(),
+                Sends.streamKey(call.key()),
+                request.deadline().streamMillis(),
+                exchange.ifDone(last ->
+                    stores.raiseFloor(
+                        request.subject(),
+                        last,
+                        exchange.ifSure(() -> awaitMoves(exchange, last, MOVES_POLLS))))));
+  }
+
+  void startRedrive(Exchange exchange, Call.StartRedrive call) {
+    exchange.confirmBoth(view -> {
+      long toMove = view.visible().count(view.lastSequence());
+      var task =
+          new Redrive(
+              call.id(),
+              Redrive.Status.RUNNING,
+              call.destination(),
+              call.perSecond(),
+              0,
+              toMove,
+              stores.loop().wallMillis());
+      changeRedrives(exchange, profile -> profile.withNewRedrive(task));
+    });
+  }
+
+  void cancelRedrive(Exchange exchange, Call.CancelRedrive call) {
+    exchange.confirmState(_ ->
+        changeRedrives(
+            exchange,
+            profile -> profile.withRedriveChanged(call.id(), Redrive.Status.CANCELLING, 0)));
+  }
+
+  void listRedrives(Exchange exchange) {
+    exchange.confirmState(view -> exchange.answer(new Reply.Redrives(view.profile().redrives())));
+  }
+
+  private void changeRedrives(Exchange exchange, UnaryOperator<Profile> change) {
+    stores.updateProfile(exchange.subject(), change, exchange.ifSure(() -> listRedrives(exchange)));
+  }
+
+  /** Otherwise a purged message could reach its dead-letter queue after the purge was answered. */
+  private void awaitMoves(Exchange exchange, long last, int pollsLeft) {
+    exchange.enterWithoutExpiry(view -> {
+      if (view.nextDeparture(1) > last) exchange.answer(new Reply.Done());
+      else if (pollsLeft == 0) exchange.retry();
+      else
+        stores.loop().schedule(MOVES_POLL_MILLIS, () -> awaitMoves(exchange, last, pollsLeft - 1));
+    });
+  }
+
+  private static Consumer<Boolean> done(Exchange exchange) {
+    return exchange.ifSure(() -> exchange.answer(new Reply.Done()));
+  }
+}

@@ -1,0 +1,86 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.state.Revisioned;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard knows of a queue beyond its messages. It is one record in the state store.
+ *
+ * @param version of the route; 0 until the queue is configured
+ * @param delaysFrom 0, or a sequence number below which no message has a delay. It spares every
+ *     other queue a search for delayed messages at a restart.
+ * @param redrives the newest first; only that one can be active
+ */
+record Profile(long version, boolean dropped, Rules rules, long delaysFrom, List<Redrive> redrives)
+    implements Encodable {
+  static final Profile NONE = new Profile(0, false, new Rules(false, 0, 0, null), 0, List.of());
+
+  private static final int KEPT_REDRIVES = 10;
+
+  boolean serves(long routeVersion) {
+    return !dropped && routeVersion >= version;
+  }
+
+  Profile configured(long newVersion, Rules newRules) {
+    if (dropped || newVersion <= version) return this;
+    return new Profile(newVersion, false, newRules, delaysFrom, redrives);
+  }
+
+  Profile asDropped() {
+    return new Profile(version, true, rules, delaysFrom, List.of());
+  }
+
+  Profile withDelaysFrom(long sequence) {
+    return delaysFrom != 0 ? this : new Profile(version, dropped, rules, sequence, redrives);
+  }
+
+  @Nullable Redrive activeRedrive() {
+    if (redrives.isEmpty()) return null;
+    return redrives.getFirst().status().isActive() ? redrives.getFirst() : null;
+  }
+
+  /** Changes nothing if a task is active, or if this one has been started before. */
+  Profile withNewRedrive(Redrive task) {
+    boolean known = redrives.stream().anyMatch(other -> other.id() == task.id());
+    if (dropped || known || activeRedrive() != null) return this;
+    var tasks = new ArrayList<>(redrives.subList(0, Math.min(redrives.size(), KEPT_REDRIVES - 1)));
+    tasks.addFirst(task);
+    return new Profile(version, false, rules, delaysFrom, tasks);
+  }
+
+  /** Changes that task if it is still active. A null status keeps the one that it has. */
+  Profile withRedriveChanged(long id, Redrive.@Nullable Status status, long newlyMoved) {
+    var task = activeRedrive();
+    if (task == null || task.id() != id) return this;
+    var tasks = new ArrayList<>(redrives);
+    tasks.set(
+        0,
+        new Redrive(
+            id,
+            status == null ? task.status() : status,
+            task.destination(),
+            task.perSecond(),
+            Math.max(0, task.moved() + newlyMoved),
+            task.toMove(),
+            task.startedWallMillis()));
+    return new Profile(version, dropped, rules, delaysFrom, tasks);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(version).bool(dropped).value(rules).number(delaysFrom).list(redrives);
+  }
+
+  static Profile of(Revisioned record) {
+    var in = new Decoder(record.value());
+    return new Profile(
+        in.number(), in.bool(), Rules.decode(in), in.number(), in.list(Redrive::decode));
+  }
+}

@@ -1,0 +1,253 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.queue.MessageState.Finished;
+import com.tidewell.tideq.queue.MessageState.History;
+import com.tidewell.tideq.queue.MessageState.Leased;
+import com.tidewell.tideq.queue.MessageState.Moving;
+import com.tidewell.tideq.state.Revisioned;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica knows of one queue, arranged for quick decisions. It is derived from the two
+ * stores and follows only what they have committed; reservations are its one thought of its own.
+ *
+ * <p>Invariant, while the stores are consistent: each message above the floor is visible, in
+ * flight, delayed or finished, and just one of these. Every update adds to a set or removes from
+ * one, so the view comes right in whichever order the two stores report.
+ */
+final class QueueView {
+  private final Stores stores;
+  private final long subject;
+  private final Visible visible = new Visible();
+  private final InFlight inFlight;
+  private final Attempts attempts = new Attempts();
+  private final Order order;
+  private final Chores chores = new Chores();
+  private @Nullable Delayed delayed;
+  private @Nullable Departures departures;
+
+  /** For each message, how many writes of this leader's are under way or about to be. */
+  private @Nullable Long2IntOpenHashMap reservations;
+
+  private Profile profile;
+  private long floor;
+  private long lapsedThroughMillis;
+
+  QueueView(Stores stores, long subject, Profile profile) {
+    this.stores = stores;
+    this.subject = subject;
+    this.profile = profile;
+    this.inFlight = new InFlight(stores, subject);
+    this.order =
+        profile.rules().fifo() ? new GroupOrder(this, stores.stream()) : new OldestFirst(this);
+  }
+
+  long subject() {
+    return subject;
+  }
+
+  Profile profile() {
+    return profile;
+  }
+
+  Rules rules() {
+    return profile.rules();
+  }
+
+  long floor() {
+    return floor;
+  }
+
+  long lastSequence() {
+    return stores.stream().last(subject);
+  }
+
+  Visible visible() {
+    return visible;
+  }
+
+  InFlight inFlight() {
+    return inFlight;
+  }
+
+  Attempts attempts() {
+    return attempts;
+  }
+
+  Order order() {
+    return order;
+  }
+
+  Chores chores() {
+    return chores;
+  }
+
+  /** Null if no move is under way. */
+  @Nullable Departures departures() {
+    return departures;
+  }
+
+  /** The lowest message on the move that is not below {@code from}. */
+  long nextDeparture(long from) {
+    return departures == null ? SequenceSet.NONE : departures.next(from);
+  }
+
+  boolean isDelayed(long sequence, long tag) {
+    return delayed != null && delayed.contains(sequence, tag);
+  }
+
+  long delayedCount() {
+    return delayed == null ? 0 : delayed.count();
+  }
+
+  /** Null if the message is gone. */
+  Message.@Nullable State stateOf(long sequence, long tag) {
+    if (visible.contains(sequence)) return Message.State.VISIBLE;
+    if (inFlight.contains(sequence)) return Message.State.IN_FLIGHT;
+    return isDelayed(sequence, tag) ? Message.State.DELAYED : null;
+  }
+
+  /** The oldest message that is not gone. It may be one that has not been sent yet. */
+  long oldest() {
+    long oldest = Math.min(visible.next(1), inFlight.first());
+    return delayed == null ? oldest : Math.min(oldest, delayed.first());
+  }
+
+  /** How long until time alone may make a message visible, or {@link Long#MAX_VALUE}. */
+  long millisUntilTimed() {
+    long lapse = millisUntil(inFlight.nextLapseMillis(), stores.stateMillis());
+    if (delayed == null) return lapse;
+    return Math.min(lapse, millisUntil(delayed.nextDueMillis(), stores.streamMillis()));
+  }
+
+  /** Whether it has ended a lease by a clock that has since been set back by a change of leader. */
+  boolean isAheadOfClock() {
+    return lapsedThroughMillis > stores.stateMillis();
+  }
+
+  /** Lets leases lapse and delays end. Only a leader may go by more than the applied time. */
+  void catchUpWithTime() {
+    boolean leads = stores.isLeader();
+    long stateMillis = leads ? stores.stateMillis() : stores.state().replica().appliedTimeMillis();
+    if (inFlight.nextLapseMillis() <= stateMillis) {
+      lapsedThroughMillis = Math.max(lapsedThroughMillis, stateMillis);
+      inFlight.lapse(
+          stateMillis,
+          (sequence, tag) -> {
+            show(sequence);
+            order.changed(sequence, tag);
+          });
+    }
+    if (delayed != null) {
+      delayed.ripen(
+          leads ? stores.streamMillis() : stores.stream().replica().appliedTimeMillis(),
+          this::show);
+      if (delayed.nextDueMillis() == Long.MAX_VALUE) delayed = null;
+    }
+  }
+
+  boolean isReserved(long sequence) {
+    return reservations != null && reservations.containsKey(sequence);
+  }
+
+  int reservedCount() {
+    return reservations == null ? 0 : reservations.size();
+  }
+
+  /** Keeps the message from being picked, so that this leader's writes do not race each other. */
+  void reserve(long sequence) {
+    if (reservations == null) reservations = new Long2IntOpenHashMap(2);
+    reservations.addTo(sequence, 1);
+  }
+
+  void unreserve(long sequence) {
+    var counts = Invariant.present(reservations, "a reservation");
+    if (counts.addTo(sequence, -1) > 1) return;
+    counts.remove(sequence);
+    if (counts.isEmpty()) reservations = null;
+    if (visible.contains(sequence)) order.offered(sequence);
+  }
+
+  void onProfile(Profile next) {
+    profile = next;
+  }
+
+  void onAppended(long sequence, long timeMillis, long tag) {
+    int delaySeconds = Tag.delaySeconds(tag);
+    if (delaySeconds == 0 || !visible.contains(sequence)) return;
+    visible.remove(sequence);
+    if (delayed == null) delayed = new Delayed(stores, subject);
+    delayed.add(sequence, tag, timeMillis + delaySeconds * 1000L);
+  }
+
+  void onWritten(long sequence, @Nullable Revisioned before, Revisioned after) {
+    var left = before == null ? null : leave(sequence, before);
+    visible.remove(sequence);
+    switch (MessageState.of(after)) {
+      case Leased lease when sequence <= floor -> chores.closed(lease.claimedMillis());
+      case Leased lease -> {
+        inFlight.addLeased(sequence, lease.untilMillis());
+        attempts.add(lease.attempt(), sequence);
+        tookOff(sequence, lease.history().tag());
+      }
+      case Moving move -> {
+        if (departures == null) departures = new Departures();
+        departures.add(move.target(), after.revision(), sequence);
+        if (sequence <= floor) return;
+        inFlight.addMoving(sequence);
+        tookOff(sequence, move.history().tag());
+      }
+      case Finished finished -> {
+        inFlight.remove(sequence);
+        chores.finished(sequence, finished.finishedMillis());
+        if (left != null) order.finished(sequence, left.tag());
+      }
+    }
+  }
+
+  void onFloorRaised(long to) {
+    boolean closesMessages = oldest() <= to;
+    floor = to;
+    visible.removeThrough(to);
+    if (!closesMessages) return;
+    inFlight.removeThrough(to);
+    attempts.removeThrough(to);
+    if (delayed != null) delayed.removeThrough(to);
+    order.closedThrough(to);
+    chores.closed(stores.state().replica().appliedTimeMillis());
+  }
+
+  private @Nullable History leave(long sequence, Revisioned record) {
+    return switch (MessageState.of(record)) {
+      case Leased lease -> {
+        attempts.remove(lease.attempt(), sequence);
+        yield lease.history();
+      }
+      case Moving move -> {
+        if (departures != null) departures.remove(move.target(), record.revision(), sequence);
+        if (departures != null && departures.isEmpty()) departures = null;
+        yield move.history();
+      }
+      case Finished _ ->
+          throw Invariant.broken("finished message %d of subject %d changed", sequence, subject);
+    };
+  }
+
+  private void tookOff(long sequence, long tag) {
+    if (delayed != null) delayed.remove(sequence, tag);
+    order.changed(sequence, tag);
+  }
+
+  private void show(long sequence) {
+    visible.add(sequence);
+    order.offered(sequence);
+  }
+
+  static long millisUntil(long dueMillis, long nowMillis) {
+    return dueMillis == Long.MAX_VALUE ? Long.MAX_VALUE : Math.max(0, dueMillis - nowMillis);
+  }
+}

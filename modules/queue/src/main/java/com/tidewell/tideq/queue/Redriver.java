@@ -1,0 +1,126 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.state.WriteOutcome;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs redrive tasks on the leader, a paced batch at a time. A task is part of its queue's {@link
+ * Profile} and each message is an ordinary move, so a new leader simply goes on.
+ */
+final class Redriver {
+  private static final int MAX_PER_SECOND = 500;
+  private static final int BATCHES_PER_SECOND = 10;
+  private static final int BATCH_BYTES = 4 << 20;
+  private static final long WAIT_MILLIS = 50;
+
+  private final Stores stores;
+  private final Views views;
+  private final Mover mover;
+  private final LongSet running = new LongOpenHashSet();
+
+  Redriver(Stores stores, Views views, Mover mover) {
+    this.stores = stores;
+    this.views = views;
+    this.mover = mover;
+  }
+
+  void notice(QueueView view) {
+    if (view.profile().activeRedrive() != null && running.add(view.subject()))
+      stepAfter(0, view.subject());
+  }
+
+  /** The barriers keep a stream that lags from passing for an empty queue. */
+  private void stepAfter(long delayMillis, long subject) {
+    stores.loop().schedule(delayMillis, () -> stores.barriers(current -> step(subject, current)));
+  }
+
+  private void step(long subject, boolean current) {
+    var view = stores.isLeader() ? views.get(subject) : null;
+    var task = view == null ? null : view.profile().activeRedrive();
+    if (view == null || task == null) {
+      running.remove(subject);
+    } else if (!current || view.departures() != null) {
+      stepAfter(WAIT_MILLIS, subject);
+    } else if (task.status() == Status.CANCELLING) {
+      save(subject, task, Status.CANCELLED, 0);
+    } else {
+      pickBatch(view, task);
+    }
+  }
+
+  private void pickBatch(QueueView view, Redrive task) {
+    view.catchUpWithTime();
+    long max =
+        Math.min(task.toMove() - task.moved(), Math.ceilDiv(perSecond(task), BATCHES_PER_SECOND));
+    var picked = max <= 0 ? LongList.of() : view.order().pick((int) max);
+    if (picked.isEmpty()) {
+      boolean more = max > 0 && view.order().hasMoreToSearch();
+      save(view.subject(), task, more ? null : Status.COMPLETED, 0);
+      return;
+    }
+    picked.forEach(view::reserve);
+    var candidates = new ArrayList<Candidate>();
+    long bytes = 0;
+    for (long sequence : picked) {
+      var candidate = Candidate.of(stores, view, sequence);
+      if (candidate == null || bytes >= BATCH_BYTES) break;
+      candidates.add(candidate);
+      bytes += candidate.entry().bodyBytes();
+    }
+    var entries = candidates.stream().map(Candidate::entry).toList();
+    stores.readBodies(
+        view.subject(),
+        entries,
+        bodies -> begin(view, task, candidates, bodies, () -> picked.forEach(view::unreserve)));
+  }
+
+  /** The count is written in the same turn as the moves, so the two share a log entry. */
+  private void begin(
+      QueueView view,
+      Redrive task,
+      List<Candidate> candidates,
+      List<@Nullable Bytes> bodies,
+      Runnable ended) {
+    var targets = new ArrayList<Part>();
+    Status status = null;
+    for (int i = 0; i < candidates.size() && status == null; i++) {
+      var body = bodies.get(i);
+      if (body == null) break;
+      var target = target(task, Envelope.open(candidates.get(i).tag(), body));
+      if (target == null) status = Status.FAILED_NO_SOURCE;
+      else targets.add(target);
+    }
+    var outcomes = new Gather<WriteOutcome>(targets.size(), _ -> ended.run());
+    for (int i = 0; i < targets.size(); i++) {
+      mover.begin(view, candidates.get(i), targets.get(i), true, outcomes.slot(i));
+    }
+    save(view.subject(), task, status, targets.size());
+  }
+
+  private void save(long subject, Redrive task, @Nullable Status status, int moved) {
+    long pauseMillis = moved == 0 ? WAIT_MILLIS : moved * 1000L / perSecond(task);
+    stores.updateProfile(
+        subject,
+        profile -> profile.withRedriveChanged(task.id(), status, moved),
+        _ -> stepAfter(pauseMillis, subject));
+  }
+
+  private static @Nullable Part target(Redrive task, Envelope envelope) {
+    if (task.destination() != null) return task.destination();
+    var origin = envelope.origin();
+    return origin == null ? null : origin.source();
+  }
+
+  private static int perSecond(Redrive task) {
+    return task.perSecond() <= 0 ? MAX_PER_SECOND : Math.min(task.perSecond(), MAX_PER_SECOND);
+  }
+}

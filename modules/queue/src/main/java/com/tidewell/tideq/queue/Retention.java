@@ -1,0 +1,48 @@
+package com.tidewell.tideq.queue;
+
+import java.util.function.Consumer;
+
+/**
+ * Closes messages that are older than their queue's retention, by raising the floor. Until that has
+ * committed a message has not expired, so a later, longer retention brings nothing back.
+ */
+final class Retention {
+  /**
+   * Cut-offs are whole seconds, so that calls on an expiring backlog all ask for the same floor.
+   */
+  private static final long STEP_MILLIS = 1000;
+
+  private final Stores stores;
+
+  Retention(Stores stores) {
+    this.stores = stores;
+  }
+
+  /** One comparison, except when the oldest message that it last saw has reached its age. */
+  boolean isDue(QueueView view) {
+    long nowMillis = stores.streamMillis();
+    return nowMillis >= view.chores().expiryMillis && nowMillis >= nextExpiryMillis(view);
+  }
+
+  /** In the stream's time. {@link Chores#NEVER} if the queue is empty. */
+  long nextExpiryMillis(QueueView view) {
+    var oldest = stores.entryAfter(view.subject(), view.oldest() - 1);
+    long sentMillis =
+        oldest == null ? stores.stream().replica().appliedTimeMillis() : oldest.timeMillis();
+    view.chores().expiryMillis =
+        (sentMillis / STEP_MILLIS + 1) * STEP_MILLIS + retentionMillis(view);
+    return oldest == null ? Chores.NEVER : view.chores().expiryMillis;
+  }
+
+  /** False means "not known". */
+  void enforce(QueueView view, Consumer<Boolean> done) {
+    long cutOffMillis =
+        Math.floorDiv(stores.streamMillis() - retentionMillis(view), STEP_MILLIS) * STEP_MILLIS;
+    stores.raiseFloor(
+        view.subject(), stores.stream().lastBefore(view.subject(), cutOffMillis), done);
+  }
+
+  private static long retentionMillis(QueueView view) {
+    return view.rules().retentionSeconds() * 1000L;
+  }
+}

@@ -1,0 +1,98 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Takes messages in. Each is one append to the stream; the state store is not involved. */
+final class Sends {
+  private final Stores stores;
+
+  Sends(Stores stores) {
+    this.stores = stores;
+  }
+
+  void send(Exchange exchange, Call.Send call) {
+    exchange.enterWithoutExpiry(view -> {
+      if (view.profile().delaysFrom() != 0 || !hasDelay(call)) {
+        append(exchange, call);
+        return;
+      }
+      long next = view.lastSequence() + 1;
+      stores.updateProfile(
+          view.subject(),
+          profile -> profile.withDelaysFrom(next),
+          exchange.ifSure(() -> append(exchange, call)));
+    });
+  }
+
+  /** It skips the route's check: only the stream can say whether a deleted queue had them. */
+  void admit(Exchange exchange, Call.Admit call) {
+    var messages = new ArrayList<Stream.Numbered>(call.messages().size());
+    for (var message : call.messages()) {
+      messages.add(
+          new Stream.Numbered(message.number(), new Stream.Draft(message.tag(), message.body())));
+    }
+    stores.stream()
+        .appendOnce(
+            exchange.subject(),
+            call.sourceSubject(),
+            messages,
+            outcomes -> {
+              int count = 0;
+              while (count < outcomes.size() && outcomes.get(count) instanceof StreamOutcome.Done)
+                count++;
+              if (count == outcomes.size() || outcomes.get(count) == StreamOutcome.Refused.SEALED) {
+                exchange.answer(new Reply.Admitted(count));
+              } else {
+                exchange.fail(outcomes.get(count));
+              }
+            });
+  }
+
+  static Stream.Key streamKey(DedupKey key) {
+    return new Stream.Key(key.high(), key.low(), key.firstAttempt());
+  }
+
+  private void append(Exchange exchange, Call.Send call) {
+    var messages = new ArrayList<Stream.Keyed>(call.messages().size());
+    for (var message : call.messages()) {
+      var draft =
+          new Stream.Draft(Tag.ofSent(message.group(), message.delaySeconds()), message.payload());
+      messages.add(new Stream.Keyed(streamKey(message.key()), draft));
+    }
+    var request = exchange.request();
+    stores.stream()
+        .append(
+            request.subject(),
+            request.version(),
+            messages,
+            request.deadline().streamMillis(),
+            outcomes -> answer(exchange, outcomes));
+  }
+
+  private static void answer(Exchange exchange, List<StreamOutcome> outcomes) {
+    var sequences = new ArrayList<Long>(outcomes.size());
+    for (var outcome : outcomes) {
+      if (!(outcome instanceof StreamOutcome.Done done)) {
+        // A refusal says that nothing was stored. The repeat finds the stored ones by their keys.
+        if (sequences.isEmpty() || outcome instanceof StreamOutcome.Refused) exchange.fail(outcome);
+        else exchange.retry();
+        return;
+      }
+      sequences.add(done.sequence());
+    }
+    exchange.answer(new Reply.Sent(sequences));
+  }
+
+  private static boolean hasDelay(Call.Send call) {
+    for (var message : call.messages()) {
+      if (message.delaySeconds() > 0) return true;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,98 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.base.Invariant;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * A sorted set of sequence numbers, at two bytes each or less where they lie close together. An
+ * empty one holds no memory, as most queues are idle.
+ */
+final class SequenceSet {
+  /** What a search gives when it finds nothing. It sorts after every sequence number. */
+  static final long NONE = Long.MAX_VALUE;
+
+  private static final int CHUNK_BITS = 30;
+  private static final long CHUNK_SIZE = 1L << CHUNK_BITS;
+
+  /** No chunk is empty. */
+  private @Nullable TreeMap<Long, RoaringBitmap> chunks;
+
+  private long size;
+
+  long size() {
+    return size;
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  boolean contains(long sequence) {
+    var chunk = chunks == null ? null : chunks.get(sequence >>> CHUNK_BITS);
+    return chunk != null && chunk.contains(offset(sequence));
+  }
+
+  long first() {
+    return next(0);
+  }
+
+  /** The lowest member that is not below {@code from}. */
+  long next(long from) {
+    if (chunks == null) return NONE;
+    long index = from >>> CHUNK_BITS;
+    var chunk = chunks.get(index);
+    long offset = chunk == null ? -1 : chunk.nextValue(offset(from));
+    if (offset >= 0) return index << CHUNK_BITS | offset;
+    var later = chunks.higherEntry(index);
+    return later == null ? NONE : later.getKey() << CHUNK_BITS | later.getValue().first();
+  }
+
+  void add(long sequence) {
+    if (chunkFor(sequence).checkedAdd(offset(sequence))) size++;
+  }
+
+  /** Both ends are included. */
+  void addRange(long first, long last) {
+    for (long from = first; from <= last; ) {
+      long count = Math.min(last - from + 1, CHUNK_SIZE - offset(from));
+      long start = offset(from);
+      var chunk = chunkFor(from);
+      size += count - chunk.rangeCardinality(start, start + count);
+      chunk.add(start, start + count);
+      from += count;
+    }
+  }
+
+  void remove(long sequence) {
+    var chunk = chunks == null ? null : chunks.get(sequence >>> CHUNK_BITS);
+    if (chunk == null || !chunk.checkedRemove(offset(sequence))) return;
+    size--;
+    if (chunk.isEmpty()) dropChunkOf(sequence);
+  }
+
+  void removeThrough(long last) {
+    for (long first = first(); first <= last; first = first()) {
+      long end = Math.min(last - (first - offset(first)) + 1, CHUNK_SIZE);
+      var chunk = chunkFor(first);
+      size -= chunk.rangeCardinality(0, end);
+      chunk.remove(0L, end);
+      if (chunk.isEmpty()) dropChunkOf(first);
+    }
+  }
+
+  private RoaringBitmap chunkFor(long sequence) {
+    if (chunks == null) chunks = new TreeMap<>();
+    return chunks.computeIfAbsent(sequence >>> CHUNK_BITS, _ -> new RoaringBitmap());
+  }
+
+  private void dropChunkOf(long sequence) {
+    if (size == 0) chunks = null;
+    else Invariant.present(chunks, "chunks").remove(sequence >>> CHUNK_BITS);
+  }
+
+  private static int offset(long sequence) {
+    return (int) (sequence & (CHUNK_SIZE - 1));
+  }
+}

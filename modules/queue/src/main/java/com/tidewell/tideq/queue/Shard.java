@@ -1,0 +1,100 @@
+package com.tidewell.tideq.queue;
+
+/** The parts of one shard's engine, and the wiring by which a committed change reaches them. */
+final class Shard implements Views.Observer {
+  private final Stores stores;
+  private final Views views;
+  private final Retention retention;
+  private final Quota bodyBytes;
+  private final WaitingRooms waitingRooms;
+  private final Sweeper sweeper;
+  private final Mover mover;
+  private final Redriver redriver;
+  private boolean led;
+  private boolean closed;
+
+  Shard(int id, Stores stores, Engine.Courier courier, Quota bodyBytes) {
+    this.stores = stores;
+    this.bodyBytes = bodyBytes;
+    views = new Views(stores, this);
+    retention = new Retention(stores);
+    waitingRooms = new WaitingRooms(stores.loop(), views, retention, bodyBytes);
+    sweeper = new Sweeper(stores, views, retention);
+    mover = new Mover(id, stores, views, courier);
+    redriver = new Redriver(stores, views, mover);
+  }
+
+  void start() {
+    views.start();
+    stores.state().replica().onLeaderChange(this::leaderChanged);
+    leaderChanged();
+  }
+
+  void close() {
+    closed = true;
+    views.close();
+    sweeper.close();
+    waitingRooms.dismissAll();
+  }
+
+  boolean leads() {
+    return !closed && stores.isLeader();
+  }
+
+  Stores stores() {
+    return stores;
+  }
+
+  Views views() {
+    return views;
+  }
+
+  Retention retention() {
+    return retention;
+  }
+
+  Quota bodyBytes() {
+    return bodyBytes;
+  }
+
+  WaitingRooms waitingRooms() {
+    return waitingRooms;
+  }
+
+  Mover mover() {
+    return mover;
+  }
+
+  /** Ends a reservation. If the message is still visible, a waiting receive can now have it. */
+  void unreserve(QueueView view, long sequence) {
+    view.unreserve(sequence);
+    waitingRooms.stir(view.subject());
+  }
+
+  @Override
+  public void changed(QueueView view) {
+    sweeper.notice(view);
+    if (!led) return;
+    waitingRooms.stir(view.subject());
+    mover.notice(view);
+    redriver.notice(view);
+  }
+
+  @Override
+  public void rerouted(long subject) {
+    waitingRooms.dismiss(subject);
+  }
+
+  @Override
+  public void discarded() {
+    sweeper.forgetAll();
+    waitingRooms.dismissAll();
+  }
+
+  private void leaderChanged() {
+    if (led == leads()) return;
+    led = !led;
+    if (led) views.promoted();
+    else waitingRooms.dismissAll();
+  }
+}

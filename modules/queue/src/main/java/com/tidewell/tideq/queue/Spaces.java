@@ -1,0 +1,27 @@
+package com.tidewell.tideq.queue;
+
+/** Where a subject's records lie in the state store: each subject has two spaces. */
+final class Spaces {
+  /** The only key of a profile space. */
+  static final long PROFILE_KEY = 1;
+
+  private Spaces() {}
+
+  /** Holds a {@link MessageState} under each sequence number that has one. */
+  static long messages(long subject) {
+    return subject << 1;
+  }
+
+  /** Holds the {@link Profile}, out of reach of the floor that a purge raises. */
+  static long profile(long subject) {
+    return subject << 1 | 1;
+  }
+
+  static boolean isProfile(long space) {
+    return (space & 1) == 1;
+  }
+
+  static long subject(long space) {
+    return space >>> 1;
+  }
+}

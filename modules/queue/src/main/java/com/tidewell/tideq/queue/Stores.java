@@ -1,0 +1,166 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.MessageState.Leased;
+import com.tidewell.tideq.queue.MessageState.Moving;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.state.Revisioned;
+import com.tidewell.tideq.state.StateStore;
+import com.tidewell.tideq.state.Write;
+import com.tidewell.tideq.state.WriteOutcome;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's two stores as the engine uses them, and the rule of the seam between them: every write
+ * to one names how much of the other it relies on.
+ */
+record Stores(Loop loop, Stream stream, StateStore state) {
+  /** What the stream knows of a message without reading its body. */
+  record Entry(long sequence, long timeMillis, long tag, int bodyBytes) {}
+
+  long streamMillis() {
+    return stream.replica().timeMillis();
+  }
+
+  long stateMillis() {
+    return state.replica().timeMillis();
+  }
+
+  boolean isLeader() {
+    return state.replica().isLeader();
+  }
+
+  /** The first unreleased message after that one. */
+  @Nullable Entry entryAfter(long subject, long afterSequence) {
+    var found = new Entry[1];
+    stream.scan(
+        subject,
+        afterSequence,
+        (sequence, timeMillis, tag, bodyBytes) -> {
+          found[0] = new Entry(sequence, timeMillis, tag, bodyBytes);
+          return false;
+        });
+    return found[0];
+  }
+
+  /** Null if the message is released, or has not reached this replica. */
+  @Nullable Entry entry(long subject, long sequence) {
+    var entry = entryAfter(subject, sequence - 1);
+    return entry != null && entry.sequence == sequence ? entry : null;
+  }
+
+  /** Gives each body, or null for one that is not to be had just now. */
+  void readBodies(long subject, List<Entry> entries, Consumer<List<@Nullable Bytes>> done) {
+    var bodies = new Gather<@Nullable Bytes>(entries.size(), done);
+    for (int i = 0; i < entries.size(); i++)
+      stream.read(subject, entries.get(i).sequence, bodies.slot(i));
+  }
+
+  @Nullable Revisioned record(long subject, long sequence) {
+    return state.get(Spaces.messages(subject), sequence);
+  }
+
+  /** The first key after that one which has a record, or {@link SequenceSet#NONE}. */
+  long recordAfter(long subject, long afterSequence) {
+    long[] found = {SequenceSet.NONE};
+    state.scan(
+        Spaces.messages(subject),
+        afterSequence,
+        (key, _) -> {
+          found[0] = key;
+          return false;
+        });
+    return found[0];
+  }
+
+  @Nullable Leased lease(long subject, long sequence) {
+    var record = record(subject, sequence);
+    return record != null && MessageState.of(record) instanceof Leased lease ? lease : null;
+  }
+
+  void write(Write write, long deadlineMillis, Consumer<WriteOutcome> done) {
+    state.write(write, stream.replica().appliedIndex(), deadlineMillis, done);
+  }
+
+  /** Replaces the record that was seen, or creates one if none was. */
+  void put(
+      long subject,
+      long sequence,
+      @Nullable Revisioned seen,
+      MessageState next,
+      long deadlineMillis,
+      Consumer<WriteOutcome> done) {
+    var write = replacing(Spaces.messages(subject), sequence, seen, next, next instanceof Moving);
+    write(write, deadlineMillis, done);
+  }
+
+  /** Applies the change to the profile, again if it loses a race. False means "not known". */
+  void updateProfile(long subject, UnaryOperator<Profile> change, Consumer<Boolean> done) {
+    long space = Spaces.profile(subject);
+    var seen = state.get(space, Spaces.PROFILE_KEY);
+    var before = seen == null ? Profile.NONE : Profile.of(seen);
+    var after = change.apply(before);
+    if (after.equals(before)) {
+      state.replica().barrier(done);
+    } else {
+      var write = replacing(space, Spaces.PROFILE_KEY, seen, after, false);
+      writeOrRepeat(write, () -> updateProfile(subject, change, done), done);
+    }
+  }
+
+  /** Closes the messages up to that one. False means "not known". */
+  void raiseFloor(long subject, long sequence, Consumer<Boolean> done) {
+    long space = Spaces.messages(subject);
+    var floor = state.floor(space);
+    if (floor.key() >= sequence) {
+      done.accept(true);
+    } else {
+      var write = new Write.RaiseFloor(space, floor.revision(), sequence);
+      writeOrRepeat(write, () -> raiseFloor(subject, sequence, done), done);
+    }
+  }
+
+  void release(List<Stream.Range> ranges, Consumer<StreamOutcome> done) {
+    stream.release(ranges, state.replica().appliedIndex(), done);
+  }
+
+  /** Passes a barrier on both groups. */
+  void barriers(Consumer<Boolean> done) {
+    var both = new Gather<Boolean>(2, passed -> done.accept(!passed.contains(false)));
+    stream.replica().barrier(both.slot(0));
+    state.replica().barrier(both.slot(1));
+  }
+
+  /**
+   * Whether each local replica has all that the other relies on. Two barriers do not ensure it: a
+   * message can be sent and deleted between them.
+   */
+  boolean areConsistent() {
+    return stream.replica().appliedIndex() >= state.reliedOn()
+        && state.replica().appliedIndex() >= stream.reliedOn();
+  }
+
+  private void writeOrRepeat(Write write, Runnable repeat, Consumer<Boolean> done) {
+    write(
+        write,
+        Replica.NO_DEADLINE,
+        outcome -> {
+          if (outcome == WriteOutcome.Refused.CHANGED) repeat.run();
+          else done.accept(outcome instanceof WriteOutcome.Written);
+        });
+  }
+
+  private static Write replacing(
+      long space, long key, @Nullable Revisioned seen, Encodable value, boolean pinned) {
+    return seen == null
+        ? new Write.Create(space, key, value.toBytes(), pinned)
+        : new Write.Swap(space, key, seen.revision(), value.toBytes(), pinned);
+  }
+}

@@ -1,0 +1,123 @@
+package com.tidewell.tideq.queue;
+
+import com.google.common.math.LongMath;
+import com.tidewell.tideq.base.Loop;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The long polls that are waiting, by queue. A queue is looked at again at the end of a turn in
+ * which it changed, or when a lease or delay is due. Nothing runs for it in between.
+ */
+final class WaitingRooms {
+  private static final long SOON_MILLIS = 1;
+
+  private static final class Room {
+    final long subject;
+
+    /** The longest waiting first. Never empty. */
+    final LinkedHashSet<Receive> waiting = LinkedHashSet.newLinkedHashSet(2);
+
+    Loop.@Nullable Timer alarm;
+    long alarmMillis = Long.MAX_VALUE;
+    boolean stirred;
+
+    Room(long subject) {
+      this.subject = subject;
+    }
+  }
+
+  private final Loop loop;
+  private final Views views;
+  private final Retention retention;
+  private final Quota bodyBytes;
+  private final Long2ObjectMap<Room> rooms = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<Room> stirred = new ArrayDeque<>();
+
+  WaitingRooms(Loop loop, Views views, Retention retention, Quota bodyBytes) {
+    this.loop = loop;
+    this.views = views;
+    this.retention = retention;
+    this.bodyBytes = bodyBytes;
+  }
+
+  void enter(QueueView view, Receive receive) {
+    var room = rooms.computeIfAbsent(view.subject(), Room::new);
+    room.waiting.add(receive);
+    setAlarm(room, receive.isSearching() ? SOON_MILLIS : view.millisUntilTimed());
+  }
+
+  void leave(long subject, Receive receive) {
+    var room = rooms.get(subject);
+    if (room != null && room.waiting.remove(receive) && room.waiting.isEmpty()) close(room);
+  }
+
+  /** Waits for the end of the turn, so that a batch of sends goes into one reply. */
+  void stir(long subject) {
+    var room = rooms.get(subject);
+    if (room == null || room.stirred) return;
+    room.stirred = true;
+    if (stirred.isEmpty()) loop.atEndOfTurn(this::serveStirred);
+    stirred.add(room);
+  }
+
+  /** Has each receive start over, which tells it of a new route or a new leader. */
+  void dismiss(long subject) {
+    var room = rooms.get(subject);
+    if (room == null) return;
+    var receives = List.copyOf(room.waiting);
+    close(room);
+    receives.forEach(Receive::stopTimer);
+    loop.execute(() -> receives.forEach(Receive::resume));
+  }
+
+  void dismissAll() {
+    for (long subject : rooms.keySet().toLongArray()) dismiss(subject);
+  }
+
+  private void serveStirred() {
+    for (var room = stirred.poll(); room != null; room = stirred.poll()) {
+      room.stirred = false;
+      var view = views.get(room.subject);
+      if (view == null || room.waiting.isEmpty()) continue;
+      if (retention.isDue(view)) dismiss(room.subject);
+      else serve(room, view);
+    }
+  }
+
+  private void serve(Room room, QueueView view) {
+    while (!room.waiting.isEmpty()) {
+      var first = room.waiting.getFirst();
+      if (bodyBytes.isSpent() || !first.tryToClaim(view)) {
+        boolean soon = bodyBytes.isSpent() || first.isSearching();
+        setAlarm(room, soon ? SOON_MILLIS : view.millisUntilTimed());
+        return;
+      }
+      leave(room.subject, first);
+    }
+  }
+
+  private void setAlarm(Room room, long delayMillis) {
+    long dueMillis = LongMath.saturatedAdd(loop.nowMillis(), Math.max(SOON_MILLIS, delayMillis));
+    if (dueMillis >= room.alarmMillis) return;
+    if (room.alarm != null) room.alarm.cancel();
+    room.alarmMillis = dueMillis;
+    room.alarm =
+        loop.schedule(
+            Math.max(SOON_MILLIS, delayMillis),
+            () -> {
+              room.alarmMillis = Long.MAX_VALUE;
+              stir(room.subject);
+            });
+  }
+
+  private void close(Room room) {
+    rooms.remove(room.subject);
+    room.waiting.clear();
+    if (room.alarm != null) room.alarm.cancel();
+  }
+}
