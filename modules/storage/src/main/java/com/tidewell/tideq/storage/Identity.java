@@ -19,6 +19,10 @@ record Identity(long logId, Condition condition, boolean copied) {
   private static final int MAGIC = 0x54514944; // "TQID"
   private static final int MAX_BYTES = 4096;
 
+  Condition currentCondition() {
+    return copied && condition == Condition.SOUND ? Condition.COPIED : condition;
+  }
+
   static boolean exists(Disk disk) {
     try (var file = disk.openToRead(NAME)) {
       return file != null;

@@ -37,9 +37,7 @@ final class Recovery {
   static Recovered recover(Disk disk, RandomGenerator random) {
     var identity = Identity.load(disk);
     if (identity == null) identity = replaceIdentity(disk, random);
-    boolean newlyCopied = identity.copied() && identity.condition() == Condition.SOUND;
-    var condition = newlyCopied ? Condition.COPIED : identity.condition();
-    return new Recovery(disk, identity.logId(), condition).recover();
+    return new Recovery(disk, identity.logId(), identity.currentCondition()).recover();
   }
 
   private Recovered recover() {
@@ -103,7 +101,7 @@ final class Recovery {
     return new Identity(logId, Condition.DAMAGED, false);
   }
 
-  private static boolean isBlank(Disk disk) {
+  static boolean isBlank(Disk disk) {
     return !Identity.exists(disk) && !disk.hasPages() && disk.list(Segments.DIRECTORY).isEmpty();
   }
 

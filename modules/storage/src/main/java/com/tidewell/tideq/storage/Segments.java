@@ -136,7 +136,7 @@ final class Segments {
         .toList();
   }
 
-  private static long size(Disk disk, String name) {
+  static long size(Disk disk, String name) {
     try (var file = disk.openToRead(name)) {
       return file == null ? 0 : file.size();
     }

@@ -1,0 +1,145 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.disk.CorruptPagesException;
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.disk.PageDatabase;
+import com.tidewell.tideq.storage.Storage.Condition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the disk of a stopped node, and changes nothing on it. */
+public final class Inspector {
+  /**
+   * What a start would find.
+   *
+   * @param problems the reasons for {@code DAMAGED}, and retained records whose segment is gone
+   * @param logStart where replay begins
+   */
+  public record Report(
+      Condition condition,
+      List<String> problems,
+      long checkpoint,
+      long logStart,
+      long logEnd,
+      long pagesBytes,
+      List<SegmentInfo> segments,
+      List<GroupInfo> groups) {}
+
+  public record SegmentInfo(long number, String file, long fileBytes, long liveBytes) {}
+
+  public record GroupInfo(int group, long replayFrom, int recordsToReplay, long liveBytes) {}
+
+  /**
+   * One write to the log.
+   *
+   * @param records those before the first that fails its checksum
+   * @param sound whether none does, and no batch is missing between this and the one before
+   */
+  public record BatchInfo(long address, int bytes, List<RecordInfo> records, boolean sound) {}
+
+  public record RecordInfo(int group, long address, int headBytes, int bodyBytes) {}
+
+  private final Disk disk;
+  private final @Nullable Identity identity;
+  private final long logId;
+
+  public Inspector(Disk disk) {
+    this.disk = disk;
+    this.identity = Identity.load(disk);
+    this.logId = identity != null ? identity.logId() : Identity.logIdOfSegments(disk).orElse(0);
+  }
+
+  /** Reads the checkpoint and the log after it. Older segments are checked by {@link #batches}. */
+  public Report report() {
+    if (Recovery.isBlank(disk)) return withoutPages(Condition.EMPTY, List.of());
+    var problems = new ArrayList<String>();
+    if (identity == null) problems.add("the identity file is missing or fails its checksum");
+    if (disk.hasPages()) {
+      try (var pages = disk.openPages()) {
+        return report(pages, problems);
+      } catch (CorruptPagesException e) {
+        problems.add("the page database is damaged: " + e.getMessage());
+      }
+    } else {
+      problems.add("the page database is missing");
+    }
+    return withoutPages(Condition.DAMAGED, problems);
+  }
+
+  /** Reads and checks a whole segment. The last batch of a run may be torn, and so not sound. */
+  public List<BatchInfo> batches(long segment) {
+    var batches = new ArrayList<BatchInfo>();
+    try (var reader = new SegmentReader(disk, logId, segment)) {
+      long expected = Addresses.start(segment);
+      for (var header = reader.nextHeader(expected);
+          header != null;
+          header = reader.nextHeader(expected)) {
+        var records = new ArrayList<RecordInfo>();
+        boolean whole = reader.visitRecords(header, found -> records.add(describe(found)));
+        boolean sound = whole && header.address() == expected;
+        batches.add(new BatchInfo(header.address(), header.paddedBytes(), records, sound));
+        expected = header.end();
+      }
+    }
+    return batches;
+  }
+
+  private Report report(PageDatabase pages, List<String> problems) {
+    var head = CheckpointHead.load(pages);
+    var saved = SavedGroup.loadAll(pages);
+    var tail = LogTail.read(disk, logId, head, saved);
+    String damage = tail.damage();
+    if (damage != null) problems.add(damage);
+    var condition =
+        identity == null || damage != null ? Condition.DAMAGED : identity.currentCondition();
+
+    var liveBytes = new TreeMap<Long, Long>();
+    var groups = new ArrayList<GroupInfo>();
+    saved.forEach((id, group) -> {
+      group.liveBytes.forEach((segment, bytes) -> liveBytes.merge(segment, bytes, Long::sum));
+      long live = group.liveBytes.values().longStream().sum();
+      if (group.hasData)
+        groups.add(new GroupInfo(id, group.replayFrom, group.unreplayed.size(), live));
+    });
+    var segments = segments(liveBytes);
+    segments.forEach(segment -> liveBytes.remove(segment.number));
+    liveBytes.forEach((n, bytes) ->
+        problems.add(Segments.name(n) + " is missing, with " + bytes + " live bytes"));
+    return new Report(
+        condition,
+        problems,
+        head.number(),
+        head.logStart(),
+        tail.end(),
+        pages.sizeBytes(),
+        segments,
+        groups);
+  }
+
+  private Report withoutPages(Condition condition, List<String> problems) {
+    return new Report(condition, problems, 0, 0, 0, 0, segments(Map.of()), List.of());
+  }
+
+  private List<SegmentInfo> segments(Map<Long, Long> liveBytes) {
+    var segments = new ArrayList<SegmentInfo>();
+    for (long number : Segments.numbers(disk)) {
+      String file = Segments.name(number);
+      segments.add(
+          new SegmentInfo(
+              number, file, Segments.size(disk, file), liveBytes.getOrDefault(number, 0L)));
+    }
+    return segments;
+  }
+
+  private static RecordInfo describe(SegmentReader.Found found) {
+    var record = found.frame().record();
+    return new RecordInfo(
+        found.frame().group(),
+        found.location().address(),
+        record.head().length(),
+        record.body().length());
+  }
+}

@@ -1,0 +1,246 @@
+package com.tidewell.tideq.storage.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.disk.DiskFile;
+import com.tidewell.tideq.base.disk.PageDatabase;
+import com.tidewell.tideq.storage.StorageSettings;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A data directory on a real file system, locked against other processes. */
+public final class LocalDisk implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
+  private static final String DAMAGED = "damaged";
+
+  private final Path root;
+  private final StorageSettings settings;
+  private final boolean readOnly;
+  private final FileStore store;
+  private final DirectoryLock lock;
+  private final Workers workers;
+  private final boolean knowsBirthTimes;
+  private final Arena memory = Arena.ofShared();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile boolean direct;
+  private volatile @Nullable RocksPages pages;
+
+  private LocalDisk(
+      Path root, StorageSettings settings, boolean readOnly, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.root = root.toAbsolutePath();
+    this.settings = settings;
+    this.readOnly = readOnly;
+    this.store = Files.getFileStore(root);
+    this.direct = settings.directWrites() && settings.blockBytes() % store.getBlockSize() == 0;
+    this.lock = DirectoryLock.take(root);
+    this.workers = new Workers(onFailure);
+    // Where a file system keeps no birth time, the JDK gives the time of the last change instead.
+    var changed = FileTime.fromMillis(1000);
+    this.knowsBirthTimes =
+        !birthTime(Files.setLastModifiedTime(lock.file(), changed)).equals(changed);
+  }
+
+  /**
+   * Opens a directory, and creates it if it is missing.
+   *
+   * @param onFailure told once if a disk worker fails, as on a failed sync; it must stop the node
+   * @throws IllegalStateException if a running node has the directory
+   */
+  public static LocalDisk open(
+      Path dataDir, StorageSettings settings, Consumer<Throwable> onFailure) {
+    createDirectory(dataDir.toAbsolutePath());
+    return Io.get(dataDir, () -> new LocalDisk(dataDir, settings, false, onFailure));
+  }
+
+  /** For an {@code Inspector}: the page database is opened in a way that changes none of it. */
+  public static LocalDisk openToInspect(Path dataDir) {
+    return Io.get(dataDir, () -> new LocalDisk(dataDir, StorageSettings.of(0), true, _ -> {}));
+  }
+
+  @Override
+  public Loop newWorker(String name) {
+    return workers.start(name);
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return memory.allocate(bytes, settings.blockBytes()).asByteBuffer();
+  }
+
+  @Override
+  public List<String> list(String directory) {
+    var path = root.resolve(directory);
+    if (!Files.isDirectory(path)) return List.of();
+    return Io.get(
+        path,
+        () -> {
+          try (var files = Files.list(path)) {
+            return files.map(file -> directory + "/" + file.getFileName()).sorted().toList();
+          }
+        });
+  }
+
+  @Override
+  public @Nullable DiskFile openToRead(String name) {
+    var path = root.resolve(name);
+    return Io.<@Nullable DiskFile>get(
+        path,
+        () -> {
+          try {
+            return new LocalFile(path, FileChannel.open(path, READ));
+          } catch (NoSuchFileException _) {
+            return null;
+          }
+        });
+  }
+
+  @Override
+  public DiskFile openToWrite(String name, boolean aligned) {
+    var path = root.resolve(name);
+    createDirectory(Objects.requireNonNull(path.getParent()));
+    return new LocalFile(path, Io.get(path, () -> openChannel(path, aligned)));
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    move(root.resolve(from), root.resolve(to));
+  }
+
+  @Override
+  public void delete(String name) {
+    var path = root.resolve(name);
+    Io.run(path, () -> Files.deleteIfExists(path));
+  }
+
+  @Override
+  public void syncDirectory(String directory) {
+    sync(root.resolve(directory));
+  }
+
+  @Override
+  public void setAside(String name) {
+    if (!Files.exists(root.resolve(name))) return;
+    createDirectory(root.resolve(DAMAGED));
+    int number = 1;
+    while (Files.exists(root.resolve(DAMAGED, name + "-" + number))) number++;
+    move(root.resolve(name), root.resolve(DAMAGED, name + "-" + number));
+    syncDirectory(DAMAGED);
+    syncDirectory("");
+  }
+
+  /** An inode's number alone would not do: a file system hands out a freed one again at once. */
+  @Override
+  public String fingerprint(String name) {
+    var path = root.resolve(name);
+    return Io.get(
+        path,
+        () ->
+            Files.getAttribute(path, "unix:ino") + (knowsBirthTimes ? " " + birthTime(path) : ""));
+  }
+
+  @Override
+  public boolean hasPages() {
+    return !list(PageDatabase.DIRECTORY).isEmpty();
+  }
+
+  @Override
+  public PageDatabase openPages() {
+    var mode =
+        readOnly
+            ? RocksPages.Mode.INSPECT
+            : hasPages() ? RocksPages.Mode.OPEN : RocksPages.Mode.CREATE;
+    var opened =
+        RocksPages.open(root.resolve(PageDatabase.DIRECTORY), mode, settings.pageCacheBytes());
+    pages = opened;
+    return opened;
+  }
+
+  @Override
+  public long totalBytes() {
+    return Io.get(root, store::getTotalSpace);
+  }
+
+  @Override
+  public long freeBytes() {
+    return Io.get(root, store::getUsableSpace);
+  }
+
+  /** If a worker hangs in the kernel, what it uses is left to the end of the process. */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true) || !workers.stop()) return;
+    var opened = pages;
+    if (opened != null) opened.close();
+    memory.close();
+    lock.close();
+  }
+
+  private FileChannel openChannel(Path path, boolean aligned) throws IOException {
+    if (!aligned || !direct) return FileChannel.open(path, CREATE, WRITE);
+    try {
+      return FileChannel.open(path, CREATE, WRITE, directOption());
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+      var buffered = FileChannel.open(path, CREATE, WRITE);
+      LOG.info(
+          "No O_DIRECT in {}, so the log is written through the page cache: {}",
+          root,
+          e.toString());
+      direct = false;
+      return buffered;
+    }
+  }
+
+  /** Looked up by name: javac warns of any mention of its class, in a way that cannot be muted. */
+  private static OpenOption directOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  }
+
+  private static FileTime birthTime(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).creationTime();
+  }
+
+  private static void move(Path from, Path to) {
+    Io.run(from, () -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  private static void createDirectory(Path directory) {
+    var parent = directory.getParent();
+    if (parent == null || Files.isDirectory(directory)) return;
+    createDirectory(parent);
+    Io.run(directory, () -> Files.createDirectories(directory));
+    sync(parent);
+  }
+
+  private static void sync(Path directory) {
+    Io.run(
+        directory,
+        () -> {
+          try (var channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+          }
+        });
+  }
+}

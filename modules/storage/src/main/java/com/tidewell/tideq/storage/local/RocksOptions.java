@@ -1,0 +1,93 @@
+package com.tidewell.tideq.storage.local;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteOptions;
+
+/** How RocksDB is set up, and the native objects that must live as long as the database. */
+final class RocksOptions implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+
+  static {
+    loadLibrary();
+  }
+
+  private final Cache cache;
+  private final Filter filter = new BloomFilter(10);
+  final Options database;
+
+  /** The node's log is the write-ahead log. */
+  final WriteOptions write = new WriteOptions().setDisableWAL(true);
+
+  final FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
+
+  RocksOptions(long cacheBytes, boolean create) {
+    cache = new LRUCache(cacheBytes);
+    var tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(filter)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    database =
+        new Options()
+            .setCreateIfMissing(create)
+            .setTableFormatConfig(tables)
+            .setAtomicFlush(true)
+            .setWriteBufferSize(Math.clamp(cacheBytes, 4 * MIB, 64 * MIB))
+            // Every checkpoint makes a small file that spans all keys. To merge many at a time
+            // into a small level keeps the rewriting down.
+            .setLevel0FileNumCompactionTrigger(8)
+            .setMaxBytesForLevelBase(64 * MIB)
+            .setTargetFileSizeBase(16 * MIB)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setMaxFileOpeningThreads(2)
+            .setMaxManifestFileSize(4 * MIB)
+            // Preallocation would cost a nearly empty node tens of megabytes.
+            .setAllowFAllocate(false)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setMaxLogFileSize(MIB)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setAvoidFlushDuringShutdown(true);
+  }
+
+  @Override
+  public void close() {
+    flush.close();
+    write.close();
+    database.close();
+    filter.close();
+    cache.close();
+  }
+
+  /** Left to itself, RocksDB leaves a copy of its library in the temporary folder at every kill. */
+  private static void loadLibrary() {
+    try {
+      var folder = Files.createTempDirectory("tideq-rocksdb");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+        RocksDB.loadLibrary();
+      } finally {
+        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot unpack RocksDB's native library", e);
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package com.tidewell.tideq.storage.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.Inspector;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.LogRecord;
+import com.tidewell.tideq.storage.Pages;
+import com.tidewell.tideq.storage.Storage.Condition;
+import com.tidewell.tideq.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalDiskTest {
+  private static final StorageSettings SETTINGS = StorageSettings.of(0).withMaxDiskBytes(256 << 20);
+  private static final Bytes KEY = Bytes.utf8("key");
+
+  @TempDir Path temp;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pagesRetainedRecordsAndTheTailSurviveARestart(boolean direct) {
+    var settings = SETTINGS.withDirectWrites(direct);
+    var kept = fill(settings);
+
+    try (var node = new RealNode(data(), settings)) {
+      assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+      assertWhole(node);
+      var read = new ArrayList<LogRecord>();
+      node.await(
+          1,
+          (group, done) ->
+              group.read(
+                  kept,
+                  record -> {
+                    read.add(record);
+                    done.run();
+                  }));
+      assertThat(read).containsExactly(new LogRecord(KEY, KEY));
+    }
+  }
+
+  @Test
+  void secondOpenOfADirectoryIsRefused() {
+    try (var _ = new RealNode(data(), SETTINGS)) {
+      assertThatThrownBy(() -> new RealNode(data(), SETTINGS)).hasMessageContaining("in use");
+    }
+  }
+
+  @Test
+  void movedDirectoryIsSoundButARestoredOneIsACopy() throws IOException {
+    fill(SETTINGS);
+    var moved = Files.move(data(), temp.resolve("moved"));
+    copy(moved, temp.resolve("backup"));
+    assertThat(condition(moved)).isEqualTo(Condition.SOUND);
+
+    MoreFiles.deleteRecursively(moved, RecursiveDeleteOption.ALLOW_INSECURE);
+    copy(temp.resolve("backup"), moved);
+
+    assertThat(condition(moved)).isEqualTo(Condition.COPIED);
+  }
+
+  @Test
+  void harmToAnyFileOfThePageDatabaseIsReportedOrChangesNothing() throws IOException {
+    fill(SETTINGS);
+    var random = new Random(1);
+    var conditions = new ArrayList<Condition>();
+    for (var file : files(data().resolve("pages"))) {
+      byte[] content = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+      for (int harm = 0; harm < 4 && content.length > 0; harm++) {
+        var victim = temp.resolve("victim");
+        copy(data(), victim);
+        harm(victim.resolve(data().relativize(file)), content.clone(), harm, random);
+        try (var node = new RealNode(victim, SETTINGS)) {
+          conditions.add(node.storage.condition());
+          if (node.storage.condition() != Condition.DAMAGED) assertWhole(node);
+        }
+        MoreFiles.deleteRecursively(victim, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+    assertThat(conditions).contains(Condition.DAMAGED, Condition.COPIED);
+  }
+
+  @Test
+  void inspectionChangesNoFile() throws IOException {
+    fill(SETTINGS);
+    var before = stamps();
+
+    try (var disk = LocalDisk.openToInspect(data())) {
+      var report = new Inspector(disk).report();
+      assertThat(report.condition()).isEqualTo(Condition.SOUND);
+      assertThat(report.groups()).singleElement().returns(1, Inspector.GroupInfo::recordsToReplay);
+    }
+
+    assertThat(stamps()).isEqualTo(before);
+  }
+
+  @Test
+  void frozenPagesOutlastAClearAndItsCheckpoint() {
+    fill(SETTINGS);
+    try (var node = new RealNode(data(), SETTINGS)) {
+      var frozen = new ArrayList<Pages.Frozen>();
+      node.run(1, group -> frozen.add(group.pages(16).freeze()));
+      node.run(1, group -> group.pages(16).clear());
+      node.await(1, GroupStorage::checkpoint);
+
+      node.run(1, group -> assertThat(group.pages(16).get(KEY)).isNull());
+      try (var pages = frozen.getFirst()) {
+        var values = new ArrayList<Bytes>();
+        pages.scanFrom(Bytes.EMPTY, (_, value) -> values.add(value));
+        assertThat(values).containsExactly(KEY).containsExactly(pages.get(KEY));
+      }
+    }
+  }
+
+  @Test
+  void loopsThatAppendAndReadAtOnceSeeOnlyTheirOwnBytes() {
+    RealNode.format(data());
+    try (var node = new RealNode(data(), SETTINGS)) {
+      var writers = IntStream.range(0, 4).mapToObj(group -> new Writer(node, group)).toList();
+      writers.forEach(writer -> node.join(writer.done));
+
+      assertThat(node.storage.stats().coldReads()).isPositive();
+      assertThat(node.storage.stats().failedReads()).isZero();
+    }
+  }
+
+  /**
+   * Appends in bursts, and after each reads back old and new records while the cache turns over.
+   */
+  private static final class Writer {
+    final CompletableFuture<Object> done = new CompletableFuture<>();
+    private final int id;
+    private final GroupStorage group;
+    private final List<Location> written = new ArrayList<>();
+    private final Random random = new Random(1);
+
+    Writer(RealNode node, int id) {
+      var loop = node.newLoop();
+      this.id = id;
+      this.group = node.storage.attach(id, loop);
+      loop.execute(this::burst);
+    }
+
+    private void burst() {
+      for (int i = 0; i < 50; i++) {
+        written.add(group.append(KEY, body(written.size())));
+        group.retain(written.getLast());
+        int index = random.nextInt(written.size());
+        group.read(written.get(index), record -> assertThat(record.body()).isEqualTo(body(index)));
+      }
+      group.whenSynced(written.size() < 3000 ? this::burst : () -> done.complete(this));
+    }
+
+    private Bytes body(int index) {
+      return Bytes.utf8((id + ":" + index + " ").repeat(index % 1000));
+    }
+  }
+
+  private Path data() {
+    return temp.resolve("data");
+  }
+
+  /** Leaves a page and a retained record in a checkpoint, and one record after it. */
+  private Location fill(StorageSettings settings) {
+    RealNode.format(data());
+    var kept = new ArrayList<Location>();
+    try (var node = new RealNode(data(), settings)) {
+      node.run(1, group -> kept.add(group.append(KEY, KEY)));
+      node.run(1, group -> group.retain(kept.getFirst()));
+      node.run(1, group -> group.pages(16).put(KEY, KEY));
+      node.await(1, GroupStorage::checkpoint);
+      node.run(1, group -> group.append(Bytes.utf8("tail"), Bytes.EMPTY));
+      node.await(1, GroupStorage::whenSynced);
+    }
+    return kept.getFirst();
+  }
+
+  private static void assertWhole(RealNode node) {
+    var heads = new ArrayList<String>();
+    node.run(1, group -> group.replay((_, record) -> heads.add(record.head().asUtf8())));
+    assertThat(heads).containsExactly("tail");
+    node.run(1, group -> assertThat(group.pages(16).get(KEY)).isEqualTo(KEY));
+  }
+
+  private static void harm(Path file, byte[] content, int kind, Random random) throws IOException {
+    int position = random.nextInt(content.length);
+    switch (kind) {
+      case 0 -> Files.delete(file);
+      case 1 -> Files.write(file, Arrays.copyOf(content, position));
+      case 2 -> Files.write(file, Arrays.copyOf(content, content.length - 1));
+      default -> {
+        content[position] ^= (byte) (1 << random.nextInt(8));
+        Files.write(file, content);
+      }
+    }
+  }
+
+  private static Condition condition(Path directory) {
+    try (var node = new RealNode(directory, SETTINGS)) {
+      return node.storage.condition();
+    }
+  }
+
+  private Map<Path, Object> stamps() throws IOException {
+    var stamps = new TreeMap<Path, Object>();
+    for (var file : files(data())) stamps.put(file, Files.getLastModifiedTime(file));
+    return stamps;
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    for (var file : files(from)) {
+      Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+  }
+
+  private static List<Path> files(Path directory) throws IOException {
+    try (var files = Files.walk(directory)) {
+      return files.sorted().toList();
+    }
+  }
+}
