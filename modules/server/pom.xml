@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
       <artifactId>tideq-cluster</artifactId>
     </dependency>
     <dependency>

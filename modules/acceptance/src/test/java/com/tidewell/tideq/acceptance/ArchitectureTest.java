@@ -1,0 +1,68 @@
+package com.tidewell.tideq.acceptance;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.security.SecureRandom;
+import java.time.Instant;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Maven lets a module see all that its dependencies see. These rules are narrower. */
+class ArchitectureTest {
+  private static final String TIDEQ = "com.tidewell.tideq.";
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("com.tidewell");
+
+  @ParameterizedTest
+  @CsvSource({
+    "storage, base",
+    "raft, base storage",
+    "stream, base storage raft",
+    "state, base storage raft",
+    "api, base",
+    "queue, base api raft stream state",
+    "transport, base",
+    "gateway, base api",
+    "client, client",
+    "bench, client"
+  })
+  void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
+    var others = TIDEQ + "(?!(" + module + "|" + allowed.replace(' ', '|') + ")\\.).*";
+    noClasses()
+        .that()
+        .resideInAPackage(TIDEQ + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(others)
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"storage", "raft..", "stream..", "state..", "queue..", "cluster.."})
+  void theCoreReadsNoClockAndDoesNoIoOfItsOwn(String core) {
+    noClasses()
+        .that()
+        .resideInAPackage(TIDEQ + core)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..", "org.rocksdb..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            Thread.class, SecureRandom.class, java.util.concurrent.ThreadLocalRandom.class)
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,178 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.tidewell.tideq.client.ClusterFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.SqsClientBuilder;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A cluster of real processes, started and driven through {@code bin/tideq} as a user would. */
+final class DevCluster implements AutoCloseable {
+  static final Path ROOT = Path.of(System.getProperty("tideq.root"));
+
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Path dir;
+  private final Process dev;
+  private final ClusterFile file;
+  private final Map<Integer, ProcessHandle> processes = new ConcurrentHashMap<>();
+
+  private DevCluster(int nodes, String... options) throws IOException {
+    dir = Files.createTempDirectory("tideq-test");
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "dev",
+                "--dir",
+                dir.toString(),
+                "--nodes",
+                "" + nodes,
+                "--port",
+                "" + freePorts(nodes)));
+    arguments.addAll(List.of(options));
+    dev = command(arguments).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    assertThat(dev.inputReader().readLine()).as("the first line of tideq dev").startsWith("ready");
+    file = ClusterFile.read(clusterFile());
+    file.nodes()
+        .forEach(node -> processes.put(node.id(), ProcessHandle.of(node.pid()).orElseThrow()));
+  }
+
+  /** Starts nodes 1 to n, and returns when they are ready. */
+  static DevCluster start(int nodes, String... options) throws IOException {
+    return new DevCluster(nodes, options);
+  }
+
+  ClusterFile file() {
+    return file;
+  }
+
+  Path clusterFile() {
+    return dir.resolve("cluster.json");
+  }
+
+  List<Integer> ids() {
+    return file.nodes().stream().map(ClusterFile.Node::id).toList();
+  }
+
+  URI endpoint(int node) {
+    return file.nodes().get(node - 1).endpoint();
+  }
+
+  /** A stock client of the first tenant. */
+  SqsClientBuilder sdk(int node) {
+    return sdk(node, file.accessKey(), file.secretKey());
+  }
+
+  SqsClientBuilder sdk(int node, String accessKey, String secretKey) {
+    return SqsClient.builder()
+        .endpointOverride(endpoint(node))
+        .region(Region.US_EAST_1)
+        .credentialsProvider(
+            StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)));
+  }
+
+  /** Runs a command against this cluster with {@code --json}. */
+  JsonNode tideq(String... arguments) throws IOException, InterruptedException {
+    var all = new ArrayList<>(List.of("--cluster", clusterFile().toString()));
+    all.addAll(List.of(arguments));
+    all.add("--json");
+    var process = command(all).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    var output = process.getInputStream().readAllBytes();
+    assertThat(process.waitFor()).as("the exit status of %s", all).isZero();
+    return JsonMapper.shared().readTree(output);
+  }
+
+  /** Sends SIGKILL, and waits for the process to be gone. */
+  void kill(int node) {
+    var process = processes.get(node);
+    process.destroyForcibly();
+    process.onExit().join();
+  }
+
+  void restart(int node) throws IOException {
+    var nodeDir = Path.of(file.nodes().get(node - 1).dir());
+    var process =
+        command(List.of("node", "--dir", nodeDir.toString()))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(nodeDir.resolve("node.log").toFile()))
+            .start();
+    processes.put(node, process.toHandle());
+  }
+
+  void awaitReady(int node) throws InterruptedException {
+    var request = HttpRequest.newBuilder(endpoint(node).resolve("/health/ready")).build();
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      await(
+          "node " + node + " is ready",
+          () ->
+              http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                  .handle((response, _) -> response != null && response.statusCode() == 200)
+                  .join());
+    }
+  }
+
+  static void await(String what, BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime()).as("waiting until %s", what).isLessThan(deadlineNanos);
+      Thread.sleep(50);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    ids().forEach(this::kill);
+    dev.destroy();
+    dev.onExit().join();
+    MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private static ProcessBuilder command(List<String> arguments) {
+    var line = new ArrayList<>(List.of(ROOT.resolve("bin/tideq").toString()));
+    line.addAll(arguments);
+    return new ProcessBuilder(line);
+  }
+
+  /** The first of a run of free client ports, below the range of outgoing connections. */
+  private static int freePorts(int count) {
+    return new SplittableRandom()
+        .ints(12_000, 19_000)
+        .filter(first ->
+            IntStream.range(first, first + count)
+                .allMatch(port -> isFree(port) && isFree(port + 1000)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package com.tidewell.tideq.server;
+
+import com.google.common.hash.Hashing;
+import com.google.common.net.HostAndPort;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.Founder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of {@code node.yaml}; docs/configuration.md explains each setting.
+ *
+ * @param secret the cluster's permanent secret, in Base64
+ */
+public record NodeConfig(
+    int id,
+    String secret,
+    int shards,
+    String clientListen,
+    String peerListen,
+    @Nullable String publicUrl,
+    @Nullable Integer memoryMb,
+    @Nullable Integer threads,
+    @Nullable Long maxDiskMb,
+    List<Member> founders) {
+
+  private static final int SECRET_BYTES = 32;
+  private static final int MIN_MEMORY_MB = 256;
+  private static final int DEFAULT_MEMORY_MB = 4096;
+  private static final int MAX_DEFAULT_THREADS = 8;
+
+  /** One of the nodes that the cluster was created with. */
+  public record Member(
+      int id, String peer, String endpoint, @Nullable String zone, @Nullable String machine) {
+    public Member {
+      UserException.require(
+          id > 0 && endpoint != null, "each founder needs an id, a peer and an endpoint");
+      var _ = address("peer", peer);
+    }
+
+    public Founder toFounder() {
+      return new Founder(
+          id,
+          peer,
+          endpoint,
+          Objects.requireNonNullElse(zone, ""),
+          Objects.requireNonNullElse(machine, ""));
+    }
+  }
+
+  public NodeConfig {
+    UserException.require(id > 0, "id must be given, and be 1 or more");
+    UserException.require(shards > 0, "shards must be given, and be 1 or more");
+    UserException.require(founders != null && !founders.isEmpty(), "founders must be given");
+    UserException.require(
+        secret != null && secret.matches("[A-Za-z0-9+/]{43}="),
+        "secret must be the one that 'tideq init' wrote");
+    UserException.require(
+        memoryMb == null || memoryMb >= MIN_MEMORY_MB,
+        "memoryMb must be " + MIN_MEMORY_MB + " or more");
+    UserException.require(
+        threads == null || (threads > 0 && threads <= 256), "threads must be from 1 to 256");
+    UserException.require(maxDiskMb == null || maxDiskMb > 0, "maxDiskMb must be 1 or more");
+    var _ = address("clientListen", clientListen);
+    var _ = address("peerListen", peerListen);
+  }
+
+  public static Path file(Path nodeDir) {
+    return nodeDir.resolve("node.yaml");
+  }
+
+  public static Path dataDir(Path nodeDir) {
+    return nodeDir.resolve("data");
+  }
+
+  public static NodeConfig read(Path nodeDir) throws IOException {
+    UserException.require(
+        Files.exists(file(nodeDir)),
+        nodeDir + " has no node.yaml. Create a cluster with 'tideq init' or 'tideq dev'.");
+    return YamlFiles.read(file(nodeDir), NodeConfig.class);
+  }
+
+  public static String newSecret() {
+    var secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return Base64.getEncoder().encodeToString(secret);
+  }
+
+  /** Parses the {@code host:port} that the setting holds. */
+  static HostAndPort address(String setting, @Nullable String value) {
+    try {
+      var address = HostAndPort.fromString(Objects.requireNonNullElse(value, ""));
+      if (address.hasPort() && !address.getHost().isEmpty()) return address;
+    } catch (IllegalArgumentException _) {
+      // Refused below, in our own words.
+    }
+    throw new UserException(
+        setting + " must be host:port, such as 127.0.0.1:9324, not '" + value + "'");
+  }
+
+  public Bytes secretBytes() {
+    return Bytes.wrap(Base64.getDecoder().decode(secret));
+  }
+
+  /** Names the cluster without giving its secret away. */
+  long clusterId() {
+    return Hashing.hmacSha256(secretBytes().toArray()).hashUnencodedChars("cluster ID").asLong();
+  }
+
+  long memoryBytes() {
+    return (long) Objects.requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB) << 20;
+  }
+
+  /**
+   * Leaves some of this node's share of the cores to the log writer, checkpoints and the collector.
+   */
+  int loopCount() {
+    if (threads != null) return threads;
+    var machine =
+        founders.stream().filter(member -> member.id == id).findAny().map(Member::machine);
+    long sharers =
+        founders.stream()
+            .filter(member -> machine.isPresent() && machine.get().equals(member.machine))
+            .count();
+    long cores = Runtime.getRuntime().availableProcessors() / Math.max(1, sharers);
+    return Math.clamp((cores + 1) * 3 / 5, 1, MAX_DEFAULT_THREADS);
+  }
+
+  /** Leaves the secret out. */
+  @Override
+  public String toString() {
+    return "node " + id;
+  }
+}

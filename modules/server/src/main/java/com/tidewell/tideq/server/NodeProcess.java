@@ -1,0 +1,146 @@
+package com.tidewell.tideq.server;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.Lane;
+import com.tidewell.tideq.cluster.Node;
+import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.gateway.Gateway;
+import com.tidewell.tideq.gateway.GatewaySettings;
+import com.tidewell.tideq.raft.RaftNode;
+import com.tidewell.tideq.raft.RaftSettings;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.StorageSettings;
+import com.tidewell.tideq.storage.local.LocalDisk;
+import com.tidewell.tideq.transport.Acceptor;
+import com.tidewell.tideq.transport.Mesh;
+import com.tidewell.tideq.transport.NettyLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node. */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long HAND_OVER_SECONDS = 5;
+  private static final int EXIT_FAILED = 70;
+
+  private final NodeConfig config;
+  private final List<NettyLoop> loops;
+  private final Node node;
+
+  private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
+    this.config = config;
+    long memoryBytes = config.memoryBytes();
+    var settings = storageSettings(config);
+    var storage =
+        NodeStorage.open(
+            LocalDisk.open(NodeConfig.dataDir(nodeDir), settings, NodeProcess::fail), settings);
+    loops =
+        IntStream.range(0, config.loopCount())
+            .mapToObj(i -> new NettyLoop("loop-" + i, NodeProcess::fail))
+            .toList();
+    LOG.info(
+        "Node {} starts with {} loops; its data is {}",
+        config.id(),
+        loops.size(),
+        storage.condition());
+
+    var founders = config.founders().stream().map(NodeConfig.Member::toFounder).toList();
+    var spec =
+        new NodeSpec(config.id(), config.shards(), founders, NodeProcess::cpuMillis, memoryBytes);
+    var raftSettings = RaftSettings.defaults().withHeap(memoryBytes / 8, 2 * spec.shardsPerNode());
+    var raft =
+        on(
+            loops.getFirst(),
+            () -> new RaftNode(config.id(), storage, loops.getFirst(), raftSettings));
+    var addresses = new PeerAddresses();
+    var mesh = new Mesh(config.clusterId(), config.id(), loops, raft.greeter(), addresses);
+    var lanes =
+        IntStream.range(0, loops.size())
+            .mapToObj(i -> new Lane(loops.get(i), mesh.peers(i)))
+            .toList();
+    node = Node.start(spec, storage, raft, lanes);
+    addresses.learnFrom(node);
+    mesh.listen(socketAddress("peerListen", config.peerListen()));
+  }
+
+  /** Makes the directory of a node that founds a new cluster. */
+  public static void create(Path nodeDir, NodeConfig config) throws IOException {
+    UserException.require(
+        !Files.exists(NodeConfig.file(nodeDir)), nodeDir + " already holds a node");
+    Files.createDirectories(nodeDir);
+    try (var disk =
+        LocalDisk.open(NodeConfig.dataDir(nodeDir), storageSettings(config), NodeProcess::fail)) {
+      NodeStorage.format(disk);
+    }
+    YamlFiles.create(NodeConfig.file(nodeDir), config);
+  }
+
+  public static NodeProcess start(Path nodeDir) throws IOException {
+    var process = new NodeProcess(NodeConfig.read(nodeDir), nodeDir);
+    process.serveClients();
+    return process;
+  }
+
+  /** Hands leadership over before the process ends. Nothing needs saving: every start recovers. */
+  public void stop() {
+    var handedOver = new CompletableFuture<Boolean>();
+    node.handOver(() -> handedOver.complete(true));
+    boolean inTime =
+        handedOver.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join();
+    LOG.info("Node {} stops{}", config.id(), inTime ? "" : ", though it still leads some groups");
+  }
+
+  private void serveClients() throws IOException {
+    var gateway =
+        new Gateway(
+            new GatewaySettings(
+                config.secretBytes(), config.publicUrl(), config.memoryBytes() / 16));
+    for (int i = 0; i < loops.size(); i++) {
+      int lane = i;
+      loops.get(lane).execute(() -> gateway.attach(node.backend(lane)));
+    }
+    Acceptor.listen(
+        socketAddress("clientListen", config.clientListen()),
+        loops,
+        (channel, lane) -> gateway.serve(channel, node.backend(lane)));
+    LOG.info("Node {} listens for clients on {}", config.id(), config.clientListen());
+  }
+
+  private static StorageSettings storageSettings(NodeConfig config) {
+    var settings = StorageSettings.of(config.memoryBytes());
+    return config.maxDiskMb() == null
+        ? settings
+        : settings.withMaxDiskBytes(config.maxDiskMb() << 20);
+  }
+
+  private static InetSocketAddress socketAddress(String setting, String value) {
+    var address = NodeConfig.address(setting, value);
+    return new InetSocketAddress(address.getHost(), address.getPort());
+  }
+
+  private static <T> T on(Loop loop, Supplier<T> task) {
+    var result = new CompletableFuture<T>();
+    loop.execute(() -> result.complete(task.get()));
+    return result.join();
+  }
+
+  private static long cpuMillis() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+  }
+
+  /** Skips shutdown hooks: after a failed sync or a broken invariant, nothing more may be said. */
+  private static void fail(Throwable cause) {
+    LOG.error("The node stops at once", cause);
+    Runtime.getRuntime().halt(EXIT_FAILED);
+  }
+}

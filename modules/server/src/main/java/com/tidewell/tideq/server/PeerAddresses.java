@@ -1,0 +1,44 @@
+package com.tidewell.tideq.server;
+
+import com.google.common.net.HostAndPort;
+import com.tidewell.tideq.cluster.Node;
+import com.tidewell.tideq.transport.Mesh;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves peers' names in the background, so that a slow name server never stalls a loop. */
+final class PeerAddresses implements Mesh.AddressBook {
+  private final Map<String, InetSocketAddress> resolved = new ConcurrentHashMap<>();
+  private final Set<String> resolving = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Node node;
+
+  void learnFrom(Node node) {
+    this.node = node;
+  }
+
+  /** Gives the last known address, and looks again for the next time. */
+  @Override
+  public @Nullable InetSocketAddress addressOf(int peer) {
+    var source = node;
+    var name = source == null ? null : source.peerAddress(peer);
+    if (name == null) return null;
+    var address = NodeConfig.address("peer", name);
+    if (com.google.common.net.InetAddresses.isInetAddress(address.getHost()))
+      return resolve(address);
+    if (resolving.add(name)) {
+      Thread.startVirtualThread(() -> {
+        var found = resolve(address);
+        if (!found.isUnresolved()) resolved.put(name, found);
+        resolving.remove(name);
+      });
+    }
+    return resolved.get(name);
+  }
+
+  private static InetSocketAddress resolve(HostAndPort address) {
+    return new InetSocketAddress(address.getHost(), address.getPort());
+  }
+}

@@ -1,0 +1,133 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.gateway.Gateway;
+import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.NodeProcess;
+import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.YamlFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe a new cluster, and the act of creating it. */
+final class ClusterOptions {
+  private static final int DEFAULT_NODES = 3;
+  private static final int SHARDS_PER_NODE = 4;
+  private static final int MIN_DEFAULT_SHARDS = 32;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where the cluster's files go (default: ${DEFAULT-VALUE}).")
+  private Path dir = Path.of(Tideq.DEFAULT_DIR);
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "How many nodes (default: " + DEFAULT_NODES + ").")
+  private @Nullable Integer nodes;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "How many shards, for ever (default: 4 a node, at least 32).")
+  private @Nullable Integer shards;
+
+  @Option(
+      names = "--port",
+      description =
+          "The first node's client port (default: "
+              + Hosts.DEFAULT_PORT
+              + "). Peer ports are 1000 higher.")
+  private @Nullable Integer port;
+
+  Path clusterFile() {
+    return dir.resolve("cluster.json");
+  }
+
+  Path nodeDir(int id) {
+    return dir.toAbsolutePath().normalize().resolve("node" + id);
+  }
+
+  Hosts loopbackHosts() {
+    return Hosts.onLoopback(
+        Objects.requireNonNullElse(nodes, DEFAULT_NODES),
+        Objects.requireNonNullElse(port, Hosts.DEFAULT_PORT));
+  }
+
+  Hosts hostsFrom(Path file) throws IOException {
+    UserException.require(
+        nodes == null && port == null, "--hosts takes the place of --nodes and --port");
+    return YamlFiles.read(file, Hosts.class);
+  }
+
+  /** Writes and formats each node's directory. The cluster file comes last, so it marks success. */
+  ClusterFile create(Hosts hosts) throws IOException {
+    UserException.require(
+        !Files.exists(clusterFile()), dir + " already holds a cluster. Choose another --dir.");
+    int count = hosts.nodes().size();
+    int shardCount =
+        shards != null
+            ? shards
+            : Objects.requireNonNullElse(
+                hosts.shards(), Math.max(MIN_DEFAULT_SHARDS, SHARDS_PER_NODE * count));
+    var secret = NodeConfig.newSecret();
+    var founders =
+        IntStream.range(0, count).mapToObj(i -> hosts.nodes().get(i).member(i + 1)).toList();
+    var configs =
+        founders.stream()
+            .map(founder -> {
+              var host = hosts.nodes().get(founder.id() - 1);
+              return new NodeConfig(
+                  founder.id(),
+                  secret,
+                  shardCount,
+                  host.listenAddress(host.clientPort()),
+                  host.listenAddress(host.linkPort()),
+                  hosts.publicUrl(),
+                  host.memoryMb(),
+                  host.threads(),
+                  null,
+                  founders);
+            })
+            .toList();
+    for (var config : configs) NodeProcess.create(nodeDir(config.id()), config);
+
+    var admin = Gateway.adminKey(configs.getFirst().secretBytes());
+    var entries =
+        founders.stream()
+            .map(founder ->
+                new ClusterFile.Node(
+                    founder.id(),
+                    URI.create(founder.endpoint()),
+                    nodeDir(founder.id()).toString(),
+                    null));
+    var cluster = ClusterFile.of(new Credentials(admin.id(), admin.secret()), entries.toList());
+    cluster.write(clusterFile());
+    return cluster;
+  }
+
+  /** Reads the cluster in the directory, and refuses options that contradict it. */
+  ClusterFile reopen() throws IOException {
+    var cluster = ClusterFile.read(clusterFile());
+    var first = cluster.nodes().getFirst();
+    requireSame("--nodes", nodes, cluster.nodes().size());
+    requireSame("--port", port, first.endpoint().getPort());
+    requireSame("--shards", shards, NodeConfig.read(nodeDir(first.id())).shards());
+    return cluster;
+  }
+
+  private void requireSame(String option, @Nullable Integer asked, int actual) {
+    UserException.require(
+        asked == null || asked == actual,
+        "the cluster in %s has %s %d. Leave that option out, or choose another --dir."
+            .formatted(dir, option, actual));
+  }
+}

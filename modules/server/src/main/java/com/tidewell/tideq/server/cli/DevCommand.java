@@ -1,0 +1,121 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.server.UserException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "dev",
+    description = "Run a cluster on this machine, with a process for each node, until Ctrl-C.")
+final class DevCommand implements Callable<Integer> {
+  private static final Duration START_LIMIT = Duration.ofMinutes(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final String FIRST_TENANT = "dev";
+
+  @Mixin private ClusterOptions options = new ClusterOptions();
+
+  private final NodeChildren children = new NodeChildren();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var cluster =
+        Files.exists(options.clusterFile())
+            ? options.reopen()
+            : options.create(options.loopbackHosts());
+    Runtime.getRuntime().addShutdownHook(new Thread(children::stop, "stop"));
+    var started = new ArrayList<ClusterFile.Node>();
+    for (var node : cluster.nodes()) {
+      var dir = options.nodeDir(node.id());
+      started.add(
+          new ClusterFile.Node(node.id(), node.endpoint(), dir.toString(), children.start(dir)));
+    }
+    awaitReady(cluster.endpoints());
+
+    try (var client = new BlockingClient(cluster.endpoints())) {
+      if (cluster.tenant().isEmpty()) cluster = withFirstTenant(cluster, client);
+      children.requireAlive();
+      cluster.withNodes(started).write(options.clusterFile());
+      carryOneMessage(client, cluster.tenant().orElseThrow());
+    }
+    System.out.printf(
+        "ready: %s, with keys in %s. Ctrl-C stops the cluster.%n",
+        cluster.endpoints().stream().map(URI::toString).collect(Collectors.joining(" ")),
+        options.clusterFile());
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private void awaitReady(List<URI> endpoints) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_LIMIT.toNanos();
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (var endpoint : endpoints) {
+        while (!isReady(http, endpoint)) {
+          children.requireAlive();
+          UserException.require(
+              System.nanoTime() < deadlineNanos,
+              endpoint + " is not ready; see the node.log beside each node.yaml");
+          Thread.sleep(POLL_INTERVAL);
+        }
+      }
+    }
+  }
+
+  private static boolean isReady(HttpClient http, URI endpoint) throws InterruptedException {
+    var request =
+        HttpRequest.newBuilder(endpoint.resolve("/health/ready"))
+            .timeout(Duration.ofSeconds(2))
+            .build();
+    try {
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static ClusterFile withFirstTenant(ClusterFile cluster, BlockingClient client) {
+    var key =
+        client.call(cluster.admin(), Actions.admin("CreateTenant"), Map.of("name", FIRST_TENANT));
+    var credentials =
+        new Credentials(key.path("accessKey").asString(), key.path("secretKey").asString());
+    return cluster.withTenant(credentials, key.path("accountId").asString());
+  }
+
+  private static void carryOneMessage(BlockingClient client, Credentials key) {
+    var name = "tideq-check-" + UUID.randomUUID();
+    var url =
+        client
+            .call(key, Actions.sqs("CreateQueue"), Map.of("QueueName", name))
+            .path("QueueUrl")
+            .asString();
+    client.call(key, Actions.sqs("SendMessage"), Map.of("QueueUrl", url, "MessageBody", name));
+    var message =
+        client
+            .call(key, Actions.sqs("ReceiveMessage"), Map.of("QueueUrl", url, "WaitTimeSeconds", 5))
+            .path("Messages")
+            .path(0);
+    UserException.require(
+        message.path("Body").asString("").equals(name), "the test message did not come back");
+    client.call(
+        key,
+        Actions.sqs("DeleteMessage"),
+        Map.of("QueueUrl", url, "ReceiptHandle", message.path("ReceiptHandle").asString()));
+    client.call(key, Actions.sqs("DeleteQueue"), Map.of("QueueUrl", url));
+  }
+}

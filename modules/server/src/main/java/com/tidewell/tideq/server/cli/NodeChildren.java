@@ -1,0 +1,63 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.server.UserException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** The node processes that {@code tideq dev} has started. */
+final class NodeChildren {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final int LOG_LINES_SHOWN = 5;
+
+  private final Map<Path, Process> processes = new ConcurrentHashMap<>();
+  private volatile boolean stopping;
+
+  /** Returns the node's process ID. */
+  long start(Path nodeDir) throws IOException {
+    var process =
+        new ProcessBuilder(
+                System.getProperty("tideq.launcher"), "node", "--dir", nodeDir.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log(nodeDir).toFile()))
+            .start();
+    processes.put(nodeDir, process);
+    var _ =
+        process
+            .onExit()
+            .thenRun(() -> {
+              if (!stopping)
+                System.err.printf(
+                    "%s has exited with status %d; see %s%n",
+                    nodeDir.getFileName(), process.exitValue(), log(nodeDir));
+            });
+    return process.pid();
+  }
+
+  /** Fails with the last words of a node that has exited. */
+  void requireAlive() throws IOException {
+    for (var child : processes.entrySet()) {
+      if (child.getValue().isAlive()) continue;
+      var lines = Files.readAllLines(log(child.getKey()));
+      var last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
+      throw new UserException("a node did not start:\n" + String.join("\n", last));
+    }
+  }
+
+  void stop() {
+    stopping = true;
+    processes.values().forEach(Process::destroy);
+    for (var process : processes.values()) {
+      process.onExit().completeOnTimeout(process, PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  private static Path log(Path nodeDir) {
+    return nodeDir.resolve("node.log");
+  }
+}

@@ -1,0 +1,95 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.ClusterSource;
+import com.tidewell.tideq.server.UserException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import tools.jackson.databind.JsonNode;
+
+/** The root command, which knows the cluster that its subcommands talk to. */
+@Command(
+    name = "tideq",
+    description = "A replicated, SQS-compatible message queue.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    version = "tideq 0.1.0",
+    subcommands = {
+      DevCommand.class,
+      InitCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      TenantCommand.class,
+      QueueCommand.class
+    })
+public final class Tideq implements ClusterSource {
+  static final String DEFAULT_DIR = ".tideq";
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      scope = ScopeType.INHERIT,
+      description =
+          "The cluster's cluster.json (default: $$TIDEQ_CLUSTER, else "
+              + DEFAULT_DIR
+              + "/cluster.json).")
+  private Path clusterFile =
+      Path.of(System.getenv().getOrDefault("TIDEQ_CLUSTER", DEFAULT_DIR + "/cluster.json"));
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Tideq()).setExecutionExceptionHandler(Tideq::report);
+  }
+
+  @Override
+  public ClusterFile cluster() {
+    UserException.require(
+        Files.exists(clusterFile),
+        clusterFile
+            + " does not exist. Start a cluster with 'tideq dev', or name one with --cluster.");
+    try {
+      return ClusterFile.read(clusterFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  JsonNode admin(String action, Object request) {
+    var cluster = cluster();
+    try (var client = new BlockingClient(cluster.endpoints())) {
+      return client.call(cluster.admin(), Actions.admin(action), request);
+    }
+  }
+
+  /** Expected failures get one line. Anything else is a bug, and keeps its stack trace. */
+  private static int report(Exception failure, CommandLine command, CommandLine.ParseResult parsed)
+      throws Exception {
+    var message =
+        switch (failure) {
+          case NoSuchFileException e -> e.getFile() + " does not exist";
+          case java.nio.file.AccessDeniedException e -> "no permission to use " + e.getFile();
+          case UserException _,
+              CallFailedException _,
+              IOException _,
+              UncheckedIOException _,
+              IllegalStateException _ ->
+              failure.getMessage();
+          default -> throw failure;
+        };
+    command.getErr().println("tideq: " + message);
+    return 1;
+  }
+}
