@@ -1,0 +1,98 @@
+package com.tidewell.tideq.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Outcome;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Makes a bounded number of calls at once from one thread. It retries as an SDK does, with the same
+ * invocation ID and a jittered pause, but on another node and for longer, so that a run outlasts a
+ * fault and can report it. A call that still fails abandons the run.
+ */
+final class Caller {
+  /** Well inside the dedup window, so that a retried send must not become a duplicate. */
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final int FIRST_PAUSE_MILLIS = 50;
+  private static final int MAX_DOUBLINGS = 4;
+  private static final int NO_NODE = -1;
+
+  private final EventLoop loop;
+  private final NodePool nodes;
+  private final Troubles troubles;
+  private final int capacity;
+  private int active;
+
+  Caller(EventLoop loop, NodePool nodes, int capacity, Troubles troubles) {
+    this.loop = loop;
+    this.nodes = nodes;
+    this.capacity = capacity;
+    this.troubles = troubles;
+  }
+
+  boolean hasRoom() {
+    return active < capacity && troubles.fatal() == null;
+  }
+
+  /** Needs room. {@code done} gets a success or a refusal, and has room for one call again. */
+  void call(Call call, Consumer<Outcome.Answered> done) {
+    active++;
+    attempt(call, NO_NODE, System.nanoTime(), done);
+  }
+
+  private void attempt(
+      Call call, int failedNode, long startNanos, Consumer<Outcome.Answered> done) {
+    var lease = nodes.take(failedNode);
+    lease
+        .connection()
+        .call(
+            call,
+            outcome -> {
+              nodes.giveBack(lease, outcome instanceof Outcome.Answered);
+              if (outcome instanceof Outcome.Answered answer && isFinal(call, answer)) {
+                finish(answer, done);
+              } else if (System.nanoTime() - startNanos > RETRY_NANOS) {
+                troubles.abandon(call, outcome);
+              } else {
+                retryLater(
+                    call,
+                    outcome,
+                    () -> attempt(call.nextAttempt(), lease.node(), startNanos, done));
+              }
+            });
+  }
+
+  /** A batch is retried whole: its invocation ID keeps the entries that succeeded from doubling. */
+  private static boolean isFinal(Call call, Outcome.Answered answer) {
+    var failed = FailedEntry.of(call, answer);
+    return !answer.isRetryable()
+        && (failed.isEmpty() || failed.stream().allMatch(FailedEntry::senderFault));
+  }
+
+  private void finish(Outcome.Answered answer, Consumer<Outcome.Answered> done) {
+    active--;
+    try {
+      done.accept(answer);
+    } catch (RuntimeException e) {
+      troubles.abandon("could not handle an answer: " + e);
+    }
+  }
+
+  private void retryLater(Call call, Outcome outcome, Runnable retry) {
+    if (loop.isShuttingDown() || troubles.fatal() != null) {
+      return;
+    }
+    int attempt = requireNonNull(call.invocation()).attempt();
+    boolean entriesFailed = outcome instanceof Outcome.Answered answer && answer.isSuccess();
+    troubles.attemptFailed(entriesFailed ? "failed batch entry" : outcome.label(), attempt);
+    int maxPauseMillis = FIRST_PAUSE_MILLIS << Math.min(attempt - 1, MAX_DOUBLINGS);
+    var _ =
+        loop.schedule(
+            retry, ThreadLocalRandom.current().nextInt(maxPauseMillis), TimeUnit.MILLISECONDS);
+  }
+}

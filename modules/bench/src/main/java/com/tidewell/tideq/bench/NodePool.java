@@ -1,0 +1,93 @@
+package com.tidewell.tideq.bench;
+
+import com.tidewell.tideq.client.Connection;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * One thread's connections to the nodes, handed out as a load balancer would: to the node with the
+ * fewest calls under way, passing over a node for a moment after it has failed to answer.
+ */
+final class NodePool {
+  private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A connection that carries a call. */
+  record Lease(int node, Connection connection) {}
+
+  private static final class Node {
+    final URI endpoint;
+    final ArrayDeque<Lease> idle = new ArrayDeque<>();
+    int busy;
+    long shunnedUntilNanos = System.nanoTime();
+
+    Node(URI endpoint) {
+      this.endpoint = endpoint;
+    }
+  }
+
+  private final Function<URI, Connection> connect;
+  private final List<Node> nodes;
+  private final int maxConnections;
+  private int connections;
+  private int turn;
+
+  /** The caller must never hold more than {@code maxConnections} leases. */
+  NodePool(List<URI> endpoints, int maxConnections, Function<URI, Connection> connect) {
+    this.connect = connect;
+    this.nodes = endpoints.stream().map(Node::new).toList();
+    this.maxConnections = maxConnections;
+    turn = ThreadLocalRandom.current().nextInt(nodes.size());
+  }
+
+  /** Leases a connection, to a node other than {@code failedNode} if there is one. */
+  Lease take(int failedNode) {
+    int index = choose(failedNode);
+    Node node = nodes.get(index);
+    node.busy++;
+    if (!node.idle.isEmpty()) {
+      return node.idle.pop();
+    }
+    if (connections < maxConnections) {
+      connections++;
+    } else {
+      var spare = Collections.max(nodes, Comparator.comparingInt(other -> other.idle.size()));
+      spare.idle.removeLast().connection().close();
+    }
+    return new Lease(index, connect.apply(node.endpoint));
+  }
+
+  void giveBack(Lease lease, boolean answered) {
+    Node node = nodes.get(lease.node());
+    node.busy--;
+    node.idle.push(lease);
+    if (!answered) {
+      node.shunnedUntilNanos = System.nanoTime() + SHUN_NANOS;
+    }
+  }
+
+  private int choose(int failedNode) {
+    long now = System.nanoTime();
+    turn = (turn + 1) % nodes.size();
+    int best = turn;
+    long bestCost = Long.MAX_VALUE;
+    for (int step = 0; step < nodes.size(); step++) {
+      int index = (turn + step) % nodes.size();
+      Node node = nodes.get(index);
+      // Among equally busy nodes, one that needs no new connection wins.
+      long cost = 2L * node.busy + (node.idle.isEmpty() ? 1 : 0);
+      cost += index == failedNode ? 1L << 32 : 0;
+      cost += node.shunnedUntilNanos - now > 0 ? 1L << 33 : 0;
+      if (cost < bestCost) {
+        best = index;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,303 @@
+package com.tidewell.tideq.bench;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The options of {@code tideq bench}. Nothing changes them once they are parsed. */
+final class Options {
+  enum Mode {
+    RUN,
+    FILL,
+    DRAIN,
+    IDLE,
+    CALLS
+  }
+
+  private static final int QUEUES_PER_TENANT = 20;
+  private static final int MAX_THREADS = 12;
+
+  @Option(
+      names = "--mode",
+      paramLabel = "MODE",
+      converter = ModeName.class,
+      description = {
+        "run: send, receive and delete (the default).",
+        "fill: only send --messages.",
+        "drain: receive and delete what a fill with the same options sent.",
+        "idle: hold long polls on empty queues.",
+        "calls: fill, then time each kind of call."
+      })
+  Mode mode = Mode.RUN;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description =
+          "Messages a second, over all parts, in an open loop. Without it the loop is closed, and finds the highest rate.")
+  long rate;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = Time.class,
+      description = "How long to measure, such as 30s or 10m (20s).")
+  Duration duration = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "TIME",
+      converter = Time.class,
+      description = "Load before measuring starts (10s).")
+  Duration warmup = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--queues",
+      paramLabel = "N",
+      description = "Number of queues (${DEFAULT-VALUE}).")
+  int queues = 1000;
+
+  @Option(
+      names = "--tenants",
+      paramLabel = "N",
+      description = "Number of tenants (one for every 20 queues).")
+  private @Nullable Integer tenants;
+
+  @Option(
+      names = "--zipf",
+      paramLabel = "S",
+      description = "Skew of traffic over queues; 0 is even (${DEFAULT-VALUE}).")
+  double zipf = 1;
+
+  @Option(
+      names = "--batch",
+      paramLabel = "N",
+      description = "Messages a call, 1 to 10 (${DEFAULT-VALUE}).")
+  int batch = 1;
+
+  @Option(
+      names = "--body",
+      paramLabel = "KIND",
+      converter = KindName.class,
+      description = "json (the default) or random, which is incompressible.")
+  Bodies.Kind body = Bodies.Kind.JSON;
+
+  @Option(
+      names = "--size",
+      paramLabel = "BYTES",
+      description = "Mean body size (${DEFAULT-VALUE}).")
+  int sizeBytes = 4096;
+
+  @Option(
+      names = "--size-spread",
+      paramLabel = "SIGMA",
+      description = "Log-normal spread of sizes, up to 2 (0: all equal).")
+  double sizeSpread;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Fixes bodies, queue choices and arrival times (${DEFAULT-VALUE}).")
+  long seed = 1;
+
+  @Option(
+      names = "--messages",
+      paramLabel = "N",
+      description = "fill, drain, calls: the backlog, over all parts (${DEFAULT-VALUE}).")
+  long messages = 100_000;
+
+  @Option(
+      names = "--polls",
+      paramLabel = "N",
+      description = "idle: long polls, over all parts (${DEFAULT-VALUE}).")
+  int polls = 1000;
+
+  @Option(
+      names = "--samples",
+      paramLabel = "N",
+      description = "calls: how often to time each call (${DEFAULT-VALUE}).")
+  int samples = 200;
+
+  @Option(
+      names = "--window",
+      paramLabel = "N",
+      description = "Closed loop: most messages under way (2048, or 8192 in batches).")
+  private @Nullable Integer window;
+
+  @Option(
+      names = "--receive-after-ack",
+      description =
+          "Ask for a message once its send is acknowledged, in place of a long poll that waits for it.")
+  boolean receiveAfterAck;
+
+  @Option(
+      names = "--visibility",
+      paramLabel = "SECONDS",
+      description = "Visibility timeout (${DEFAULT-VALUE}).")
+  int visibilitySeconds = 30;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      converter = Time.class,
+      description = "When to give an attempt up and try another node (15s).")
+  Duration timeout = Duration.ofSeconds(15);
+
+  @Option(
+      names = "--via",
+      paramLabel = "ID",
+      split = ",",
+      description = "Call only these nodes (all).")
+  Set<Integer> via = new HashSet<>();
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Most connections for the load (${DEFAULT-VALUE}).")
+  int connections = 8192;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Generator threads (a third of the cores, up to 12).")
+  int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, MAX_THREADS);
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      converter = PartName.class,
+      description = "Drive only this share of the tenants; run 1/N to N/N at once.")
+  Part part = Part.WHOLE;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "INSTANT",
+      description = "After set-up, wait until a time such as 2030-01-31T12:00:00Z.")
+  @Nullable Instant startAt;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description =
+          "Names the set of tenants, whose queues are purged first (backlog for fill and drain, else bench).")
+  private @Nullable String name;
+
+  @Option(
+      names = "--keys-dir",
+      paramLabel = "DIR",
+      description = "Where the tenants' keys are kept between runs (~/.cache/tideq).")
+  Path keysDir = Path.of(System.getProperty("user.home"), ".cache", "tideq");
+
+  int tenants() {
+    return tenants != null ? tenants : Math.ceilDiv(queues, QUEUES_PER_TENANT);
+  }
+
+  int window() {
+    return Objects.requireNonNullElse(window, batch == 1 ? 2048 : 8192);
+  }
+
+  String name() {
+    return Objects.requireNonNullElse(
+        name, mode == Mode.FILL || mode == Mode.DRAIN ? "backlog" : "bench");
+  }
+
+  Bodies bodies() {
+    return new Bodies(seed, body, sizeBytes, sizeSpread, Bodies.MAX_BYTES / batch);
+  }
+
+  /** Throws {@link IllegalArgumentException} that names the first option out of range. */
+  void validate() {
+    within("--rate", rate, 0, 100_000_000);
+    within("--duration in ms", duration.toMillis(), 1, TimeUnit.HOURS.toMillis(20));
+    within("--timeout in ms", timeout.toMillis(), 1, TimeUnit.MINUTES.toMillis(1));
+    within("--queues", queues, 1, 10_000_000);
+    within("--tenants", tenants(), part.count(), queues);
+    within("--batch", batch, 1, 10);
+    within("--size", sizeBytes, Bodies.MIN_BYTES, Bodies.MAX_BYTES / batch);
+    within("--messages", messages, 0, 50_000_000_000L);
+    within("--polls", polls, 1, 1_000_000);
+    within("--samples", samples, 1, 1_000_000);
+    within("--window", window(), batch, Integer.MAX_VALUE);
+    within("--visibility", visibilitySeconds, 1, 43_200);
+    within("--threads", threads, 1, 256);
+    within("--connections", connections, 2L * threads, 1_000_000);
+    require(zipf >= 0 && zipf <= 4, "--zipf must be from 0 to 4");
+    require(sizeSpread >= 0 && sizeSpread <= 2, "--size-spread must be from 0 to 2");
+    require(name().matches("[a-z0-9-]{1,32}"), "--name must be 1 to 32 of a-z, 0-9 and -");
+    require(rate == 0 || mode != Mode.DRAIN, "a drain takes no --rate; limit it with --window");
+  }
+
+  private static void within(String option, long value, long min, long max) {
+    require(value >= min && value <= max, "%s must be from %,d to %,d".formatted(option, min, max));
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  private static <E extends Enum<E>> E constant(E[] values, String text) {
+    return Arrays.stream(values)
+        .filter(value -> value.name().equalsIgnoreCase(text))
+        .findFirst()
+        .orElseThrow(() ->
+            new CommandLine.TypeConversionException(
+                "expected one of " + Arrays.toString(values).toLowerCase(Locale.ROOT)));
+  }
+
+  static final class Time implements ITypeConverter<Duration> {
+    private static final Pattern FORMAT = Pattern.compile("(\\d{1,6})(ms|s|m|h|)");
+
+    @Override
+    public Duration convert(String text) {
+      var parts = FORMAT.matcher(text);
+      if (!parts.matches()) {
+        throw new CommandLine.TypeConversionException("expected a time such as 500ms, 30s or 10m");
+      }
+      long amount = Long.parseLong(parts.group(1));
+      return switch (parts.group(2)) {
+        case "ms" -> Duration.ofMillis(amount);
+        case "m" -> Duration.ofMinutes(amount);
+        case "h" -> Duration.ofHours(amount);
+        default -> Duration.ofSeconds(amount);
+      };
+    }
+  }
+
+  static final class ModeName implements ITypeConverter<Mode> {
+    @Override
+    public Mode convert(String text) {
+      return constant(Mode.values(), text);
+    }
+  }
+
+  static final class KindName implements ITypeConverter<Bodies.Kind> {
+    @Override
+    public Bodies.Kind convert(String text) {
+      return constant(Bodies.Kind.values(), text);
+    }
+  }
+
+  static final class PartName implements ITypeConverter<Part> {
+    @Override
+    public Part convert(String text) {
+      try {
+        return Part.parse(text);
+      } catch (IllegalArgumentException e) {
+        throw new CommandLine.TypeConversionException(e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package com.tidewell.tideq.bench;
+
+/**
+ * One run, as its workers see it. Rates and limits are for one worker.
+ *
+ * @param mode {@code RUN}, {@code FILL} or {@code DRAIN}
+ * @param startNanos the zero of the times in message labels
+ * @param maxSends the number of sends after which all workers stop
+ * @param sendsPerSecond 0 for a closed loop
+ * @param window in a closed loop, the most messages under way
+ * @param callsAtOnce for sends, and again for receives and deletes together
+ */
+record Plan(
+    Options.Mode mode,
+    long startNanos,
+    long maxSends,
+    double sendsPerSecond,
+    int window,
+    int callsAtOnce) {
+  static Plan of(Options options, Options.Mode mode, Traffic traffic) {
+    int window = Math.max(options.batch, options.window() / options.threads);
+    int callsAtOnce = options.connections / 2 / options.threads;
+    return new Plan(
+        mode,
+        System.nanoTime(),
+        mode == Options.Mode.RUN
+            ? Long.MAX_VALUE
+            : Math.round(options.messages * traffic.share() / options.batch),
+        options.rate * traffic.share() / options.batch / options.threads,
+        window,
+        mode == Options.Mode.DRAIN ? Math.min(callsAtOnce, window / options.batch) : callsAtOnce);
+  }
+
+  boolean isOpenLoop() {
+    return sendsPerSecond > 0;
+  }
+}

@@ -1,0 +1,150 @@
+package com.tidewell.tideq.bench;
+
+import com.tidewell.tideq.client.Call;
+import io.netty.channel.EventLoop;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One thread's sends, and its {@link Receiver}.
+ *
+ * <p>In an open loop, arrivals are a Poisson process that never waits for the server. Only the next
+ * intended time is stored: when no connection is free that time slips into the past, and latency is
+ * counted from it all the same.
+ */
+final class Producer {
+  /** Sends due within this time share a timer. Under load, answers wake the thread sooner. */
+  private static final long MIN_SLEEP_NANOS = 100_000;
+
+  private static final long BLOCKED_SLEEP_NANOS = 10_000_000;
+
+  private final Session session;
+  private final Plan plan;
+  private final Queues queues;
+  private final Tally tally;
+  private final EventLoop loop;
+  private final Caller caller;
+  private final Requests requests;
+  private final Receiver receiver;
+  private final SplittableRandom arrivals;
+  private final int batch;
+
+  private volatile long nextDueNanos;
+  private boolean stopped;
+  private long messagesUnderWay;
+
+  Producer(Load load, int number) {
+    session = load.session();
+    plan = load.plan();
+    queues = load.queues();
+    tally = load.tally();
+    loop = session.client.loops().get(number);
+    caller = session.caller(loop, plan.callsAtOnce());
+    requests = new Requests(session.options, load.bodies());
+    receiver = new Receiver(load, loop, requests, this::messagesFinished);
+    arrivals =
+        new SplittableRandom(
+            Seeds.mix(Seeds.mix(session.options.seed, session.options.part.number()), number));
+    batch = session.options.batch;
+  }
+
+  void start() {
+    loop.execute(() -> {
+      nextDueNanos = System.nanoTime();
+      if (plan.isOpenLoop()) {
+        tick();
+      } else {
+        sendWhatIsDue();
+      }
+    });
+  }
+
+  /** Returns once no new send will start. Receives and deletes go on. */
+  void stop() {
+    loop.submit(() -> stopped = true).syncUninterruptibly();
+  }
+
+  /** Messages that the open loop should have sent by now, and has not. Any thread may ask. */
+  long overdueMessages() {
+    double lateSeconds = Math.max(0, System.nanoTime() - nextDueNanos) / 1e9;
+    return Math.round(lateSeconds * plan.sendsPerSecond()) * batch;
+  }
+
+  private void tick() {
+    sendWhatIsDue();
+    if (!stopped) {
+      long sleepNanos =
+          caller.hasRoom()
+              ? Math.max(MIN_SLEEP_NANOS, nextDueNanos - System.nanoTime())
+              : BLOCKED_SLEEP_NANOS;
+      var _ = loop.schedule(this::tick, sleepNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void sendWhatIsDue() {
+    // The clock is read once, or a thread that is behind would never get back to reading answers.
+    long now = System.nanoTime();
+    while (!stopped
+        && caller.hasRoom()
+        && (plan.isOpenLoop()
+            ? now - nextDueNanos >= 0
+            : messagesUnderWay + batch <= plan.window())) {
+      long send = tally.sends.getAndUpdate(sends -> Math.min(sends + 1, plan.maxSends()));
+      if (send == plan.maxSends()) {
+        stopped = true;
+      } else {
+        send(send, plan.isOpenLoop() ? takeArrival() : System.nanoTime());
+      }
+    }
+  }
+
+  private long takeArrival() {
+    long dueNanos = nextDueNanos;
+    nextDueNanos = dueNanos + Math.round(arrivals.nextExponential() * 1e9 / plan.sendsPerSecond());
+    tally.lateStart.record(System.nanoTime() - dueNanos);
+    return dueNanos;
+  }
+
+  private void send(long send, long dueNanos) {
+    int queue = session.traffic.queueOf(send);
+    Call call =
+        requests.send(queues.get(queue), send * batch, (dueNanos - plan.startNanos()) / 1000);
+    messagesUnderWay += batch;
+    caller.call(
+        call,
+        answer -> {
+          var failed = FailedEntry.of(call, answer);
+          if (!answer.isSuccess()) {
+            session.troubles.abandon(call, answer);
+          } else if (!failed.isEmpty()) {
+            session.troubles.abandon("a batch entry was refused with " + failed.getFirst().code());
+          } else {
+            acknowledged(send, queue, dueNanos);
+          }
+        });
+    if (plan.mode() == Options.Mode.RUN && !session.options.receiveAfterAck) {
+      receiver.expect(queue, batch);
+    }
+  }
+
+  private void acknowledged(long send, int queue, long dueNanos) {
+    tally.send.record(System.nanoTime() - dueNanos);
+    tally.acknowledged.add(batch);
+    if (plan.mode() == Options.Mode.FILL) {
+      messagesFinished(batch);
+      return;
+    }
+    for (int i = 0; i < batch; i++) {
+      tally.ledger.acknowledge(send * batch + i);
+    }
+    if (session.options.receiveAfterAck) {
+      receiver.expect(queue, batch);
+    }
+    sendWhatIsDue();
+  }
+
+  private void messagesFinished(int messages) {
+    messagesUnderWay -= messages;
+    sendWhatIsDue();
+  }
+}

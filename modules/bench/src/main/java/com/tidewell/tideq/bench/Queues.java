@@ -1,0 +1,98 @@
+package com.tidewell.tideq.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Credentials;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** This part's queues, in the order of {@link Traffic}. */
+final class Queues {
+  static final List<String> COUNTS =
+      List.of(
+          "ApproximateNumberOfMessages",
+          "ApproximateNumberOfMessagesNotVisible",
+          "ApproximateNumberOfMessagesDelayed");
+
+  private final Session session;
+  private final BenchQueue[] queues;
+
+  private Queues(Session session, BenchQueue[] queues) {
+    this.session = session;
+    this.queues = queues;
+  }
+
+  /** Creates whatever is missing, and purges what earlier runs left unless it is to be drained. */
+  static Queues setUp(Session session) throws IOException {
+    long startNanos = System.nanoTime();
+    Traffic traffic = session.traffic;
+    var tenants = new Tenants(session);
+    Set<Integer> wanted =
+        IntStream.range(0, traffic.queues())
+            .mapToObj(traffic::tenantOf)
+            .collect(Collectors.toSet());
+    boolean draining = session.options.mode == Options.Mode.DRAIN;
+    if (draining && !wanted.stream().allMatch(tenants::isReused)) {
+      throw new BenchException("nothing to drain: first run --mode fill with the same options");
+    }
+    session.say("setting up %,d queues of %,d tenants".formatted(traffic.queues(), wanted.size()));
+    Map<Integer, Credentials> keys = tenants.obtain(wanted);
+    IntFunction<Credentials> key = queue -> requireNonNull(keys.get(traffic.tenantOf(queue)));
+    IntFunction<String> name = queue -> "queue-" + traffic.rankOf(queue);
+    var queues = new BenchQueue[traffic.queues()];
+    session.callAll(
+        queues.length,
+        i -> byName("CreateQueue", key.apply(i), name.apply(i)),
+        (result, i) ->
+            queues[i] =
+                new BenchQueue(
+                    key.apply(i), name.apply(i), result.required("QueueUrl").asString()));
+    var ready = new Queues(session, queues);
+    if (!draining && wanted.stream().anyMatch(tenants::isReused)) {
+      ready.purgeLeftovers();
+    }
+    session.say("set up in %.1f s".formatted((System.nanoTime() - startNanos) / 1e9));
+    return ready;
+  }
+
+  /** A call whose only parameter is a queue's name. */
+  static Call byName(String action, Credentials tenant, String name) {
+    return new Call(
+        tenant, Actions.sqs(action), Json.MAPPER.writeValueAsBytes(Map.of("QueueName", name)));
+  }
+
+  BenchQueue get(int queue) {
+    return queues[queue];
+  }
+
+  int size() {
+    return queues.length;
+  }
+
+  /** How many messages the server holds in each queue, in any state. */
+  long[] count() {
+    var counts = new long[queues.length];
+    session.callAll(
+        queues.length,
+        i -> queues[i].call("GetQueueAttributes", Map.of("AttributeNames", COUNTS)),
+        (result, i) ->
+            counts[i] =
+                COUNTS.stream()
+                    .mapToLong(name -> result.required("Attributes").required(name).asLong())
+                    .sum());
+    return counts;
+  }
+
+  private void purgeLeftovers() {
+    long[] counts = count();
+    int[] used = IntStream.range(0, counts.length).filter(queue -> counts[queue] > 0).toArray();
+    session.callAll(used.length, i -> queues[used[i]].call("PurgeQueue", Map.of()), (_, _) -> {});
+  }
+}

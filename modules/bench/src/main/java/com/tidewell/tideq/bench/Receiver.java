@@ -1,0 +1,163 @@
+package com.tidewell.tideq.bench;
+
+import com.tidewell.tideq.client.Call;
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's receives and deletes, and the checks on what they bring.
+ *
+ * <p>There are too many queues for each to hold a long poll, so polls follow the sends: for every
+ * message expected in a queue, this asks that queue until it has one. It need not be the same one,
+ * since all threads together ask for exactly as many as they sent.
+ */
+final class Receiver {
+  private static final String STALE_RECEIPT = "ReceiptHandleIsInvalid";
+
+  private final Session session;
+  private final Plan plan;
+  private final Queues queues;
+  private final Tally tally;
+  private final Caller caller;
+  private final Requests requests;
+  private final DeliveryReader reader;
+  private final IntConsumer finished;
+
+  /**
+   * For each queue, the messages not yet asked for. Queues with any take turns in {@link #owing}.
+   */
+  private final long[] owed;
+
+  private final IntArrayFIFOQueue owing = new IntArrayFIFOQueue();
+
+  /** Tells {@code finished} how many messages each delete was the end of. */
+  Receiver(Load load, EventLoop loop, Requests requests, IntConsumer finished) {
+    session = load.session();
+    plan = load.plan();
+    queues = load.queues();
+    tally = load.tally();
+    caller = session.caller(loop, plan.callsAtOnce());
+    this.requests = requests;
+    reader = new DeliveryReader(load.bodies());
+    this.finished = finished;
+    owed = new long[queues.size()];
+  }
+
+  void expect(int queue, long messages) {
+    owe(queue, messages);
+    receiveWhatIsOwed();
+  }
+
+  private void owe(int queue, long messages) {
+    if (owed[queue] == 0 && messages > 0) {
+      owing.enqueue(queue);
+    }
+    owed[queue] += messages;
+  }
+
+  private void receiveWhatIsOwed() {
+    while (!owing.isEmpty() && caller.hasRoom()) {
+      int queue = owing.dequeueInt();
+      int asked = (int) Math.min(owed[queue], session.options.batch);
+      owed[queue] -= asked;
+      if (owed[queue] > 0) {
+        owing.enqueue(queue);
+      }
+      long askedNanos = System.nanoTime();
+      Call call = requests.receive(queues.get(queue), asked);
+      caller.call(
+          call,
+          answer -> {
+            if (answer.isSuccess()) {
+              received(queue, asked, askedNanos, reader.read(answer.body()));
+            } else {
+              session.troubles.abandon(call, answer);
+            }
+          });
+    }
+  }
+
+  private void received(int queue, int asked, long askedNanos, List<Delivery> deliveries) {
+    tally.receiveCalls.increment();
+    if (deliveries.isEmpty()) {
+      tally.emptyReceiveCalls.increment();
+    } else {
+      deliveries.forEach(delivery -> check(queue, delivery));
+      delete(queue, deliveries, askedNanos);
+    }
+    expect(queue, Math.max(0, asked - deliveries.size()));
+  }
+
+  private void check(int queue, Delivery delivery) {
+    var label = ours(queue, delivery);
+    if (label == null || !delivery.intact()) {
+      tally.changed.increment();
+    } else if (plan.mode() == Options.Mode.RUN) {
+      tally.sendToReceive.record(System.nanoTime() - plan.startNanos() - label.dueMicros() * 1000);
+    }
+  }
+
+  /** The label, if a message with that ID was sent to this queue. */
+  private Bodies.@Nullable Label ours(int queue, Delivery delivery) {
+    var label = delivery.label();
+    if (label == null) {
+      return null;
+    }
+    long send = label.id() / session.options.batch;
+    return send < tally.sends.get() && session.traffic.queueOf(send) == queue ? label : null;
+  }
+
+  private void delete(int queue, List<Delivery> deliveries, long askedNanos) {
+    long startNanos = System.nanoTime();
+    Call call = requests.delete(queues.get(queue), deliveries);
+    tally.deleteCallsUnderWay.increment();
+    caller.call(
+        call,
+        answer -> {
+          tally.delete.record(System.nanoTime() - startNanos);
+          var refused =
+              answer.isSuccess()
+                  ? FailedEntry.of(call, answer)
+                  : List.of(new FailedEntry(0, answer.errorCode(), true));
+          if (refused.isEmpty()
+              || refused.stream().allMatch(entry -> entry.code().equals(STALE_RECEIPT))) {
+            settle(queue, deliveries, refused, askedNanos);
+          } else {
+            session.troubles.abandon(
+                "a delete was refused with "
+                    + refused.stream().map(FailedEntry::code).distinct().toList());
+          }
+          tally.deleteCallsUnderWay.decrement();
+        });
+  }
+
+  private void settle(
+      int queue, List<Delivery> deliveries, List<FailedEntry> refused, long askedNanos) {
+    int refusedMask = 0;
+    for (var entry : refused) {
+      refusedMask |= 1 << entry.index();
+    }
+    int ended = 0;
+    for (int i = 0; i < deliveries.size(); i++) {
+      var label = ours(queue, deliveries.get(i));
+      if ((refusedMask & (1 << i)) != 0) {
+        // Before the timeout, a stale receipt means that the message went to two workers at once.
+        boolean mayHaveExpired =
+            System.nanoTime() - askedNanos
+                >= TimeUnit.SECONDS.toNanos(session.options.visibilitySeconds);
+        (mayHaveExpired ? tally.expired : tally.duplicated).increment();
+      } else if (label != null && tally.ledger.delete(label.id())) {
+        ended++;
+      } else if (label != null) {
+        tally.duplicated.increment();
+      }
+    }
+    // A delivery that ended no message used up a poll that another message still needs.
+    expect(queue, deliveries.size() - ended);
+    finished.accept(ended);
+  }
+}

@@ -1,0 +1,98 @@
+package com.tidewell.tideq.bench;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Invocation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds the calls of the main job from templates. An instance belongs to one thread. */
+final class Requests {
+  /** Short, so that a poll sent to a node that then hangs is soon given up. */
+  static final int POLL_SECONDS = 2;
+
+  private static final int ROOM_FOR_MEMBERS = 1024;
+
+  private final Bodies bodies;
+  private final int batch;
+  private final int visibilitySeconds;
+  private final Duration timeout;
+  private final Duration pollTimeout;
+  private final String sendTarget;
+  private final String receiveTarget = Actions.sqs("ReceiveMessage");
+  private final String deleteTarget;
+  private final ByteBuffer buffer;
+
+  Requests(Options options, Bodies bodies) {
+    this.bodies = bodies;
+    batch = options.batch;
+    visibilitySeconds = options.visibilitySeconds;
+    timeout = options.timeout;
+    pollTimeout = timeout.plusSeconds(POLL_SECONDS);
+    sendTarget = Actions.sqs(batch == 1 ? "SendMessage" : "SendMessageBatch");
+    deleteTarget = Actions.sqs(batch == 1 ? "DeleteMessage" : "DeleteMessageBatch");
+    buffer = ByteBuffer.allocate(batch * bodies.maxEscapedBytes() + ROOM_FOR_MEMBERS);
+  }
+
+  /** Sends a batch's worth of messages with consecutive IDs. */
+  Call send(BenchQueue queue, long firstId, long dueMicros) {
+    buffer.clear();
+    put(opening(queue));
+    for (int i = 0; i < batch; i++) {
+      put(entryOpening(i) + "\"MessageBody\":\"");
+      bodies.write(buffer, new Bodies.Label(firstId + i, dueMicros));
+      put(entryClosing(i, batch));
+    }
+    return call(queue, sendTarget, Arrays.copyOf(buffer.array(), buffer.position()), timeout);
+  }
+
+  Call receive(BenchQueue queue, int messages) {
+    String json =
+        opening(queue)
+            + "\"MaxNumberOfMessages\":"
+            + messages
+            + ",\"VisibilityTimeout\":"
+            + visibilitySeconds
+            + ",\"WaitTimeSeconds\":"
+            + POLL_SECONDS
+            + "}";
+    return call(queue, receiveTarget, json.getBytes(ISO_8859_1), pollTimeout);
+  }
+
+  /** In a batch, each entry's ID is its place in {@code deliveries}. */
+  Call delete(BenchQueue queue, List<Delivery> deliveries) {
+    String json = opening(queue);
+    for (int i = 0; i < deliveries.size(); i++) {
+      json +=
+          entryOpening(i)
+              + "\"ReceiptHandle\":\""
+              + deliveries.get(i).receipt()
+              + entryClosing(i, deliveries.size());
+    }
+    return call(queue, deleteTarget, json.getBytes(ISO_8859_1), timeout);
+  }
+
+  private static String opening(BenchQueue queue) {
+    return "{\"QueueUrl\":\"" + queue.url() + "\",";
+  }
+
+  private String entryOpening(int index) {
+    return batch == 1 ? "" : (index == 0 ? "\"Entries\":[" : ",") + "{\"Id\":\"" + index + "\",";
+  }
+
+  private String entryClosing(int index, int entries) {
+    return batch > 1 && index == entries - 1 ? "\"}]}" : "\"}";
+  }
+
+  private void put(String text) {
+    buffer.put(text.getBytes(ISO_8859_1));
+  }
+
+  private static Call call(BenchQueue queue, String target, byte[] json, Duration timeout) {
+    return new Call(queue.tenant(), target, json, timeout, Invocation.first());
+  }
+}

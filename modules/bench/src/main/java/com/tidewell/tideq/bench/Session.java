@@ -1,0 +1,159 @@
+package com.tidewell.tideq.bench;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.Client;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Invocation;
+import com.tidewell.tideq.client.Outcome;
+import io.netty.channel.EventLoop;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import tools.jackson.databind.JsonNode;
+
+/** What every mode works with: the cluster, the client's threads and the progress output. */
+final class Session implements AutoCloseable {
+  private static final int BULK_CALLS_AT_ONCE = 256;
+  private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  final Options options;
+  final ClusterFile cluster;
+  final Traffic traffic;
+  final Client client;
+  final Troubles troubles = new Troubles();
+
+  private final PrintWriter progress;
+  private final List<URI> gateways;
+  private final Caller bulk;
+
+  Session(Options options, ClusterFile cluster, PrintWriter progress) {
+    this.options = options;
+    this.cluster = cluster;
+    this.progress = progress;
+    gateways =
+        cluster.nodes().stream()
+            .filter(node -> options.via.isEmpty() || options.via.contains(node.id()))
+            .map(ClusterFile.Node::endpoint)
+            .toList();
+    if (gateways.isEmpty() || gateways.size() < options.via.size()) {
+      throw new BenchException(
+          "the cluster file lacks nodes to call"
+              + (options.via.isEmpty() ? "" : ": " + options.via));
+    }
+    traffic =
+        new Traffic(options.seed, options.queues, options.tenants(), options.zipf, options.part);
+    client = new Client(options.threads);
+    bulk = caller(mainLoop(), BULK_CALLS_AT_ONCE);
+  }
+
+  /** Fails at once on a cluster that is not running, where set-up would retry for a minute. */
+  void requireReachable() {
+    try (var probe = new BlockingClient(gateways)) {
+      probe.call(cluster.admin(), Actions.admin("NodeInfo"), Map.of());
+    } catch (CallFailedException e) {
+      throw new BenchException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The loop for everything but the load itself. */
+  EventLoop mainLoop() {
+    return client.loops().getFirst();
+  }
+
+  Caller caller(EventLoop loop, int capacity) {
+    return new Caller(
+        loop,
+        new NodePool(gateways, capacity, endpoint -> client.connection(endpoint, loop)),
+        capacity,
+        troubles);
+  }
+
+  /**
+   * Makes calls 0 to count - 1, many at once, and waits for them. Any refusal ends the benchmark.
+   */
+  void callAll(int count, IntFunction<Call> calls, ObjIntConsumer<JsonNode> results) {
+    tryAll(
+        count,
+        calls,
+        (answer, index) -> {
+          if (answer.isSuccess()) {
+            results.accept(answer.json(), index);
+          } else {
+            troubles.abandon(calls.apply(index), answer);
+          }
+        });
+  }
+
+  /** As {@link #callAll}, but hands over refusals too. {@code answers} runs on the main loop. */
+  void tryAll(int count, IntFunction<Call> calls, ObjIntConsumer<Outcome.Answered> answers) {
+    var finished = new AtomicInteger();
+    mainLoop()
+        .execute(
+            new Runnable() {
+              private int started;
+
+              @Override
+              public void run() {
+                while (started < count && bulk.hasRoom()) {
+                  int index = started++;
+                  bulk.call(
+                      calls.apply(index).withInvocation(Invocation.first()),
+                      answer -> {
+                        answers.accept(answer, index);
+                        finished.incrementAndGet();
+                        run();
+                      });
+                }
+              }
+            });
+    await(() -> finished.get() == count);
+  }
+
+  /** Blocks until {@code condition} holds, and throws if the run is abandoned first. */
+  void await(BooleanSupplier condition) {
+    for (boolean holds = false; !holds; ) {
+      holds = condition.getAsBoolean();
+      String fatal = troubles.fatal();
+      if (fatal != null) {
+        throw new BenchException(fatal);
+      }
+      if (!holds) {
+        LockSupport.parkNanos(WATCH_NANOS);
+      }
+    }
+  }
+
+  /** Waits for the start time that the parts share, if there is one. */
+  void awaitStart() {
+    Instant start = options.startAt;
+    if (start == null) {
+      return;
+    }
+    if (Instant.now().isAfter(start)) {
+      throw new BenchException("set-up ended after " + start + "; give a later --start-at");
+    }
+    say("waiting for " + start);
+    await(() -> Instant.now().isAfter(start));
+  }
+
+  void say(String line) {
+    progress.println(line);
+    progress.flush();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

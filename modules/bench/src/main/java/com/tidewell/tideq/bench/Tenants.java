@@ -1,0 +1,103 @@
+package com.tidewell.tideq.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The benchmark's own tenants. The server shows a secret only once, so their keys are kept in a
+ * private file, one for each cluster, name and part, and later runs reuse them.
+ */
+final class Tenants {
+  private record Key(String accessKey, String secretKey) {}
+
+  private final Session session;
+  private final Credentials admin;
+  private final Path file;
+  private final Map<Integer, Key> keys = new TreeMap<>();
+  private final Set<Integer> reused;
+
+  Tenants(Session session) throws IOException {
+    this.session = session;
+    admin = session.cluster.admin();
+    var options = session.options;
+    // A digest tells clusters apart without putting the secret in a file name.
+    var clusterId = UUID.nameUUIDFromBytes(admin.secretKey().getBytes(UTF_8));
+    file =
+        options.keysDir.resolve(
+            "%s-%dof%d-%s.json"
+                .formatted(options.name(), options.part.number(), options.part.count(), clusterId));
+    if (Files.exists(file)) {
+      keys.putAll(Json.MAPPER.readValue(file, new TypeReference<Map<Integer, Key>>() {}));
+      session.say("reusing the tenants in " + file);
+    }
+    reused = Set.copyOf(keys.keySet());
+  }
+
+  /** Whether an earlier run may have left messages with this tenant. */
+  boolean isReused(int tenant) {
+    return reused.contains(tenant);
+  }
+
+  /** Returns the keys of the tenants wanted, and creates those that are missing. */
+  Map<Integer, Credentials> obtain(Set<Integer> wanted) throws IOException {
+    while (!keys.keySet().containsAll(wanted)) {
+      create(wanted.stream().filter(tenant -> !keys.containsKey(tenant)).toList());
+      save();
+    }
+    var credentials = new HashMap<Integer, Credentials>();
+    keys.forEach((tenant, key) ->
+        credentials.put(tenant, new Credentials(key.accessKey(), key.secretKey())));
+    return credentials;
+  }
+
+  /** A tenant whose answer was lost refuses the retry. The next round makes it under a new name. */
+  private void create(List<Integer> tenants) {
+    String prefix =
+        "%s-%08x-".formatted(session.options.name(), ThreadLocalRandom.current().nextInt());
+    IntFunction<Call> calls =
+        i ->
+            new Call(
+                admin,
+                Actions.admin("CreateTenant"),
+                Json.MAPPER.writeValueAsBytes(Map.of("name", prefix + tenants.get(i))));
+    session.tryAll(
+        tenants.size(),
+        calls,
+        (answer, i) -> {
+          if (answer.isSuccess()) {
+            JsonNode key = answer.json();
+            keys.put(
+                tenants.get(i),
+                new Key(
+                    key.required("accessKey").asString(), key.required("secretKey").asString()));
+          } else if (!answer.errorCode().equals("TenantExists")) {
+            session.troubles.abandon(calls.apply(i), answer);
+          }
+        });
+  }
+
+  private void save() throws IOException {
+    // A temporary file is readable by its owner alone.
+    Path draft =
+        Files.createTempFile(Files.createDirectories(session.options.keysDir), "keys", ".tmp");
+    Files.write(draft, Json.MAPPER.writeValueAsBytes(keys));
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

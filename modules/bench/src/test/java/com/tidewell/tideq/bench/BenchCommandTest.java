@@ -1,0 +1,221 @@
+package com.tidewell.tideq.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.bench.FakeQueues.Fault;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.ClusterSource;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+class BenchCommandTest {
+  private static final String BRIEFLY = " --warmup 0 --duration 700ms";
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final ClusterFile file = cluster.file();
+  @TempDir private Path keysDir;
+
+  @Command(name = "tideq", subcommands = BenchCommand.class)
+  private record Parent(ClusterFile cluster) implements ClusterSource {}
+
+  private record Result(int exitCode, String out, String err) {
+    long number(String pointer) {
+      return Json.MAPPER.readTree(out).requiredAt(pointer).asLong();
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--rate 300",
+        "--window 8 --size-spread 1",
+        "--window 40 --batch 10 --body random",
+        "--rate 300 --batch 3 --receive-after-ack"
+      })
+  void soundClusterPassesAndEndsEmpty(String options) {
+    var result = bench("--json " + options + BRIEFLY);
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.number("/counts/messages")).isPositive().isEqualTo(cluster.queues.sent.get());
+    assertThat(cluster.queues.held()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOSE,1,lost",
+    "CHANGE,1,changed",
+    "CHANGE,10,changed",
+    "MISROUTE,1,lost",
+    "HAND_OUT_TWICE,1,duplicated",
+    "HAND_OUT_TWICE,10,duplicated"
+  })
+  void oneBadMessageFailsTheRun(Fault fault, int batch, String check) {
+    cluster.queues.fault = fault;
+    int visibility = check.equals("lost") ? 1 : 30;
+
+    var result =
+        bench("--json --window 20 --visibility " + visibility + " --batch " + batch + BRIEFLY);
+
+    assertThat(result.exitCode()).isEqualTo(BenchCommand.CHECK_FAILED);
+    assertThat(result.number("/checks/" + check)).isPositive();
+  }
+
+  @Test
+  void secondCopyIsFoundWhetherOrNotAPollMeetsIt() {
+    cluster.queues.fault = Fault.DUPLICATE;
+
+    var result = bench("--json --window 20" + BRIEFLY);
+
+    assertThat(result.exitCode()).isEqualTo(BenchCommand.CHECK_FAILED);
+    assertThat(result.number("/checks/duplicated") + result.number("/checks/leftOver"))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void lostAnswersAreRetriedUnderTheSameInvocationId() {
+    var calls = new AtomicInteger();
+    cluster.losesAnswer = action -> action.endsWith("Message") && calls.incrementAndGet() % 10 == 0;
+
+    var result = bench("--json --window 8" + BRIEFLY);
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.number("/failedAttempts/outcome unknown")).isPositive();
+  }
+
+  @Test
+  void runOutlivesANode() {
+    var sends = new AtomicInteger();
+    cluster.beforeCall =
+        action -> {
+          if (action.equals("SendMessage") && sends.incrementAndGet() == 5) {
+            Thread.startVirtualThread(() -> cluster.kill(2));
+          }
+        };
+
+    var result = bench("--rate 300" + BRIEFLY);
+
+    assertThat(result.out())
+        .contains("passed: 0 lost")
+        .doesNotContainPattern("failed attempts +none");
+  }
+
+  @Test
+  void waitForAConnectionCountsAsLatency() {
+    cluster.beforeCall =
+        action -> LockSupport.parkNanos(action.equals("SendMessage") ? 50_000_000 : 0);
+
+    // One connection a thread manages 40 sends a second in all, so the schedule runs away.
+    var result = bench("--json --rate 400 --connections 4 --warmup 0 --duration 1500ms");
+
+    assertThat(result.number("/sendMillis/max")).isGreaterThan(500);
+    assertThat(result.number("/backlogGrowthPerSecond")).isGreaterThan(200);
+  }
+
+  @Test
+  void drainFindsWhatAnEarlierFillSent() {
+    String backlog = " --json --messages 500 --batch 10 --window 50";
+
+    assertThat(bench("--mode fill" + backlog).exitCode()).isZero();
+    assertThat(cluster.queues.held()).isEqualTo(500);
+    assertThat(bench("--mode drain" + backlog).exitCode()).isZero();
+
+    assertThat(cluster.queues.held()).isZero();
+    assertThat(cluster.queues.tenants).hasValue(4);
+  }
+
+  @Test
+  void fillCountsWhatTheServerKept() {
+    cluster.queues.fault = Fault.LOSE;
+
+    assertThat(bench("--json --mode fill --messages 50").number("/checks/lost")).isEqualTo(1);
+  }
+
+  @Test
+  void runPurgesWhatAnEarlierOneLeft() {
+    bench("--mode fill --messages 50 --name same");
+
+    assertThat(bench("--window 8 --name same" + BRIEFLY).exitCode()).isZero();
+  }
+
+  @Test
+  void partsRunSideBySideOnTenantsOfTheirOwn() {
+    var other =
+        CompletableFuture.supplyAsync(
+            () -> bench("--part 1/2 --rate 300" + BRIEFLY), Thread::startVirtualThread);
+
+    assertThat(bench("--part 2/2 --rate 300" + BRIEFLY).exitCode()).isZero();
+    assertThat(other.join().exitCode()).isZero();
+    assertThat(cluster.queues.tenants).hasValue(4);
+  }
+
+  @Test
+  void idlePollsAreRenewed() {
+    var result = bench("--json --mode idle --polls 10 --warmup 0 --duration 2s");
+
+    assertThat(result.number("/emptyReceives")).isGreaterThan(10);
+  }
+
+  @Test
+  void everyKindOfCallIsTimed() {
+    var result = bench("--mode calls --messages 50 --samples 3");
+
+    assertThat(result.out())
+        .contains(
+            "50 messages held",
+            "CreateQueue",
+            "ListMessages",
+            "ChangeMessageVisibility",
+            "PurgeQueue");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--batch 11,2,--batch must be from 1 to 10",
+    "--part 3/2,2,1/N to N/N",
+    "--duration soon,2,such as 500ms",
+    "--mode drain,3,nothing to drain",
+    "--via 9,3,lacks nodes",
+    "--start-at 2020-01-01T00:00:00Z,3,later --start-at"
+  })
+  void mistakeIsExplained(String options, int exitCode, String explanation) {
+    var result = bench(options);
+
+    assertThat(result.exitCode()).isEqualTo(exitCode);
+    assertThat(result.err()).contains(explanation);
+  }
+
+  private Result bench(String options) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    var arguments =
+        Stream.concat(
+            Stream.of(
+                "bench", "--queues=20", "--tenants=4", "--threads=2", "--keys-dir=" + keysDir),
+            Arrays.stream(options.split(" ")));
+    int exitCode =
+        new CommandLine(new Parent(file))
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments.toArray(String[]::new));
+    return new Result(exitCode, out.toString(), err.toString());
+  }
+}
