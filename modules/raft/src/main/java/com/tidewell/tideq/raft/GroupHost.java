@@ -14,6 +14,9 @@ public interface GroupHost {
 
   GroupStorage storage();
 
-  /** Loads the machine from the last checkpoint and joins the group. Called once. */
+  /**
+   * Loads the machine from the last checkpoint, applies the entries that the log shows to have been
+   * committed since, and joins the group. Called once.
+   */
   <R> Replica<R> start(StateMachine<R> machine);
 }

@@ -1,29 +1,79 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Greeter;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Storage;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /** Consensus on one node: what its groups share, and where each gets its host. */
-@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
 public final class RaftNode {
+  private final int self;
+  private final Storage storage;
+  private final RaftSettings settings;
+  private final Witness witness;
+  private final Semaphore snapshotSlots;
+  private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
+
   /** Call it on the housekeeping loop, before any peer is heard. It attaches storage group -1. */
-  public RaftNode(int self, Storage storage, Loop housekeepingLoop, RaftSettings settings) {}
+  public RaftNode(int self, Storage storage, Loop housekeepingLoop, RaftSettings settings) {
+    this.self = self;
+    this.storage = storage;
+    this.settings = settings;
+    this.witness = new Witness(storage, housekeepingLoop);
+    this.snapshotSlots = new Semaphore(settings.concurrentSnapshots());
+  }
 
   /** What the transport must show every greeting and stamp to. */
   public Greeter greeter() {
-    throw new UnsupportedOperationException();
+    return witness;
   }
 
   /**
    * Attaches a group. Call it on the loop that is to own the group.
    *
-   * @param founders the first voters, used only if the group has no data here; empty for a replica
-   *     that joins later as a learner
+   * @param founders the first voters, of which the first tries to lead first; used only if the
+   *     group has no entries here. It must be empty for a replica that joins later, and for one
+   *     whose data was dropped: a founder with no data is taken to have promised nothing.
    */
   public GroupHost host(int group, Loop loop, Peers peers, List<Integer> founders) {
-    throw new UnsupportedOperationException();
+    Invariant.check(peers.self() == self, "node %d was given the peers of %d", self, peers.self());
+    return new Host(this, group, loop, peers, storage.attach(group, loop), List.copyOf(founders));
+  }
+
+  RaftSettings settings() {
+    return settings;
+  }
+
+  Witness witness() {
+    return witness;
+  }
+
+  /** Only ever tried, never waited for. */
+  Semaphore snapshotSlots() {
+    return snapshotSlots;
+  }
+
+  Ticker ticker(Loop loop) {
+    return tickers.computeIfAbsent(loop, _ -> new Ticker(loop, settings.heartbeatMillis()));
+  }
+
+  private record Host(
+      RaftNode node,
+      int group,
+      Loop loop,
+      Peers peers,
+      GroupStorage storage,
+      List<Integer> founders)
+      implements GroupHost {
+    @Override
+    public <R> Replica<R> start(StateMachine<R> machine) {
+      return new RaftReplica<>(new Group(node, this), founders, machine);
+    }
   }
 }

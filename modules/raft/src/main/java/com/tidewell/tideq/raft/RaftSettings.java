@@ -6,7 +6,7 @@ package com.tidewell.tideq.raft;
  * @param electionMillis the shortest silence that starts an election; the longest is 5/3 of it
  * @param requestMillis how long a barrier or a proposal may wait for its outcome
  * @param stallMillis how long a leader's disk may stall before it hands over
- * @param windowEntries how many applied entries a group remembers for lagging peers, at 20 bytes of
+ * @param windowEntries how many applied entries a group remembers for lagging peers, at 24 bytes of
  *     heap each
  * @param windowBytes how much log those entries may take
  * @param pendingBytes how much a group may hold unapplied before it refuses proposals
@@ -30,13 +30,14 @@ public record RaftSettings(
 
   public static RaftSettings defaults() {
     return new RaftSettings(
-        100, 600, 3_000, 2_000, 1 << 18, 1L << 30, 8 << 20, 256 << 10, 4 << 20, 32 << 20, 2);
+        100, 600, 3_000, 2_000, 1 << 18, 1L << 30, 8 << 20, 256 << 10, 4 << 20, 32 << 20, 4);
   }
 
   /** The same, with windows and buffers that let that many groups share that much heap. */
   public RaftSettings withHeap(long heapBytes, int groups) {
     long share = heapBytes / Math.max(1, groups) / 2;
-    int entries = Integer.highestOneBit(Math.clamp(share / 20, 1 << 10, 1 << 20));
+    int entries =
+        Integer.highestOneBit(Math.clamp(share / LogWindow.BYTES_PER_ENTRY, 1 << 10, 1 << 20));
     long pending = Math.clamp(share, 1 << 20, 32 << 20);
     return withWindow(entries, windowBytes).withBuffers(pending, batchBytes, pending / 2);
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,6 +41,9 @@ public interface Replica<R> {
   /** Log time now: on the leader, what the next entry would get; elsewhere, an estimate. */
   long timeMillis();
 
+  /** Whether some running member has only its reserve left. A follower cannot refuse entries. */
+  boolean isAnyDiskFull();
+
   /** Adds a listener that runs after each run of applied entries, and after a snapshot. */
   void onApplied(Runnable listener);
 
@@ -48,6 +52,39 @@ public interface Replica<R> {
 
   /** Hands leadership to that voter once it has caught up. Ignored unless this replica leads. */
   void transferLeadership(int node);
+
+  /**
+   * Adds a member that gets the log but no vote. Like the other changes of membership, it gives
+   * true once that is committed, also if it was so already. False means try again, on the leader.
+   */
+  void addLearner(int node, Consumer<Boolean> done);
+
+  /** Makes a learner a voter. Refused until it is trusted and has caught up. */
+  void promote(int node, Consumer<Boolean> done);
+
+  /**
+   * Takes a member out, unless the rest would have no working majority. The member is not told. A
+   * leader that is asked to remove itself hands over and gives false.
+   */
+  void remove(int node, Consumer<Boolean> done);
+
+  /**
+   * An operator's last resort when a majority has lost its data: this replica's log becomes the
+   * truth, and it leads alone. The other voters are overwritten and promoted again as they appear.
+   *
+   * @return false, and nothing is done, if this replica knows of a leader
+   */
+  @CanIgnoreReturnValue
+  boolean acceptLoss();
+
+  /** How many accepted losses this replica's applied entries have been through. */
+  long lossesAccepted();
+
+  /**
+   * Has every member hash its pages at one entry, and compares them. Only the leader can. It takes
+   * as long as the hashing, which is paced.
+   */
+  void verify(Consumer<Verdict> done);
 
   ReplicaStatus status();
 

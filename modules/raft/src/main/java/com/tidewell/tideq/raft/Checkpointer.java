@@ -1,0 +1,105 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.LogRecord;
+import com.tidewell.tideq.storage.Pages;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves a replica with each checkpoint, so that nothing before it needs replay, and restores it.
+ *
+ * <p>The page is: format, hard state, which table is live, the applied point, the unapplied entries
+ * with their locations, and how far a snapshot has been pulled. The unapplied commands are copied
+ * into it, so that applying never has to wait for a read. Their records are retained as well, since
+ * the machine may yet want to keep them.
+ */
+final class Checkpointer {
+  private static final int FORMAT = 1;
+  private static final Bytes KEY = Bytes.utf8("replica");
+
+  private final Core<?> core;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  private final Pages pages;
+  private List<Location> retained = new ArrayList<>();
+  private @Nullable Bytes saved;
+
+  Checkpointer(Core<?> core) {
+    this.core = core;
+    storage = core.group.storage;
+    log = core.log;
+    pages = storage.pages(0);
+  }
+
+  void recover() {
+    saved = pages.get(KEY);
+    if (saved != null) restore(new Decoder(saved));
+    core.machine.load(core.tables.live());
+    storage.replay(this::replay);
+    // Only damage can leave the term behind the log.
+    if (core.term() < log.lastTerm()) core.promises.vote(log.lastTerm(), 0);
+    core.clock.heard(0, Math.max(core.promises.state().timeMillis(), log.lastTimeMillis()));
+    storage.beforeCheckpoint(this::save);
+  }
+
+  private void save() {
+    core.machine.save();
+    log.boundWindow();
+    var out =
+        new Encoder(256).u8(FORMAT).value(core.promises.state()).bool(core.tables.isFlipped());
+    out.value(log.appliedPoint()).number(log.lastIndex() - log.appliedIndex());
+    var unapplied = new ArrayList<Location>();
+    for (long index = log.appliedIndex() + 1; index <= log.lastIndex(); index++) {
+      var location = log.window().location(index);
+      out.value(log.unapplied(index)).number(location.address()).number(location.length());
+      unapplied.add(location);
+    }
+    core.puller.saveProgress(out);
+    var page = out.toBytes();
+    if (page.equals(saved)) return;
+    pages.put(KEY, page);
+    // A page with commands is not worth holding on the heap just to spot the next idle checkpoint.
+    saved = unapplied.isEmpty() ? page : null;
+    unapplied.forEach(storage::retain);
+    retained.forEach(storage::release);
+    retained = unapplied;
+  }
+
+  private void restore(Decoder in) {
+    int format = in.u8();
+    if (format != FORMAT) throw new MalformedException("unknown replica format " + format);
+    core.promises.restore(HardState.decode(in));
+    if (in.bool()) core.tables.flip();
+    var point = Point.decode(in);
+    if (point.index() > 0) log.reset(point);
+    for (long n = in.number(); n > 0; n--) {
+      var entry = Entry.decode(in);
+      var location = new Location(in.number(), in.smallNumber());
+      log.restore(entry, location);
+      retained.add(location);
+    }
+    core.puller.restoreProgress(in);
+  }
+
+  /** A record of neither kind is the machine's. */
+  private void replay(Location location, LogRecord record) {
+    var stored = StoredEntry.from(record);
+    if (stored == null) {
+      var state = HardState.from(record);
+      if (state != null) core.promises.restore(state);
+      return;
+    }
+    long previous = stored.entry().index() - 1;
+    // What does not fit follows damage, and has been or will be fetched again.
+    if (previous < log.appliedIndex() || !log.contains(previous, stored.previousTerm())) return;
+    log.restore(stored.entry(), location);
+    core.applyUpTo(stored.commit());
+  }
+}

@@ -1,0 +1,172 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Invariant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The parts of one replica, and the few changes that concern them all: a new term, a new leader,
+ * entries applied, a snapshot loaded.
+ */
+final class Core<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(Core.class);
+
+  final Group group;
+  final StateMachine<R> machine;
+  final Tables tables;
+  final LogClock clock;
+  final Promises promises;
+  final RaftLog log;
+  final Suspicion suspicion;
+  final Election election;
+  final Following following;
+  final SnapshotPuller puller;
+  final Proposals<R> proposals;
+  final Barriers barriers;
+  final Verifier verifier;
+  final List<Runnable> appliedListeners = new CopyOnWriteArrayList<>();
+  final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
+
+  /** As of the last heartbeat. */
+  boolean anyDiskFull;
+
+  private final Runnable announceLeaderSoon;
+  private @Nullable Leadership leadership;
+  private int leader;
+
+  Core(Group group, List<Integer> founders, StateMachine<R> machine) {
+    this.group = group;
+    this.machine = machine;
+    tables = new Tables(group.storage);
+    clock = new LogClock(group.loop, group.settings);
+    var cleared = founders.isEmpty() ? Doubts.NEVER_TRUSTED : Doubts.NONE;
+    promises = new Promises(group.storage, clock, new HardState(0, 0, cleared, 0));
+    log = new RaftLog(group, Membership.ofVoters(founders), this::synced);
+    suspicion = new Suspicion(this);
+    election = new Election(this);
+    following = new Following(this);
+    puller = new SnapshotPuller(this);
+    proposals = new Proposals<>(this);
+    barriers = new Barriers(this);
+    verifier = new Verifier(this);
+    announceLeaderSoon = group.oncePerTurn(() -> leaderListeners.forEach(Runnable::run));
+  }
+
+  long term() {
+    return promises.term();
+  }
+
+  /** The node that is believed to lead, or 0. */
+  int leader() {
+    return leader;
+  }
+
+  /** Present while this replica leads. */
+  @Nullable Leadership leadership() {
+    return leadership;
+  }
+
+  boolean isEstablishedLeader() {
+    return leadership != null && leadership.isEstablished();
+  }
+
+  void enterTerm(long term, int vote) {
+    dropLeader();
+    promises.vote(term, vote);
+    following.forgetAgreement();
+    election.termBegan();
+    puller.pause();
+  }
+
+  void follow(int node) {
+    Invariant.check(leader == 0 || leader == node, "both %d and %d lead one term", leader, node);
+    election.heardFromLeader();
+    setLeader(node);
+  }
+
+  void lead(Membership membership) {
+    LOG.debug("Node {} leads group {} in term {}", group.self, group.id, term());
+    puller.discard();
+    election.heardFromLeader();
+    clock.start(log.lastTimeMillis());
+    leadership = new Leadership(this);
+    leadership.begin(membership);
+    setLeader(group.self);
+  }
+
+  /** Stops leading, or believing in a leader. */
+  void dropLeader() {
+    var ended = leadership;
+    leadership = null;
+    if (ended != null) {
+      clock.stop();
+      ended.end();
+    }
+    setLeader(0);
+  }
+
+  /** Gives up on all that callers wait for, since this replica may not hear how it ends. */
+  void withdraw() {
+    dropLeader();
+    election.standDown();
+    proposals.abandonAll();
+    barriers.failAll();
+  }
+
+  /** Applies the entries up to an index that is known to be committed. */
+  void applyUpTo(long index) {
+    if (index <= log.appliedIndex()) return;
+    boolean wasEstablished = isEstablishedLeader();
+    while (log.appliedIndex() < index && !group.isClosed())
+      apply(log.unapplied(log.appliedIndex() + 1));
+    if (isEstablishedLeader() != wasEstablished) announceLeaderNow();
+    announceApplied();
+  }
+
+  /** Replaces the log and the machine's state with the snapshot in the spare table. */
+  void loadSnapshot(Point point) {
+    tables.flip();
+    log.reset(point);
+    machine.load(tables.live());
+    tables.spare().clear();
+    proposals.abandonAll();
+    announceApplied();
+  }
+
+  private void apply(Entry entry) {
+    var location = log.window().location(entry.index());
+    log.markApplied(entry);
+    switch (entry.kind()) {
+      case COMMAND ->
+          proposals.applied(
+              entry, machine.apply(entry.index(), entry.timeMillis(), entry.command(), location));
+      case MEMBERSHIP -> proposals.reached(entry.term());
+      case VERIFY -> verifier.applied(entry.index());
+    }
+  }
+
+  /** At once, so that no call finds this replica leading before its listeners know. */
+  private void announceLeaderNow() {
+    leaderListeners.forEach(Runnable::run);
+  }
+
+  private void announceApplied() {
+    for (var listener : appliedListeners) listener.run();
+    barriers.release();
+  }
+
+  private void setLeader(int node) {
+    if (leader == node) return;
+    leader = node;
+    barriers.leaderChanged();
+    announceLeaderSoon.run();
+  }
+
+  private void synced() {
+    if (leadership != null) leadership.advance();
+    else following.synced();
+  }
+}

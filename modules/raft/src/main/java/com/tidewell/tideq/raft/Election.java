@@ -1,0 +1,201 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.raft.Message.Vote;
+import com.tidewell.tideq.raft.Message.VoteRequest;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Campaigning and voting. A campaign starts with a pre-vote, so a replica that cannot win never
+ * raises the term, and one that is merely cut off never deposes a working leader.
+ */
+final class Election {
+  private enum Phase {
+    IDLE,
+    PRE_VOTE,
+    VOTE
+  }
+
+  /** Long enough for the first in rank to have asked, and short against an election timeout. */
+  private static final int STAGGER_MILLIS = 25;
+
+  /** Lets the other voters notice the lost link too. */
+  private static final int GRACE_MILLIS = 2;
+
+  private static final int HURRIED_TRIES = 3;
+  private static final int MAX_BACKOFF_SHIFT = 2;
+
+  private final Core<?> core;
+  private final Group group;
+  private final RaftLog log;
+  private final Map<Integer, Trust> votes = new TreeMap<>();
+  private Phase phase = Phase.IDLE;
+  private long nonce;
+  private int silentTicks;
+  private int patienceTicks;
+  private int hurriedTries;
+
+  /** Patience grows with it, so that an election ends even on disks slower than its timeout. */
+  private int leaderlessTerms;
+
+  Election(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    log = core.log;
+    drawPatience();
+  }
+
+  /** Tries at once, which is harmless if the group has a leader. */
+  void hurry() {
+    hurriedTries = HURRIED_TRIES;
+    group.after(0, this::canvassIfIdle);
+  }
+
+  void tick() {
+    if (++silentTicks < patienceTicks) return;
+    core.dropLeader();
+    canvass();
+  }
+
+  void heardFromLeader() {
+    if (core.leader() == 0) {
+      leaderlessTerms = 0;
+      hurriedTries = 0;
+      drawPatience();
+    }
+    silentTicks = 0;
+    phase = Phase.IDLE;
+  }
+
+  void termBegan() {
+    standDown();
+    leaderlessTerms++;
+    hurriedTries = 0;
+    drawPatience();
+  }
+
+  void standDown() {
+    phase = Phase.IDLE;
+  }
+
+  /** The leader's process is probably gone, so there is no point in waiting out the timeout. */
+  void leaderLinkLost() {
+    var others = new ArrayList<>(log.membership().voters());
+    others.remove(Integer.valueOf(core.leader()));
+    core.dropLeader();
+    if (!others.contains(group.self)) return;
+    // Turning the order by the group spreads a dead node's groups over the survivors. The two
+    // groups of a shard are numbered 2n+1 and 2n+2, and turn alike.
+    int rank = Math.floorMod(others.indexOf(group.self) + (group.id + 1) / 2, others.size());
+    long term = core.term();
+    hurriedTries = HURRIED_TRIES;
+    group.after(
+        GRACE_MILLIS + (long) rank * STAGGER_MILLIS,
+        () -> {
+          if (core.term() == term) canvassIfIdle();
+        });
+  }
+
+  void onTakeOver() {
+    if (canLead() && !core.suspicion.isSuspect()) campaign();
+  }
+
+  void onVoteRequest(int candidate, VoteRequest request) {
+    int comparison =
+        request.lastTerm() != log.lastTerm()
+            ? Long.compare(request.lastTerm(), log.lastTerm())
+            : Long.compare(request.lastIndex(), log.lastIndex());
+    if (comparison < 0 || core.suspicion.trust() == Trust.LOST) return;
+    var vote = new Vote(core.term(), request.nonce(), core.suspicion.trust());
+    if (request.preliminary()) {
+      if (hasLiveLeader()) return;
+      // Of two that ask each other at once, one gives way, or they would split the vote.
+      if (phase == Phase.PRE_VOTE && (comparison > 0 || candidate < group.self)) standDown();
+      group.sendUrgent(candidate, vote);
+      return;
+    }
+    int earlier = core.promises.state().vote();
+    if (earlier != 0 && earlier != candidate) return;
+    core.promises.vote(core.term(), candidate);
+    standDown();
+    silentTicks = 0;
+    group.whenSynced(() -> group.sendUrgent(candidate, vote));
+  }
+
+  void onVote(int voter, Vote vote) {
+    if (phase == Phase.IDLE || vote.nonce() != nonce) return;
+    votes.put(voter, vote.trust());
+    if (!hasWon()) return;
+    if (phase == Phase.PRE_VOTE) {
+      campaign();
+    } else {
+      // A copy can only have won with every voter, and then nobody has a better log.
+      core.suspicion.clear(group.self);
+      core.lead(log.membership());
+    }
+  }
+
+  private boolean hasWon() {
+    var membership = log.membership();
+    if (!votes.containsKey(group.self)) return false;
+    if (votes.keySet().containsAll(membership.voters())) return true;
+    return !core.suspicion.isSuspect()
+        && membership.hasMajority(node -> votes.get(node) == Trust.TRUSTED);
+  }
+
+  private boolean hasLiveLeader() {
+    return core.leader() != 0 && silentTicks < group.electionTicks() - 1;
+  }
+
+  private boolean canLead() {
+    return log.membership().isVoter(group.self)
+        && core.suspicion.trust() != Trust.LOST
+        && !core.puller.isInstalling()
+        && !group.isDiskStalled();
+  }
+
+  private void canvassIfIdle() {
+    if (core.leader() == 0 && phase == Phase.IDLE) canvass();
+  }
+
+  private void canvass() {
+    silentTicks = 0;
+    drawPatience();
+    if (hurriedTries > 0) hurriedTries--;
+    if (canLead()) onVote(group.self, ask(Phase.PRE_VOTE));
+  }
+
+  private void campaign() {
+    core.enterTerm(core.term() + 1, group.self);
+    silentTicks = 0;
+    var own = ask(Phase.VOTE);
+    group.whenSynced(() -> onVote(group.self, own));
+  }
+
+  /** Asks the other voters, and returns this replica's own vote. */
+  private Vote ask(Phase next) {
+    // A repeated pre-vote keeps its nonce, so that answers count however slow the network is.
+    if (phase != next) nonce = Group.randomId(group.loop);
+    phase = next;
+    votes.clear();
+    var request =
+        new VoteRequest(
+            core.term(), next == Phase.PRE_VOTE, nonce, log.lastIndex(), log.lastTerm());
+    for (int voter : log.membership().voters()) {
+      if (voter != group.self) group.sendUrgent(voter, request);
+    }
+    return new Vote(core.term(), nonce, core.suspicion.trust());
+  }
+
+  private void drawPatience() {
+    var random = group.loop.random();
+    if (hurriedTries > 0) {
+      patienceTicks = random.nextInt(1, 3);
+    } else {
+      // The first tick of a silence comes at once, so it does not count.
+      patienceTicks = random.nextInt(group.electionTicks(), group.longestElectionTicks()) + 1;
+      patienceTicks <<= Math.clamp(leaderlessTerms - 1L, 0, MAX_BACKOFF_SHIFT);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package com.tidewell.tideq.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The other members as the leader sees them, and the arithmetic of majorities. */
+final class Followers {
+  private final Group group;
+
+  /** Replaced and never changed, so that a callback may change the membership during a loop. */
+  private List<Progress> all = List.of();
+
+  private int majority;
+
+  Followers(Group group) {
+    this.group = group;
+  }
+
+  List<Progress> all() {
+    return all;
+  }
+
+  @Nullable Progress find(int node) {
+    for (var follower : all) {
+      if (follower.node == node) return follower;
+    }
+    return null;
+  }
+
+  void adopt(Membership membership, long nextIndex) {
+    var adopted = new ArrayList<Progress>();
+    for (int node : membership.seats().keySet()) {
+      if (node == group.self) continue;
+      var known = find(node);
+      var follower = known != null ? known : new Progress(node, nextIndex);
+      follower.voter = membership.isVoter(node);
+      adopted.add(follower);
+    }
+    all = adopted;
+    majority = membership.voters().size() / 2 + 1;
+  }
+
+  /** The highest value that a majority has reached, counting the leader and trusted voters. */
+  long reachedByMajority(long own, ToLongFunction<Progress> value) {
+    long best = isReached(own, own, value) ? own : 0;
+    for (var follower : all) {
+      long candidate = value.applyAsLong(follower);
+      if (candidate > best && isReached(candidate, own, value)) best = candidate;
+    }
+    return best;
+  }
+
+  /** Whether the leader and the voters that pass the test are a majority. */
+  boolean majority(Predicate<Progress> test) {
+    return 1 + all.stream().filter(follower -> follower.voter && test.test(follower)).count()
+        >= majority;
+  }
+
+  boolean everyVoter(Predicate<Progress> test) {
+    return all.stream().allMatch(follower -> !follower.voter || test.test(follower));
+  }
+
+  boolean isActive(Progress follower) {
+    return follower.incarnation != 0 && follower.silentTicks < group.electionTicks();
+  }
+
+  boolean isSound(Progress follower) {
+    return isActive(follower) && follower.trust == Trust.TRUSTED;
+  }
+
+  /** Whether the leader can commit, or will be able to once it has vouched for the copies. */
+  boolean hasQuorum() {
+    Predicate<Progress> heard = follower -> follower.silentTicks < group.longestElectionTicks();
+    return majority(heard.and(Progress::counts))
+        || (everyVoter(heard) && majority(follower -> follower.trust != Trust.LOST));
+  }
+
+  boolean isAnyDiskFull() {
+    for (var follower : all) {
+      if (follower.diskFull && isActive(follower)) return true;
+    }
+    return false;
+  }
+
+  long heldByAll() {
+    long held = Long.MAX_VALUE;
+    for (var follower : all) held = Math.min(held, follower.syncedIndex);
+    return held;
+  }
+
+  private boolean isReached(long candidate, long own, ToLongFunction<Progress> value) {
+    int count = own >= candidate ? 1 : 0;
+    for (var follower : all) {
+      if (follower.counts() && value.applyAsLong(follower) >= candidate) count++;
+    }
+    return count >= majority;
+  }
+}

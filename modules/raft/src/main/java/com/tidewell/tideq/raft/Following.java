@@ -1,0 +1,111 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.raft.Message.Ack;
+import com.tidewell.tideq.raft.Message.Append;
+import com.tidewell.tideq.raft.Message.Heartbeat;
+import com.tidewell.tideq.raft.Message.Reject;
+
+/** The follower's side of replication, within one term. */
+final class Following {
+  private final Core<?> core;
+  private final Group group;
+  private final RaftLog log;
+  private final Runnable ackSoon;
+
+  /**
+   * How far this log is known to equal the leader's. The follower works that out for itself, so it
+   * applies nothing wrong even if the leader's idea of it dates from before a lost disk.
+   */
+  private long agreedIndex;
+
+  private long leaderCommit;
+  private long round;
+
+  Following(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    log = core.log;
+    ackSoon =
+        group.oncePerTurn(() -> {
+          if (core.leader() != 0 && core.leader() != group.self) group.send(core.leader(), ack());
+        });
+  }
+
+  void forgetAgreement() {
+    agreedIndex = 0;
+    leaderCommit = 0;
+    round = 0;
+  }
+
+  long agreedIndex() {
+    return agreedIndex;
+  }
+
+  long syncedIndex() {
+    return Math.min(agreedIndex, log.syncedIndex());
+  }
+
+  void onHeartbeat(int leader, Heartbeat heartbeat) {
+    round = Math.max(round, heartbeat.round());
+    core.clock.heard(heartbeat.term(), heartbeat.timeMillis());
+    core.anyDiskFull = heartbeat.anyDiskFull();
+    group.sendUrgent(leader, ack());
+    learnCommit(heartbeat.commit());
+    log.forgetUpTo(heartbeat.heldByAll());
+  }
+
+  void onAppend(int leader, Append append) {
+    if (core.puller.isInstalling()) return;
+    if (core.suspicion.isOfEarlierEra()
+        || !log.contains(append.previousIndex(), append.previousTerm())) {
+      group.send(leader, reject(append));
+      return;
+    }
+    boolean wrote = false;
+    for (var entry : append.entries()) {
+      if (log.contains(entry.index(), entry.term())) continue;
+      log.append(entry, Math.min(append.commit(), entry.index()));
+      wrote = true;
+    }
+    agreedIndex = Math.max(agreedIndex, append.previousIndex() + append.entries().size());
+    if (wrote) core.puller.discard();
+    else ackSoon.run();
+    learnCommit(append.commit());
+  }
+
+  /** Takes it as known that this log equals the leader's up to that index. */
+  void agree(long index) {
+    agreedIndex = Math.max(agreedIndex, index);
+    ackSoon.run();
+  }
+
+  void learnCommit(long index) {
+    leaderCommit = Math.max(leaderCommit, index);
+    core.applyUpTo(Math.min(leaderCommit, agreedIndex));
+  }
+
+  void synced() {
+    ackSoon.run();
+  }
+
+  private Ack ack() {
+    return new Ack(
+        core.term(),
+        core.suspicion.incarnation(),
+        core.suspicion.trust(),
+        round,
+        agreedIndex,
+        syncedIndex(),
+        group.storage.isFull());
+  }
+
+  private Reject reject(Append append) {
+    if (core.suspicion.isOfEarlierEra())
+      return new Reject(core.term(), append.previousIndex(), -1, 0);
+    long hint =
+        Math.max(
+            log.baseIndex(),
+            log.window().newestWithTermAtMost(append.previousIndex(), append.previousTerm()));
+    return new Reject(core.term(), append.previousIndex(), hint, log.window().term(hint));
+  }
+}

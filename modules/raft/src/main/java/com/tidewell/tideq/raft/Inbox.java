@@ -1,0 +1,119 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.raft.Message.Append;
+import com.tidewell.tideq.raft.Message.Chunk;
+import com.tidewell.tideq.raft.Message.Commit;
+import com.tidewell.tideq.raft.Message.Digest;
+import com.tidewell.tideq.raft.Message.DigestRequest;
+import com.tidewell.tideq.raft.Message.FromLeader;
+import com.tidewell.tideq.raft.Message.Heartbeat;
+import com.tidewell.tideq.raft.Message.NewerTerm;
+import com.tidewell.tideq.raft.Message.Offer;
+import com.tidewell.tideq.raft.Message.ReadReply;
+import com.tidewell.tideq.raft.Message.Refusal;
+import com.tidewell.tideq.raft.Message.TakeOver;
+import com.tidewell.tideq.raft.Message.ToLeader;
+import com.tidewell.tideq.raft.Message.Vote;
+import com.tidewell.tideq.raft.Message.VoteRequest;
+import com.tidewell.tideq.raft.Message.Vouch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes what happens to a replica (messages, ticks, lost links) to the part that it concerns. */
+final class Inbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+
+  /** How much log time an idle group can lose when all its replicas restart. */
+  private static final long SAVE_TIME_MILLIS = 60_000;
+
+  private final Core<?> core;
+  private final Group group;
+  private long minute;
+
+  Inbox(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    minute = Math.floorDiv(group.loop.nowMillis(), SAVE_TIME_MILLIS);
+  }
+
+  void receive(int node, Bytes bytes) {
+    Message message;
+    try {
+      message = Message.decode(new Decoder(bytes));
+    } catch (MalformedException e) {
+      LOG.warn("Group {} dropped a message from node {}: {}", group.id, node, e.getMessage());
+      return;
+    }
+    core.suspicion.refresh();
+    if (message.term() > core.term()) core.enterTerm(message.term(), 0);
+    if (message.term() == core.term()) {
+      dispatch(node, message);
+    } else if (message instanceof Heartbeat || message instanceof VoteRequest) {
+      group.sendUrgent(node, new NewerTerm(core.term()));
+    }
+  }
+
+  void linkLost(int node) {
+    var leadership = core.leadership();
+    if (leadership != null) leadership.linkLost(node);
+    else if (node == core.leader()) core.election.leaderLinkLost();
+  }
+
+  void tick() {
+    core.suspicion.refresh();
+    core.proposals.tick();
+    core.barriers.tick();
+    core.puller.tick();
+    core.verifier.tick();
+    core.log.boundWindow();
+    saveIdleTime();
+    var leadership = core.leadership();
+    if (leadership != null) leadership.tick();
+    else core.election.tick();
+  }
+
+  private void dispatch(int node, Message message) {
+    switch (message) {
+      case FromLeader fromLeader -> fromLeader(node, fromLeader);
+      case ToLeader toLeader -> {
+        var leadership = core.leadership();
+        if (leadership != null) leadership.receive(node, toLeader);
+      }
+      case VoteRequest request -> core.election.onVoteRequest(node, request);
+      case Vote vote -> core.election.onVote(node, vote);
+      case DigestRequest request -> core.verifier.onRequest(node, request);
+      case Digest digest -> core.verifier.onDigest(node, digest);
+      case NewerTerm _ -> {}
+    }
+  }
+
+  private void fromLeader(int leader, FromLeader message) {
+    core.follow(leader);
+    switch (message) {
+      case Append append -> core.following.onAppend(leader, append);
+      case Heartbeat heartbeat -> core.following.onHeartbeat(leader, heartbeat);
+      case Commit commit -> core.following.learnCommit(commit.index());
+      case ReadReply reply -> {
+        core.following.learnCommit(reply.index());
+        core.barriers.answered(reply.id(), reply.index());
+      }
+      case Refusal refusal -> core.proposals.onRefusal(refusal);
+      case TakeOver _ -> core.election.onTakeOver();
+      case Vouch vouch -> core.suspicion.onVouch(leader, vouch);
+      case Offer offer -> core.puller.onOffer(offer);
+      case Chunk chunk -> core.puller.onChunk(leader, chunk);
+    }
+  }
+
+  /** All groups of a node do this on the same tick, so it costs one write a minute. */
+  private void saveIdleTime() {
+    long now = Math.floorDiv(group.loop.nowMillis(), SAVE_TIME_MILLIS);
+    if (now == minute) return;
+    minute = now;
+    long saved = Math.max(core.log.lastTimeMillis(), core.promises.state().timeMillis());
+    if (core.clock.reachedMillis() - saved > SAVE_TIME_MILLIS / 2) core.promises.saveTime();
+  }
+}

@@ -1,0 +1,167 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.raft.Message.Ack;
+import com.tidewell.tideq.raft.Message.Pull;
+import com.tidewell.tideq.raft.Message.ReadReply;
+import com.tidewell.tideq.raft.Message.ReadRequest;
+import com.tidewell.tideq.raft.Message.Refusal;
+import com.tidewell.tideq.raft.Message.Reject;
+import com.tidewell.tideq.raft.Message.Submit;
+import com.tidewell.tideq.raft.Message.ToLeader;
+import com.tidewell.tideq.raft.Progress.Mode;
+import com.tidewell.tideq.raft.Proposal.Failure;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leading: it appends, commits, and owns all state that only a leader has. */
+final class Leadership {
+  /** Smaller commands, such as claims and deletes, go on while the disk is behind. */
+  private static final int BULK_BYTES = 2048;
+
+  final Followers followers;
+  final Rounds rounds;
+  final HandOver handOver;
+  final Reconfiguration reconfiguration;
+
+  private final Core<?> core;
+  private final Group group;
+  private final RaftLog log;
+  private final long term;
+  private final long firstIndex;
+  private final Replication replication;
+  private final Vouching vouching;
+  private final SnapshotDonor donor;
+
+  /** The newest ticket taken from each run of each follower. Older ones are duplicates. */
+  private final Map<Long, Long> lastTickets = new HashMap<>();
+
+  Leadership(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    log = core.log;
+    term = core.term();
+    firstIndex = log.lastIndex() + 1;
+    followers = new Followers(group);
+    replication = new Replication(core, followers);
+    rounds = new Rounds(core, followers);
+    vouching = new Vouching(core, followers, rounds);
+    handOver = new HandOver(core, followers);
+    donor = new SnapshotDonor(core, followers);
+    reconfiguration = new Reconfiguration(core, this, followers);
+  }
+
+  void begin(Membership membership) {
+    appendMembership(membership);
+    rounds.begin();
+  }
+
+  /** Whether it has committed an entry of its own, and with that all of earlier terms. */
+  boolean isEstablished() {
+    return log.appliedIndex() >= firstIndex;
+  }
+
+  /** Appends all the commands or none. Returns why not, or null. */
+  @Nullable Failure accept(List<Bytes> commands, long firstTicket, long deadlineMillis) {
+    if (handOver.refusesProposals()) return Failure.NOT_LEADER;
+    // The stamp is final, so judging the deadline here is judging it for every replica.
+    long timeMillis = core.clock.nowMillis();
+    if (timeMillis > deadlineMillis) return Failure.EXPIRED;
+    if (log.unappliedBytes() >= group.settings.pendingBytes()) return Failure.BUSY;
+    if (Proposals.bytesOf(commands) >= BULK_BYTES && group.storage.isBackedUp())
+      return Failure.BUSY;
+    long ticket = firstTicket;
+    for (var command : commands) append(timeMillis, Entry.Kind.COMMAND, ticket++, command);
+    return null;
+  }
+
+  void appendMembership(Membership membership) {
+    followers.adopt(membership, log.lastIndex() + 1);
+    append(core.clock.nowMillis(), Entry.Kind.MEMBERSHIP, 0, membership.toBytes());
+  }
+
+  void appendVerify() {
+    append(core.clock.nowMillis(), Entry.Kind.VERIFY, 0, Bytes.EMPTY);
+  }
+
+  void receive(int node, ToLeader message) {
+    var follower = followers.find(node);
+    if (follower == null) return;
+    switch (message) {
+      case Ack ack -> onAck(follower, ack);
+      case Reject reject -> replication.onReject(follower, reject);
+      case Submit submit -> onSubmit(follower, submit);
+      case Pull pull -> donor.onPull(follower, pull);
+      case ReadRequest request ->
+          rounds.confirm(index -> group.sendUrgent(node, new ReadReply(term, request.id(), index)));
+    }
+  }
+
+  void linkLost(int node) {
+    var follower = followers.find(node);
+    if (follower != null) replication.suspend(follower);
+  }
+
+  void tick() {
+    for (var follower : followers.all()) {
+      follower.silentTicks = Math.min(follower.silentTicks + 1, group.longestElectionTicks());
+    }
+    if (!followers.hasQuorum()) {
+      core.withdraw();
+      return;
+    }
+    replication.tick();
+    vouching.tick();
+    handOver.tick();
+    reconfiguration.tick();
+    donor.tick();
+    rounds.begin();
+  }
+
+  /** Commits what a majority now holds, and moves on all that waited for it. */
+  void advance() {
+    long held = followers.reachedByMajority(log.syncedIndex(), follower -> follower.syncedIndex);
+    // An entry of an earlier term can still be replaced, however many hold it (Raft, 5.4.2).
+    if (held >= firstIndex) core.applyUpTo(held);
+    if (group.isClosed()) return;
+    replication.feedSoon();
+    reconfiguration.advance();
+    handOver.advance();
+    rounds.advance();
+  }
+
+  void end() {
+    replication.end();
+    rounds.end();
+    reconfiguration.finish(false);
+    donor.end();
+  }
+
+  private void onAck(Progress follower, Ack ack) {
+    Invariant.check(
+        ack.agreed() <= log.lastIndex(),
+        "a follower agrees up to %d of %d",
+        ack.agreed(),
+        log.lastIndex());
+    if (follower.take(ack) && follower.mode == Mode.PROBING) replication.probe(follower);
+    advance();
+  }
+
+  private void onSubmit(Progress follower, Submit submit) {
+    if (submit.firstTicket() <= lastTickets.getOrDefault(submit.session(), 0L)) return;
+    lastTickets.put(submit.session(), submit.firstTicket());
+    var failure = accept(submit.commands(), submit.firstTicket(), submit.deadlineMillis());
+    if (failure == null) follower.awaitedIndex = log.lastIndex();
+    else group.send(follower.node, new Refusal(term, submit.firstTicket(), failure));
+  }
+
+  private void append(long timeMillis, Entry.Kind kind, long ticket, Bytes command) {
+    log.append(
+        new Entry(log.lastIndex() + 1, term, timeMillis, kind, ticket, command),
+        log.appliedIndex());
+    replication.feedSoon();
+  }
+}

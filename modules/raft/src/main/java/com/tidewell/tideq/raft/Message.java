@@ -1,0 +1,179 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+import java.util.List;
+
+/**
+ * What the replicas of a group say to each other. On the wire: a kind byte, the sender's term, then
+ * the fields in the order of the record.
+ */
+sealed interface Message extends Encodable {
+  long term();
+
+  /** Only the leader of its term sends it. */
+  sealed interface FromLeader extends Message {}
+
+  /** It means nothing to a replica that does not lead. */
+  sealed interface ToLeader extends Message {}
+
+  /** A preliminary request asks whether a vote in the next term would be given. */
+  record VoteRequest(long term, boolean preliminary, long nonce, long lastIndex, long lastTerm)
+      implements Message {}
+
+  record Vote(long term, long nonce, Trust trust) implements Message {}
+
+  /** Tells a replica that its term is over. */
+  record NewerTerm(long term) implements Message {}
+
+  /** Every member holds the log up to {@code heldByAll}, so nobody needs to keep that part. */
+  record Heartbeat(
+      long term, long round, long commit, long heldByAll, long timeMillis, boolean anyDiskFull)
+      implements FromLeader {}
+
+  /** With no entries it is a probe, and is answered at once. */
+  record Append(long term, long previousIndex, long previousTerm, long commit, List<Entry> entries)
+      implements FromLeader {}
+
+  record Commit(long term, long index) implements FromLeader {}
+
+  /**
+   * All that the leader needs to know of a follower.
+   *
+   * @param incarnation changes whenever the follower may hold less than it said before
+   * @param round the newest heartbeat that it has seen
+   * @param agreed how far its log is known to equal the leader's
+   * @param synced how much of that is on its disk
+   */
+  record Ack(
+      long term,
+      long incarnation,
+      Trust trust,
+      long round,
+      long agreed,
+      long synced,
+      boolean diskFull)
+      implements ToLeader {}
+
+  /** The hint is the follower's newest entry that might match, or -1 to ask for a snapshot. */
+  record Reject(long term, long previousIndex, long hintIndex, long hintTerm) implements ToLeader {}
+
+  record TakeOver(long term) implements FromLeader {}
+
+  /** Ends the suspicion of that incarnation, once it has synced the log up to the index. */
+  record Vouch(long term, long incarnation, long index) implements FromLeader {}
+
+  record Submit(
+      long term, long session, long firstTicket, long deadlineMillis, List<Bytes> commands)
+      implements ToLeader {}
+
+  record Refusal(long term, long firstTicket, Proposal.Failure failure) implements FromLeader {}
+
+  record ReadRequest(long term, long id) implements ToLeader {}
+
+  record ReadReply(long term, long id, long index) implements FromLeader {}
+
+  /** The log cannot bring the follower up to {@code neededIndex}, so it should pull a snapshot. */
+  record Offer(long term, long neededIndex) implements FromLeader {}
+
+  /** A donor that does not hold that snapshot answers with the start of another. */
+  record Pull(long term, long snapshotId, Bytes fromKey) implements ToLeader {}
+
+  record Chunk(long term, long snapshotId, Point point, PageBatch batch) implements FromLeader {}
+
+  record DigestRequest(long term, long index) implements Message {}
+
+  /** The hash is empty while it is being computed. */
+  record Digest(long term, long index, Bytes hash) implements Message {}
+
+  @Override
+  default void encode(Encoder out) {
+    switch (this) {
+      case VoteRequest m ->
+          begin(out, 1).bool(m.preliminary).fixed64(m.nonce).number(m.lastIndex).number(m.lastTerm);
+      case Vote m -> begin(out, 2).fixed64(m.nonce).choice(m.trust);
+      case NewerTerm _ -> begin(out, 3);
+      case Heartbeat m ->
+          begin(out, 4)
+              .number(m.round)
+              .number(m.commit)
+              .number(m.heldByAll)
+              .number(m.timeMillis)
+              .bool(m.anyDiskFull);
+      case Append m ->
+          begin(out, 5)
+              .number(m.previousIndex)
+              .number(m.previousTerm)
+              .number(m.commit)
+              .list(m.entries);
+      case Commit m -> begin(out, 6).number(m.index);
+      case Ack m ->
+          begin(out, 7)
+              .fixed64(m.incarnation)
+              .choice(m.trust)
+              .number(m.round)
+              .number(m.agreed)
+              .number(m.synced)
+              .bool(m.diskFull);
+      case Reject m -> begin(out, 8).number(m.previousIndex).signed(m.hintIndex).number(m.hintTerm);
+      case TakeOver _ -> begin(out, 9);
+      case Vouch m -> begin(out, 10).fixed64(m.incarnation).number(m.index);
+      case Submit m ->
+          begin(out, 11)
+              .fixed64(m.session)
+              .fixed64(m.firstTicket)
+              .number(m.deadlineMillis)
+              .list(m.commands, Encoder::bytes);
+      case Refusal m -> begin(out, 12).fixed64(m.firstTicket).choice(m.failure);
+      case ReadRequest m -> begin(out, 13).fixed64(m.id);
+      case ReadReply m -> begin(out, 14).fixed64(m.id).number(m.index);
+      case Offer m -> begin(out, 15).number(m.neededIndex);
+      case Pull m -> begin(out, 16).fixed64(m.snapshotId).bytes(m.fromKey);
+      case Chunk m -> begin(out, 17).fixed64(m.snapshotId).value(m.point).value(m.batch);
+      case DigestRequest m -> begin(out, 18).number(m.index);
+      case Digest m -> begin(out, 19).number(m.index).bytes(m.hash);
+    }
+  }
+
+  static Message decode(Decoder in) {
+    int kind = in.u8();
+    long term = in.number();
+    return switch (kind) {
+      case 1 -> new VoteRequest(term, in.bool(), in.fixed64(), in.number(), in.number());
+      case 2 -> new Vote(term, in.fixed64(), Trust.decode(in));
+      case 3 -> new NewerTerm(term);
+      case 4 -> new Heartbeat(term, in.number(), in.number(), in.number(), in.number(), in.bool());
+      case 5 -> new Append(term, in.number(), in.number(), in.number(), in.list(Entry::decode));
+      case 6 -> new Commit(term, in.number());
+      case 7 ->
+          new Ack(
+              term,
+              in.fixed64(),
+              Trust.decode(in),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.bool());
+      case 8 -> new Reject(term, in.number(), in.signed(), in.number());
+      case 9 -> new TakeOver(term);
+      case 10 -> new Vouch(term, in.fixed64(), in.number());
+      case 11 -> new Submit(term, in.fixed64(), in.fixed64(), in.number(), in.list(Decoder::bytes));
+      case 12 -> new Refusal(term, in.fixed64(), in.choice(Proposal.Failure.values()));
+      case 13 -> new ReadRequest(term, in.fixed64());
+      case 14 -> new ReadReply(term, in.fixed64(), in.number());
+      case 15 -> new Offer(term, in.number());
+      case 16 -> new Pull(term, in.fixed64(), in.bytes());
+      case 17 -> new Chunk(term, in.fixed64(), Point.decode(in), PageBatch.decode(in));
+      case 18 -> new DigestRequest(term, in.number());
+      case 19 -> new Digest(term, in.number(), in.bytes());
+      default -> throw new MalformedException("unknown Raft message " + kind);
+    };
+  }
+
+  private Encoder begin(Encoder out, int kind) {
+    return out.u8(kind).number(term());
+  }
+}

@@ -1,0 +1,175 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Ports;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and stops a replica, and takes its owner's calls to the parts in {@link Core}. */
+final class RaftReplica<R> implements Replica<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
+
+  private final Group group;
+  private final Core<R> core;
+  private final Runnable stopTicks;
+  private final Runnable stopLinkReports;
+
+  RaftReplica(Group group, List<Integer> founders, StateMachine<R> machine) {
+    this.group = group;
+    core = new Core<>(group, founders, machine);
+    new Checkpointer(core).recover();
+    var inbox = new Inbox(core);
+    group.peers.listen(Ports.raft(group.id), inbox::receive);
+    stopLinkReports = group.peers.onLinkLost(inbox::linkLost);
+    stopTicks = group.node.ticker(group.loop).add(group.whileOpen(inbox::tick));
+    if (founders.indexOf(group.self) == 0) core.election.hurry();
+  }
+
+  @Override
+  public void propose(Bytes command, long deadlineMillis, Consumer<Proposal<R>> done) {
+    core.proposals.add(
+        List.of(command), deadlineMillis, false, outcomes -> done.accept(outcomes.getFirst()));
+  }
+
+  @Override
+  public void submit(List<Bytes> commands, long deadlineMillis, Consumer<List<Proposal<R>>> done) {
+    core.proposals.add(commands, deadlineMillis, true, done);
+  }
+
+  @Override
+  public void barrier(Consumer<Boolean> done) {
+    core.barriers.add(done);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return core.isEstablishedLeader();
+  }
+
+  @Override
+  public int leader() {
+    return core.leader();
+  }
+
+  @Override
+  public long appliedIndex() {
+    return core.log.appliedIndex();
+  }
+
+  @Override
+  public long appliedTimeMillis() {
+    return core.log.appliedTimeMillis();
+  }
+
+  @Override
+  public long timeMillis() {
+    return Math.max(core.clock.nowMillis(), core.log.lastTimeMillis());
+  }
+
+  @Override
+  public boolean isAnyDiskFull() {
+    return core.anyDiskFull || group.storage.isFull();
+  }
+
+  @Override
+  public void onApplied(Runnable listener) {
+    core.appliedListeners.add(listener);
+  }
+
+  @Override
+  public void onLeaderChange(Runnable listener) {
+    core.leaderListeners.add(listener);
+  }
+
+  @Override
+  public void transferLeadership(int node) {
+    var leadership = core.leadership();
+    if (leadership != null) leadership.handOver.begin(node);
+  }
+
+  @Override
+  public void addLearner(int node, Consumer<Boolean> done) {
+    reconfigure(done, members -> members.addLearner(node, done));
+  }
+
+  @Override
+  public void promote(int node, Consumer<Boolean> done) {
+    reconfigure(done, members -> members.promote(node, done));
+  }
+
+  @Override
+  public void remove(int node, Consumer<Boolean> done) {
+    reconfigure(done, members -> members.remove(node, done));
+  }
+
+  @Override
+  public boolean acceptLoss() {
+    if (group.isClosed() || core.leader() != 0 || core.puller.isInstalling()) return false;
+    LOG.warn(
+        "Node {} accepts a loss in group {}, and goes on from entry {}",
+        group.self,
+        group.id,
+        core.log.lastIndex());
+    core.withdraw();
+    core.suspicion.refresh();
+    core.enterTerm(Terms.firstOfNextEra(core.term(), group.self), group.self);
+    core.suspicion.clear(group.self);
+    // The term must be on disk before anyone hears of it, or a crash could let it be led twice.
+    long term = core.term();
+    group.whenSynced(() -> {
+      if (core.term() == term) core.lead(core.log.membership().withSoleVoter(group.self));
+    });
+    return true;
+  }
+
+  @Override
+  public long lossesAccepted() {
+    return Terms.lossesAccepted(core.log.appliedPoint().term());
+  }
+
+  @Override
+  public void verify(Consumer<Verdict> done) {
+    core.verifier.begin(done);
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    var members = core.log.membership().seats().keySet().stream().map(this::member).toList();
+    return new ReplicaStatus(
+        leader(), core.term(), appliedIndex(), appliedIndex(), core.suspicion.isSuspect(), members);
+  }
+
+  @Override
+  public void close() {
+    if (group.isClosed()) return;
+    group.close();
+    group.peers.stopListening(Ports.raft(group.id));
+    stopLinkReports.run();
+    stopTicks.run();
+    core.withdraw();
+    core.puller.pause();
+    core.verifier.close();
+    group.storage.keepFrom(Long.MAX_VALUE);
+  }
+
+  private void reconfigure(Consumer<Boolean> done, Consumer<Reconfiguration> change) {
+    var leadership = core.leadership();
+    if (leadership != null) change.accept(leadership.reconfiguration);
+    else group.loop.execute(() -> done.accept(false));
+  }
+
+  private ReplicaStatus.Member member(int node) {
+    boolean voter = core.log.membership().isVoter(node);
+    if (node == group.self)
+      return new ReplicaStatus.Member(node, voter, 0, true, core.suspicion.isSuspect());
+    var leadership = core.leadership();
+    var follower = leadership == null ? null : leadership.followers.find(node);
+    if (leadership == null || follower == null)
+      return new ReplicaStatus.Member(node, voter, 0, false, false);
+    long lag = Math.max(0, appliedIndex() - follower.syncedIndex);
+    return new ReplicaStatus.Member(
+        node, voter, lag, leadership.followers.isActive(follower), follower.trust != Trust.TRUSTED);
+  }
+}

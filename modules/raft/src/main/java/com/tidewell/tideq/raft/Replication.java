@@ -1,0 +1,146 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.raft.Message.Append;
+import com.tidewell.tideq.raft.Message.Commit;
+import com.tidewell.tideq.raft.Message.Offer;
+import com.tidewell.tideq.raft.Message.Reject;
+import com.tidewell.tideq.raft.Progress.Mode;
+import java.util.List;
+
+/** Brings each follower's log up to the leader's, with one append a turn while it keeps up. */
+final class Replication {
+  private final Group group;
+  private final RaftLog log;
+  private final Followers followers;
+  private final long term;
+  private final EntryReader reader;
+  private final Runnable feedSoon;
+  private boolean ended;
+
+  Replication(Core<?> core, Followers followers) {
+    group = core.group;
+    log = core.log;
+    term = core.term();
+    this.followers = followers;
+    reader = new EntryReader(group, log);
+    feedSoon = group.oncePerTurn(() -> followers.all().forEach(this::feed));
+  }
+
+  /** Sends, at the end of the turn, whatever there is to send by then. */
+  void feedSoon() {
+    feedSoon.run();
+  }
+
+  void onReject(Progress follower, Reject reject) {
+    boolean current =
+        switch (follower.mode) {
+          case STREAMING ->
+              reject.previousIndex() > follower.syncedIndex || follower.syncedIndex == 0;
+          case PROBING -> reject.previousIndex() == follower.nextIndex - 1;
+          case SNAPSHOT -> false;
+        };
+    if (!current) return;
+    long candidate = log.window().newestWithTermAtMost(reject.hintIndex(), reject.hintTerm());
+    if (candidate < log.baseIndex()) {
+      offerSnapshot(follower, Math.max(1, log.baseIndex()));
+    } else {
+      follower.nextIndex = candidate + 1;
+      follower.enter(Mode.PROBING);
+      probe(follower);
+    }
+  }
+
+  /** Spares the reading and sending of entries for a follower that is not there to take them. */
+  void suspend(Progress follower) {
+    if (follower.mode == Mode.STREAMING) follower.enter(Mode.PROBING);
+  }
+
+  void tick() {
+    for (var follower : followers.all()) {
+      boolean stuck =
+          follower.syncedIndex == follower.syncedAtLastTick
+              && follower.syncedIndex < follower.nextIndex - 1;
+      follower.syncedAtLastTick = follower.syncedIndex;
+      if (follower.silentTicks >= group.electionTicks()) {
+        suspend(follower);
+      } else if (follower.mode == Mode.SNAPSHOT) {
+        offerSnapshot(follower, Math.max(follower.neededIndex, log.baseIndex()));
+      } else if (stuck || follower.mode == Mode.PROBING) {
+        probe(follower);
+      }
+    }
+    feedSoon();
+  }
+
+  /** It queues behind what was sent before, so it is refused only if some of that was lost. */
+  void probe(Progress follower) {
+    follower.nextIndex = Math.max(follower.nextIndex, log.baseIndex() + 1);
+    send(follower, List.of());
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  private void feed(Progress follower) {
+    if (ended) return;
+    while (canTakeMore(follower)) {
+      if (follower.nextIndex <= log.baseIndex()) {
+        offerSnapshot(follower, log.baseIndex());
+        return;
+      }
+      var batch = reader.fromMemory(follower.nextIndex);
+      if (batch.isEmpty()) readFromDisk(follower);
+      else send(follower, batch);
+    }
+    // Otherwise the commit waits for the next append or heartbeat, which spares a wake-up.
+    if (follower.toldCommit < Math.min(follower.awaitedIndex, log.appliedIndex())) {
+      follower.toldCommit = log.appliedIndex();
+      group.send(follower.node, new Commit(term, follower.toldCommit));
+    }
+  }
+
+  private boolean canTakeMore(Progress follower) {
+    return follower.mode == Mode.STREAMING
+        && follower.nextIndex <= log.lastIndex()
+        && !follower.reading
+        && follower.inFlightBytes() < group.settings.inFlightBytes()
+        && !group.peers.isCongested(follower.node);
+  }
+
+  private void readFromDisk(Progress follower) {
+    long first = follower.nextIndex;
+    follower.reading = true;
+    reader.fromDisk(
+        first,
+        entries -> {
+          follower.reading = false;
+          if (ended) return;
+          if (follower.mode == Mode.STREAMING
+              && follower.nextIndex == first
+              && first > log.baseIndex()) {
+            if (entries.isEmpty()) offerSnapshot(follower, first);
+            else send(follower, entries);
+          }
+          feedSoon();
+        });
+  }
+
+  private void send(Progress follower, List<Entry> entries) {
+    long previous = follower.nextIndex - 1;
+    follower.toldCommit = log.appliedIndex();
+    group.send(
+        follower.node,
+        new Append(term, previous, log.window().term(previous), follower.toldCommit, entries));
+    if (entries.isEmpty()) return;
+    long bytes = 0;
+    for (var entry : entries) bytes += entry.weightBytes();
+    follower.sent(previous + entries.size(), bytes);
+  }
+
+  private void offerSnapshot(Progress follower, long neededIndex) {
+    follower.enter(Mode.SNAPSHOT);
+    follower.neededIndex = neededIndex;
+    group.send(follower.node, new Offer(term, neededIndex));
+  }
+}

@@ -1,0 +1,63 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.raft.Message.Vouch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Whether this replica may have forgotten a vote or an entry. {@link Vouching} ends that. */
+final class Suspicion {
+  private static final Logger LOG = LoggerFactory.getLogger(Suspicion.class);
+
+  private final Core<?> core;
+  private final Group group;
+  private Doubts doubts;
+  private long incarnation;
+
+  Suspicion(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    doubts = group.node.witness().doubts();
+    incarnation = Group.randomId(group.loop);
+  }
+
+  /** Takes up a doubt that the node has raised since. It runs before any message is handled. */
+  void refresh() {
+    var current = group.node.witness().doubts();
+    if (current.equals(doubts)) return;
+    doubts = current;
+    incarnation = Group.randomId(group.loop);
+    core.withdraw();
+  }
+
+  Trust trust() {
+    return isOfEarlierEra() ? Trust.LOST : doubts.trustOf(core.promises.state().cleared());
+  }
+
+  boolean isSuspect() {
+    return trust() != Trust.TRUSTED;
+  }
+
+  /** Whether a loss has been accepted since this log was written, which makes it worthless. */
+  boolean isOfEarlierEra() {
+    return !Terms.sameEra(core.term(), core.log.lastTerm());
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  void onVouch(int leader, Vouch vouch) {
+    if (vouch.incarnation() == incarnation && core.following.syncedIndex() >= vouch.index()) {
+      clear(leader);
+    }
+  }
+
+  /**
+   * It need not wait for the sync: a crash that loses the record only brings the suspicion back.
+   */
+  void clear(int leader) {
+    if (doubts.equals(core.promises.state().cleared())) return;
+    LOG.info("Node {} is trusted in group {}", group.self, group.id);
+    core.promises.clear(doubts, leader);
+  }
+}

@@ -1,0 +1,27 @@
+package com.tidewell.tideq.raft;
+
+/**
+ * A term's high half is its era, which changes only when an operator accepts a loss. What was
+ * committed in one era need not be in the next, so logs of different eras are never compared.
+ */
+final class Terms {
+  private static final int ERA_SHIFT = 32;
+
+  /** An era names the node that began it, so two survivors can never begin the same one. */
+  private static final int NODE_BITS = 16;
+
+  private Terms() {}
+
+  static boolean sameEra(long a, long b) {
+    return a >>> ERA_SHIFT == b >>> ERA_SHIFT;
+  }
+
+  static long lossesAccepted(long term) {
+    return term >>> (ERA_SHIFT + NODE_BITS);
+  }
+
+  static long firstOfNextEra(long term, int node) {
+    long era = ((lossesAccepted(term) + 1) << NODE_BITS) | (node & ((1 << NODE_BITS) - 1));
+    return era << ERA_SHIFT;
+  }
+}

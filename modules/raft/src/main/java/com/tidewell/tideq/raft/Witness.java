@@ -1,0 +1,129 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Greeter;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.storage.Storage;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether this node has forgotten anything, and tells its peers whether they have.
+ *
+ * <p>A greeting is the sender's boot ID, then its sightings of the receiver. A sighting that is not
+ * in the receiver's own history proves that its disk went back in time.
+ */
+final class Witness implements Greeter {
+  private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+
+  // Positive numbers in the notebook are the peers' sightings.
+  private static final int HISTORY = -1;
+  private static final int DOUBTS = -2;
+
+  private final Storage storage;
+  private final Loop loop;
+  private final Notebook notebook;
+  private final long boot;
+  private final BootHistory history;
+  private final long bootRecordAddress;
+  private final Sightings sightings;
+
+  /**
+   * The synced address as of Raft's last promise. The plain synced address would move with every
+   * saved sighting, and two idle witnesses would keep each other writing for ever.
+   */
+  private final AtomicLong promisedAddress = new AtomicLong();
+
+  private volatile Doubts doubts;
+
+  /** One suspicion covers all that earlier runs promised, however many peers speak up. */
+  private boolean lossKnown;
+
+  private int unsyncedDoubts;
+
+  Witness(Storage storage, Loop loop) {
+    this.storage = storage;
+    this.loop = loop;
+    long recoveredAddress = storage.syncedAddress();
+    notebook = new Notebook(storage, loop);
+    sightings = new Sightings(notebook, loop);
+    var savedDoubts = notebook.read(DOUBTS);
+    doubts = savedDoubts == null ? Doubts.NONE : Doubts.decode(savedDoubts);
+    boot = Group.randomId(loop);
+    history = new BootHistory(notebook.read(HISTORY), recoveredAddress, boot);
+    var condition = storage.condition();
+    if (condition != Storage.Condition.SOUND) {
+      LOG.warn(
+          "The data directory is {}: its replicas are suspect until peers vouch for them",
+          condition);
+      doubt(condition != Storage.Condition.COPIED);
+      notebook.whenSynced(() -> storage.acknowledgeCondition(() -> {}));
+    }
+    bootRecordAddress = notebook.write(HISTORY, history).address();
+  }
+
+  Doubts doubts() {
+    return doubts;
+  }
+
+  /** Called by a group before it tells a peer of something that it has synced. */
+  void promise() {
+    long synced = storage.syncedAddress();
+    // A run that a crash could still erase from the history must not be sighted.
+    if (synced > bootRecordAddress && synced > promisedAddress.get()) {
+      promisedAddress.accumulateAndGet(synced, Math::max);
+    }
+  }
+
+  @Override
+  public Bytes greeting(int peer) {
+    return new Encoder(64).fixed64(boot).list(sightings.of(peer)).toBytes();
+  }
+
+  @Override
+  public void greeted(int peer, Bytes greeting, Runnable proceed) {
+    var in = new Decoder(greeting);
+    in.fixed64();
+    var seen = in.list(Sighting::decode);
+    loop.execute(() -> {
+      seen.forEach(sighting -> check(peer, sighting));
+      if (unsyncedDoubts > 0) notebook.whenSynced(proceed);
+      else proceed.run();
+    });
+  }
+
+  @Override
+  public long stamp() {
+    return promisedAddress.get();
+  }
+
+  @Override
+  public void stamped(int peer, Bytes greeting, long stamp) {
+    sightings.note(peer, new Decoder(greeting).fixed64(), stamp);
+  }
+
+  private void check(int peer, Sighting sighting) {
+    if (history.contains(sighting)) return;
+    if (!lossKnown) {
+      LOG.warn(
+          "Node {} has seen more on this node's disk than it holds: its replicas are suspect",
+          peer);
+      doubt(true);
+    }
+    history.forgive(sighting);
+    notebook.write(HISTORY, history);
+  }
+
+  private void doubt(boolean lost) {
+    long mark = Group.randomId(loop);
+    var raised = lost ? new Doubts(doubts.copied(), mark) : new Doubts(mark, doubts.lost());
+    notebook.write(DOUBTS, raised);
+    doubts = raised;
+    lossKnown |= lost;
+    unsyncedDoubts++;
+    notebook.whenSynced(() -> unsyncedDoubts--);
+  }
+}

@@ -1,0 +1,66 @@
+package com.tidewell.tideq.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.raft.Proposal.Failed;
+import com.tidewell.tideq.raft.Proposal.Failure;
+import java.util.List;
+
+class LogTimeTest {
+  @Story
+  void newLeaderOfAnIdleGroupGoesOnFromTheOldOnesTime(long seed) {
+    var trio = new Trio(seed);
+    int old = trio.leader();
+    trio.simulation.runFor(20_000);
+    long before = trio.replica(old).timeMillis();
+
+    trio.nodes.crash(old);
+
+    assertThat(before).isBetween(20_000L, 20_100L);
+    assertThat(trio.replica(trio.leader()).timeMillis()).isBetween(before - 200, before + 100);
+  }
+
+  @Story
+  void pauseOfTheWholeClusterDoesNotUseUpTime(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 1);
+
+    Trio.FOUNDERS.forEach(trio.nodes::pause);
+    trio.simulation.runFor(3_600_000);
+    Trio.FOUNDERS.forEach(trio.nodes::resume);
+    trio.write(2, 2);
+
+    assertThat(trio.replica(trio.leader()).appliedTimeMillis()).isLessThan(1_000);
+  }
+
+  @Story
+  void fullRestartKeepsMostOfTheIdleTimeAndAddsNoneOfTheOutage(long seed) {
+    var trio = new Trio(seed);
+    int leader = trio.leader();
+    trio.simulation.runFor(200_000);
+    long before = trio.replica(leader).timeMillis();
+
+    Trio.FOUNDERS.forEach(trio.nodes::powerCut);
+    trio.simulation.runFor(3_600_000);
+    Trio.FOUNDERS.forEach(trio.nodes::restart);
+
+    assertThat(trio.replica(trio.leader()).timeMillis()).isBetween(before - 61_000, before + 100);
+  }
+
+  @Story
+  void commandThatArrivesAfterItsDeadlineIsNeverApplied(long seed) {
+    var trio = new Trio(seed);
+    int leader = trio.leader();
+    int follower = trio.follower(0);
+    trio.read(follower);
+    trio.nodes.network().delay(follower, leader, 400);
+    long deadline = trio.replica(follower).timeMillis() + 200;
+
+    List<Proposal<Integer>> outcomes =
+        trio.simulation.await(
+            done -> trio.replica(follower).submit(List.of(Ledger.command(1, 0)), deadline, done));
+
+    assertThat(outcomes).containsExactly(new Failed<>(Failure.EXPIRED));
+    assertThat(trio.read(leader)).isEmpty();
+  }
+}

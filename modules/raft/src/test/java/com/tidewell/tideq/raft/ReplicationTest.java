@@ -1,0 +1,134 @@
+package com.tidewell.tideq.raft;
+
+import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
+import static com.tidewell.tideq.raft.Trio.numbers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.raft.Proposal.Applied;
+import com.tidewell.tideq.raft.Proposal.Failed;
+import com.tidewell.tideq.raft.Proposal.Failure;
+import com.tidewell.tideq.simkit.SimNetwork.Weather;
+import java.util.ArrayList;
+import java.util.List;
+
+class ReplicationTest {
+  @Story
+  void writesReachEveryReplicaInOrder(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 200);
+
+    for (int node : Trio.FOUNDERS) assertThat(trio.read(node)).isEqualTo(numbers(1, 200));
+  }
+
+  @Story
+  void acknowledgedWritesSurviveAPowerCutOfAllNodes(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 100);
+    trio.simulation.runFor(1_500);
+    trio.write(101, 150);
+
+    Trio.FOUNDERS.forEach(trio.nodes::powerCut);
+    Trio.FOUNDERS.forEach(trio.nodes::restart);
+
+    for (int node : Trio.FOUNDERS) {
+      assertThat(trio.isSuspect(node)).isFalse();
+      assertThat(trio.read(node)).isEqualTo(numbers(1, 150));
+    }
+  }
+
+  @Story
+  void followerSubmitsThroughTheLeaderButCannotPropose(long seed) {
+    var trio = new Trio(seed);
+    int follower = trio.follower(0);
+    trio.read(follower);
+    var commands = List.of(Ledger.command(7, 0), Ledger.command(8, 0));
+
+    List<Proposal<Integer>> outcomes =
+        trio.simulation.await(done -> trio.replica(follower).submit(commands, NO_DEADLINE, done));
+
+    assertThat(outcomes).containsExactly(new Applied<>(0), new Applied<>(1));
+    assertThat(trio.propose(follower, 9)).isEqualTo(new Failed<>(Failure.NOT_LEADER));
+  }
+
+  @Story
+  void submissionThatTheNetworkDuplicatesIsAppliedOnce(long seed) {
+    var trio = new Trio(seed);
+    int follower = trio.follower(0);
+    trio.read(follower);
+    trio.nodes.network().setWeather(new Weather(100, 400, 0, 1, 0, 0));
+
+    trio.replica(follower).submit(List.of(Ledger.command(7, 0)), NO_DEADLINE, _ -> {});
+    trio.simulation.runFor(500);
+
+    assertThat(trio.read(follower)).containsExactly(7L);
+  }
+
+  @Story
+  void entryOfAnIsolatedLeaderIsReplaced(long seed) {
+    var trio = new Trio(seed);
+    int old = trio.leader();
+    trio.nodes.isolate(old);
+
+    assertThat(trio.propose(old, 99)).isEqualTo(new Failed<>(Failure.UNKNOWN));
+    trio.write(1, 5);
+    trio.nodes.heal();
+
+    assertThat(trio.read(old)).isEqualTo(numbers(1, 5));
+  }
+
+  @Story
+  void restartedFollowerCatchesUpFromTheLogOnDisk(long seed) {
+    var trio = new Trio(seed);
+    int follower = trio.follower(0);
+    trio.read(follower);
+    trio.nodes.crash(follower);
+    trio.write(1, 600);
+    trio.simulation.runFor(5_000);
+
+    trio.nodes.restart(follower);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 600));
+    assertThat(trio.nodes.get(follower).snapshots).isZero();
+    assertThat(trio.nodes.storage(trio.leader()).stats().coldReads()).isPositive();
+  }
+
+  @Story
+  void leaderRefusesWhatItCouldNotHoldUncommitted(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1_000, 1_000, 1_000), 0);
+    int leader = trio.leader();
+    var outcomes = new ArrayList<Proposal<Integer>>();
+
+    for (int i = 0; i < 20; i++)
+      trio.replica(leader).propose(Ledger.command(i, 100), NO_DEADLINE, outcomes::add);
+    trio.simulation.runUntil(() -> outcomes.size() == 20);
+
+    assertThat(outcomes).contains(new Failed<>(Failure.BUSY));
+    assertThat(outcomes).filteredOn(Applied.class::isInstance).hasSameSizeAs(trio.read(leader));
+  }
+
+  @Story
+  void everyReplicaLearnsThatOneFollowersDiskIsFull(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    assertThat(trio.replica(trio.leader()).isAnyDiskFull()).isFalse();
+    var disk = trio.nodes.disk(trio.follower(0));
+
+    disk.setCapacity(disk.usedBytes() + 200_000);
+    trio.simulation.runFor(1_000);
+
+    assertThat(Trio.FOUNDERS).allMatch(node -> trio.replica(node).isAnyDiskFull());
+  }
+
+  @Story
+  void idleGroupWritesOnlyItsTimeOnceAMinute(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    trio.simulation.runFor(10_000);
+    long before = trio.nodes.storage(1).stats().syncs();
+
+    trio.simulation.runFor(120_000);
+
+    // Each note is one sync, and the checkpoint that follows it another.
+    assertThat(trio.nodes.storage(1).stats().syncs() - before).isLessThanOrEqualTo(5);
+  }
+}

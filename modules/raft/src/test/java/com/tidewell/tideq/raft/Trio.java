@@ -1,0 +1,95 @@
+package com.tidewell.tideq.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.simkit.Simulation;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** One group of ledgers founded by nodes 1 to 3, with the steps that stories are told in. */
+final class Trio {
+  static final int GROUP = 0;
+  static final List<Integer> FOUNDERS = List.of(1, 2, 3);
+
+  final SimulatedNodes<Ledger> nodes;
+  final Simulation simulation;
+
+  Trio(long seed) {
+    this(seed, RaftSettings.defaults(), 0);
+  }
+
+  /** The spare nodes, from 4 on, wait to be added. */
+  Trio(long seed, RaftSettings settings, int spares) {
+    nodes =
+        new SimulatedNodes<>(
+            seed,
+            FOUNDERS.size() + spares,
+            settings,
+            node ->
+                new Ledger(node.host(GROUP, FOUNDERS.contains(node.id()) ? FOUNDERS : List.of())));
+    simulation = nodes.simulation();
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, 10);
+  }
+
+  static List<Long> numbers(long first, long last) {
+    return LongStream.rangeClosed(first, last).boxed().toList();
+  }
+
+  int leader() {
+    return nodes.leader(GROUP);
+  }
+
+  int follower(int which) {
+    return nodes.followers(GROUP).get(which);
+  }
+
+  Replica<Integer> replica(int node) {
+    return nodes.get(node).replica;
+  }
+
+  List<Long> values(int node) {
+    return nodes.get(node).values;
+  }
+
+  Proposal<Integer> propose(int node, long value) {
+    return simulation.await(
+        done -> replica(node).propose(Ledger.command(value, 100), Replica.NO_DEADLINE, done));
+  }
+
+  /** Writes the numbers one by one through the leader. Each must succeed. */
+  void write(long first, long last) {
+    for (long value = first; value <= last; value++) {
+      assertThat(propose(leader(), value)).isInstanceOf(Proposal.Applied.class);
+    }
+  }
+
+  boolean barrier(int node) {
+    return simulation.<Boolean>await(replica(node)::barrier);
+  }
+
+  /** What the node holds once a barrier passes on it. */
+  List<Long> read(int node) {
+    simulation.runUntil(() -> isCurrent(node));
+    assertThat(barrier(node)).isTrue();
+    return values(node);
+  }
+
+  boolean isSuspect(int node) {
+    return replica(node).status().suspect();
+  }
+
+  boolean hasLeader() {
+    return nodes.currentLeader(GROUP) != 0;
+  }
+
+  private boolean isCurrent(int node) {
+    int leader = nodes.currentLeader(GROUP);
+    return leader != 0
+        && !isSuspect(node)
+        && replica(node).leader() == leader
+        && replica(node).appliedIndex() == replica(leader).appliedIndex();
+  }
+}
