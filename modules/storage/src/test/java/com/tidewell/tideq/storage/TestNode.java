@@ -58,6 +58,16 @@ final class TestNode {
     storage = NodeStorage.open(mount(), settings);
   }
 
+  /** For when a crash has been planned. Gives whether the node came up. */
+  boolean startUnlessItCrashes() {
+    try {
+      start();
+      return true;
+    } catch (SimDisk.Crashed _) {
+      return false;
+    }
+  }
+
   void cutPowerAndStart() {
     disk.cutPower();
     start();

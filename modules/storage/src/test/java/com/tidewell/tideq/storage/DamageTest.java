@@ -1,0 +1,228 @@
+package com.tidewell.tideq.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.disk.CorruptPagesException;
+import com.tidewell.tideq.storage.Storage.Condition;
+import org.junit.jupiter.api.Test;
+
+class DamageTest {
+  private final TestNode node = TestNode.started(1);
+
+  @Test
+  void badLastBatchIsATornTail() {
+    node.commit(1, "a");
+    long syncedBefore = node.storage.syncedAddress();
+    node.flipBitIn(node.commit(1, "b"));
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+    assertThat(node.replay(1)).containsExactly("a");
+    assertThat(node.storage.syncedAddress()).as("which lets a peer tell").isEqualTo(syncedBefore);
+  }
+
+  @Test
+  void badBatchBeforeAnotherIsDamageAndNothingPastItIsReplayed() {
+    node.commit(1, "a");
+    node.flipBitIn(node.commit(1, "b"));
+    node.commit(1, "c");
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+    assertThat(node.replay(1)).containsExactly("a");
+  }
+
+  @Test
+  void damageIsReportedUntilAcknowledgedAndLaterRecordsSurvive() {
+    node.flipBitIn(node.commit(1, "a"));
+    node.churn(1, 100_000);
+    node.start();
+    node.commit(1, "repair");
+
+    node.cutPowerAndStart();
+    assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+    assertThat(node.replay(1)).containsExactly("repair");
+    node.acknowledge();
+    node.commit(1, "later");
+
+    node.cutPowerAndStart();
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+    assertThat(node.replay(1)).containsExactly("later");
+  }
+
+  @Test
+  void truncatedLastSegmentIsDamage() {
+    node.commit(1, "a");
+    var last = node.commit(1, "b");
+    node.disk.truncate(TestNode.file(last), Addresses.offset(last.address()) - BatchHeader.BYTES);
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+  }
+
+  @Test
+  void lostLogIsDamageAndThePagesStay() {
+    var key = Bytes.utf8("key");
+    node.group(1).pages(16).put(key, key);
+    var record = node.commit(1, "a");
+    node.checkpoint(1);
+    node.disk.delete(TestNode.file(record));
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+    assertThat(node.group(1).pages(16).get(key)).isEqualTo(key);
+    assertThat(node.commit(1, "b").address()).isGreaterThan(record.end());
+  }
+
+  @Test
+  void harmBelowTheCheckpointOnlyFailsThoseReads() {
+    var flipped = retained("flipped");
+    var neighbour = retained("neighbour");
+    node.churn(2, 100_000);
+    var deleted = retained("deleted");
+    node.churn(2, 100_000);
+    node.checkpoint(1);
+    node.flipBitIn(flipped);
+    node.disk.delete(TestNode.file(deleted));
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+    assertThat(node.read(1, flipped)).isNull();
+    assertThat(node.read(1, deleted)).isNull();
+    assertThat(node.read(1, neighbour)).isNotNull();
+  }
+
+  @Test
+  void damagedIdentityCostsNoData() {
+    node.commit(1, "a");
+    node.disk.flipBit(Identity.NAME, 10);
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+    assertThat(node.replay(1)).containsExactly("a");
+  }
+
+  @Test
+  void damagedPagesAreSetAsideWithTheLogWhereverRecoveryIsInterrupted() {
+    retained("a");
+    node.checkpoint(1);
+    node.process.kill();
+    node.disk.corruptPages(true);
+    var damaged = node.disk.image();
+
+    for (int step = 0; step < 25; step++) {
+      node.disk.rollBack(damaged);
+      node.disk.crashAfter(step, true);
+      node.startUnlessItCrashes();
+      node.disk.cancelCrash();
+      node.cutPowerAndStart();
+
+      assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+      assertThat(node.storage.groups()).isEmpty();
+      assertThat(node.disk.files("damaged")).anyMatch(name -> name.endsWith(".log"));
+      node.process.kill();
+    }
+  }
+
+  @Test
+  void pageDamageMetWhileRunningStopsTheNodeAndIsReportedAtTheNextStart() {
+    node.commit(1, "a");
+    node.disk.corruptPages(false);
+    assertThatThrownBy(() -> node.checkpoint(1)).hasCauseInstanceOf(CorruptPagesException.class);
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+  }
+
+  @Test
+  void pagesThatFallBackToAnEarlierCheckpointAreDamage() {
+    var earlier = node.disk.image();
+    node.group(1).pages(0).put(Bytes.EMPTY, Bytes.utf8("a promise that no record holds"));
+    node.checkpoint(1);
+    node.process.kill();
+    node.disk.rollBackPages(earlier);
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+  }
+
+  @Test
+  void wipedDiskIsEmptyUntilAcknowledged() {
+    node.process.kill();
+    node.disk.wipe();
+    node.start();
+    node.commit(1, "a");
+
+    node.cutPowerAndStart();
+    assertThat(node.storage.condition()).isEqualTo(Condition.EMPTY);
+    node.acknowledge();
+
+    node.cutPowerAndStart();
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+    assertThat(node.replay(1)).containsExactly("a");
+  }
+
+  @Test
+  void copyIsReportedAtEveryStartWithItsData() {
+    node.commit(1, "a");
+    node.process.kill();
+    node.disk.copyFrom(node.disk.image());
+
+    node.start();
+    node.cutPowerAndStart();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.COPIED);
+    assertThat(node.replay(1)).containsExactly("a");
+  }
+
+  @Test
+  void usedDiskIsNotFormatted() {
+    assertThatThrownBy(node::format).hasMessageContaining("not empty");
+  }
+
+  @Test
+  void newerFormatIsRefusedAndNothingIsChanged() {
+    try (var file = node.mount().openToWrite(Identity.NAME, false)) {
+      var magic = file.read(0, Integer.BYTES);
+      var newer = Format.withChecksum(new Encoder(16).raw(magic).fixed32(Format.VERSION + 1));
+      file.resize(0);
+      file.write(0, newer.asBuffer());
+    }
+    long steps = node.disk.steps();
+
+    assertThatThrownBy(node::start).hasMessageContaining("run a newer Tideq");
+    assertThat(node.disk.steps()).isEqualTo(steps);
+  }
+
+  @Test
+  void inspectorPointsAtTheBadBatch() {
+    node.commit(1, "a");
+    node.flipBitIn(node.commit(1, "b"));
+    node.commit(1, "c");
+
+    var inspector = new Inspector(node.mount());
+
+    assertThat(inspector.report().condition()).isEqualTo(Condition.DAMAGED);
+    assertThat(inspector.report().problems()).singleElement().asString().contains("goes on after");
+    assertThat(inspector.batches(1))
+        .map(Inspector.BatchInfo::sound)
+        .containsExactly(true, false, true);
+  }
+
+  private Location retained(String head) {
+    var location = node.commit(1, head);
+    node.group(1).retain(location);
+    return location;
+  }
+}

@@ -1,0 +1,144 @@
+package com.tidewell.tideq.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.base.Bytes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReclaimTest {
+  private static final StorageSettings SETTINGS = StorageSettings.tiny();
+
+  private final TestNode node = TestNode.started(1);
+
+  @Test
+  void diskUseLevelsOffUnderSteadyLoadWithSurvivorsAllOverTheLog() {
+    var workload = new Workload(1);
+    workload.start();
+    for (int round = 0; round < 20; round++) {
+      workload.run(500);
+      assertThat(workload.node.disk.usedBytes()).isLessThan(1 << 20);
+    }
+
+    assertThat(workload.node.storage.stats().writtenBytes()).isGreaterThan(15 << 20);
+    workload.verifyBodies();
+  }
+
+  @Test
+  void stuckRecordPinsNothingOnceEvacuated() {
+    var shelf = new Shelf(node.group(1), new Shelf.History());
+    shelf.add();
+    node.churn(2, 1_000_000);
+
+    node.simulation.runFor(10_000);
+
+    assertThat(node.storage.stats().segments()).isEqualTo(1);
+    var unread = shelf.verifyBodies();
+    node.simulation.runUntil(() -> unread.get() == 0);
+  }
+
+  @Test
+  void releaseFreesNothingUntilItsCheckpointIsDurable() {
+    var record = node.commit(1, "a");
+    node.group(1).retain(record);
+    node.churn(2, 100_000);
+    node.simulation.runFor(5_000);
+    node.group(1).release(record);
+    node.simulation.runFor(1);
+
+    node.cutPowerAndStart();
+    node.churn(2, 100_000);
+    node.simulation.runFor(5_000);
+
+    assertThat(node.read(1, record)).isNotNull();
+  }
+
+  @Test
+  void freedRecordReadsAsNullThoughItsFileLivesOn() {
+    var record = node.commit(1, "a");
+
+    node.churn(2, 1_000_000);
+
+    assertThat(node.read(1, record)).isNull();
+  }
+
+  @Test
+  void logIsKeptForLaggingPeersWithinItsBound() {
+    var wanted = node.commit(1, "wanted");
+    node.group(1).keepFrom(wanted.address());
+    node.churn(2, (int) SETTINGS.keepBytes() / 2);
+    node.simulation.runFor(5_000);
+    assertThat(node.read(1, wanted)).isNotNull();
+
+    node.churn(2, (int) SETTINGS.keepBytes());
+    node.simulation.runFor(5_000);
+
+    assertThat(node.read(1, wanted)).isNull();
+  }
+
+  @Test
+  void logIsNotKeptForPeersWhenRoomIsShort() {
+    var wanted = node.commit(1, "wanted");
+    node.group(1).keepFrom(wanted.address());
+    node.churn(2, 200_000);
+
+    node.disk.setCapacity(node.disk.usedBytes() + SETTINGS.reserveBytes());
+    node.simulation.runFor(5_000);
+
+    assertThat(node.read(1, wanted)).isNull();
+  }
+
+  @ParameterizedTest(name = "limited by the device: {0}")
+  @ValueSource(booleans = {true, false})
+  void fullDiskGetsRoomBackFromScatteredRemovals(boolean byDevice) {
+    long limitBytes = 4 << 20;
+    var small = TestNode.started(1, byDevice ? SETTINGS : SETTINGS.withMaxDiskBytes(limitBytes));
+    if (byDevice) small.disk.setCapacity(limitBytes);
+    var first = new Shelf(small.group(1), new Shelf.History());
+    var second = new Shelf(small.group(2), new Shelf.History());
+    while (!small.group(1).isFull()) {
+      first.add();
+      second.add();
+      small.simulation.runFor(5);
+    }
+    assertThat(small.disk.usedBytes()).isBetween(limitBytes * 3 / 4, limitBytes);
+
+    while (first.size() > 0) first.remove(small.simulation.random());
+    small.simulation.runFor(20_000);
+
+    assertThat(small.group(1).isFull()).isFalse();
+    assertThat(small.storage.stats().roomBytes()).isGreaterThan(SETTINGS.reserveBytes() * 5 / 4);
+    var unread = second.verifyBodies();
+    small.simulation.runUntil(() -> unread.get() == 0);
+  }
+
+  @Test
+  void shortDiskThatIsAllLiveIsNotCopiedRoundAndRound() {
+    var small = TestNode.started(1, SETTINGS.withMaxDiskBytes(4 << 20));
+    var shelf = new Shelf(small.group(1), new Shelf.History());
+    while (!small.group(1).isFull()) {
+      shelf.add();
+      small.simulation.runFor(5);
+    }
+    small.simulation.runFor(60_000);
+    long writtenBytes = small.storage.stats().writtenBytes();
+
+    small.simulation.runFor(60_000);
+
+    assertThat(small.storage.stats().writtenBytes()).isEqualTo(writtenBytes);
+  }
+
+  @Test
+  void writerWaitsOnADeviceWithNoRoomAndGoesOnWhenThereIsSome() {
+    node.disk.setCapacity(node.disk.usedBytes());
+    node.group(1).append(Bytes.utf8("a"), Bytes.EMPTY);
+    node.simulation.runFor(1_000);
+    assertThat(node.group(1).stalledMillis()).isEqualTo(1_000);
+
+    node.disk.setCapacity(1 << 30);
+    node.await(node.group(1)::whenSynced);
+
+    assertThat(node.group(1).stalledMillis()).isZero();
+  }
+}
