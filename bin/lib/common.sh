@@ -39,11 +39,11 @@ is_built() {
 
 # Sets classpath to that of the module named, building it first if needed.
 build_module() {
-  local target=$root/modules/$1/target
+  local target=$root/modules/$1/target output
   if ! is_built "$target/built"; then
     echo "tideq: building $1 (the first build also fetches libraries)" >&2
     rm -rf "$target/lib"
-    maven -q -T1C -Dquick -DskipTests -pl "modules/$1" -am package >&2 || die "the build failed; see above."
+    output=$(maven -q -T1C -Dquick -DskipTests -pl "modules/$1" -am package 2>&1) || die "the build failed:"$'\n'"$output"
     touch "$target/built"
   fi
   # shellcheck disable=SC2034 # read by the calling script

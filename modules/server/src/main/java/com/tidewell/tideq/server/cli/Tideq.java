@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.bench.BenchCommand;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.CallFailedException;
@@ -30,7 +31,8 @@ import tools.jackson.databind.JsonNode;
       NodeCommand.class,
       StatusCommand.class,
       TenantCommand.class,
-      QueueCommand.class
+      QueueCommand.class,
+      BenchCommand.class
     })
 public final class Tideq implements ClusterSource {
   static final String DEFAULT_DIR = ".tideq";
