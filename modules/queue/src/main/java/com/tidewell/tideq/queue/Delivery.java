@@ -1,7 +1,6 @@
 package com.tidewell.tideq.queue;
 
 import com.google.common.collect.Lists;
-import com.google.common.math.LongMath;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Reply;
@@ -87,9 +86,7 @@ final class Delivery {
         bodies -> {
           var claims = stillWanted() ? readable(bodies) : List.<Claim>of();
           var outcomes = new Gather<WriteOutcome>(claims.size(), all -> finish(claims, all));
-          // The deadline was set before the receive began to wait.
-          long deadlineMillis =
-              LongMath.saturatedAdd(exchange.request().deadline().stateMillis(), call.waitMillis());
+          long deadlineMillis = exchange.request().deadline().stateMillis();
           for (int i = 0; i < claims.size(); i++) {
             var claim = claims.get(i);
             var candidate = claim.candidate;

@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ final class Management {
             version,
             outcome -> {
               if (outcome instanceof StreamOutcome.Failed) exchange.fail(outcome);
+              else if (stores.stream().isSealed(subject)) exchange.refuse(Refusal.STALE_ROUTE);
               else save.run();
             });
   }

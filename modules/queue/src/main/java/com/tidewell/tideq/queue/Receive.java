@@ -92,8 +92,9 @@ final class Receive {
   private void pick(QueueView view, Delivery delivery) {
     for (int round = 0; round < PICKS_PER_TURN; round++) {
       long room = view.rules().maxInFlight() - view.inFlight().count() - view.reservedCount();
-      if (room <= 0) return;
-      var picked = view.order().pick((int) Math.min(call.max(), room));
+      long max = Math.min(call.max(), room);
+      if (max <= 0) return;
+      var picked = view.order().pick((int) max);
       for (int i = 0; i < picked.size(); i++) consider(view, picked.getLong(i), delivery);
       if (picked.isEmpty() || !delivery.isEmpty()) {
         searching = picked.isEmpty() && view.order().hasMoreToSearch();

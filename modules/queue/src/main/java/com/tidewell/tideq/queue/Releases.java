@@ -19,51 +19,43 @@ final class Releases {
     return ranges;
   }
 
-  /** Trims the queue's reminder to what the stream still holds. Returns whether it shrank. */
-  boolean forgetReleased(QueueView view) {
+  /**
+   * Goes through the queue's finished messages as far as the budget allows. It forgets those that
+   * are released and, on the leader, adds the others. Returns whether it forgot any.
+   */
+  boolean addFinished(QueueView view, boolean leads) {
     var finished = view.chores().finished;
     if (finished.isEmpty()) return false;
     long before = finished.size();
     finished.removeThrough(stream.releasedThrough(view.subject()));
-    // Releases go from the lowest up, so what follows an unreleased message can wait its turn.
-    for (long first = finished.first(); first != SequenceSet.NONE; first = finished.first()) {
-      if (!stream.isReleased(view.subject(), first)) break;
-      finished.remove(first);
+    long sequence = finished.first();
+    while (sequence != SequenceSet.NONE && !budget.isSpent()) {
+      if (stream.isReleased(view.subject(), sequence)) finished.remove(sequence);
+      else if (leads) add(view, sequence, sequence);
+      else budget.take(1);
+      sequence = finished.next(sequence + 1);
     }
     return finished.size() < before;
   }
 
-  /** Adds what the queue has finished or closed, as far as the budget goes. Returns whether any. */
-  boolean add(QueueView view) {
-    int before = ranges.size();
-    addFinished(view);
-    addClosed(view);
-    return ranges.size() > before;
-  }
-
-  private void addFinished(QueueView view) {
-    var finished = view.chores().finished;
-    long first = finished.first();
-    while (first != SequenceSet.NONE && !budget.isSpent()) {
-      long last = first;
-      while (last - first + 1 < budget.left() && finished.contains(last + 1)) last++;
-      add(view, first, last);
-      first = finished.next(last + 1);
-    }
-  }
-
-  /** A purged or expired backlog goes by ranges, around the messages that are being moved. */
-  private void addClosed(QueueView view) {
+  /**
+   * Adds a purged or expired backlog by ranges, around the messages that are being moved. Returns
+   * whether there was any.
+   */
+  boolean addClosed(QueueView view) {
     long closedThrough = Math.min(view.floor(), view.lastSequence());
     long done = stream.releasedThrough(view.subject());
+    boolean any = false;
     while (done < closedThrough && !budget.isSpent()) {
       long first = firstToRelease(view, done);
-      if (first > closedThrough) return;
+      if (first > closedThrough) break;
       done =
           Math.min(
               Math.min(closedThrough, first + budget.left() - 1), view.nextDeparture(first) - 1);
       add(view, first, done);
+      any = true;
     }
+    return any;
   }
 
   private long firstToRelease(QueueView view, long after) {
@@ -80,7 +72,10 @@ final class Releases {
   }
 
   private void add(QueueView view, long first, long last) {
-    ranges.add(new Stream.Range(view.subject(), first, last));
     budget.take(last - first + 1);
+    var previous = ranges.isEmpty() ? null : ranges.getLast();
+    boolean joins =
+        previous != null && previous.subject() == view.subject() && previous.last() + 1 == first;
+    ranges.add(new Stream.Range(view.subject(), joins ? ranges.removeLast().first() : first, last));
   }
 }

@@ -29,11 +29,16 @@ final class Retirement {
     this.stores = stores;
   }
 
-  /** Searches on if it is time. {@code begin} gives what to run when a write has its outcome. */
-  void step(QueueView view, Quota budget, Supplier<Runnable> begin) {
+  /**
+   * Searches on if it is time, and returns whether it did.
+   *
+   * @param begin gives what to run when a write has its outcome
+   */
+  boolean step(QueueView view, Quota budget, Supplier<Runnable> begin) {
     var chores = view.chores();
     long nowMillis = stores.stateMillis();
-    if (budget.isSpent() || (chores.retireAfter == 0 && nowMillis < chores.retireMillis)) return;
+    if (budget.isSpent() || (chores.retireAfter == 0 && nowMillis < chores.retireMillis))
+      return false;
     if (chores.retireAfter == 0) beginSearch(view, nowMillis);
     var search = new Search(view, budget, nowMillis);
     long space = Spaces.messages(view.subject());
@@ -41,14 +46,17 @@ final class Retirement {
     chores.retireAfter = 0;
     stores.state().scan(space, after, search);
     for (var write : search.singles) write(view, write, begin.get());
-    long prefixThrough = search.prefixThrough;
-    if (prefixThrough == 0) return;
-    var ended = begin.get();
+    if (search.prefixThrough != 0) retirePrefix(view, search.prefixThrough, begin.get());
+    return true;
+  }
+
+  private void retirePrefix(QueueView view, long last, Runnable ended) {
     stores.raiseFloor(
         view.subject(),
-        prefixThrough,
+        last,
         raised -> {
-          if (raised) write(view, new Write.RetireClosed(space, prefixThrough), ended);
+          if (raised)
+            write(view, new Write.RetireClosed(Spaces.messages(view.subject()), last), ended);
           else tryAgainLater(view, ended);
         });
   }

@@ -33,8 +33,6 @@ final class Shard implements Views.Observer {
   void close() {
     closed = true;
     views.close();
-    sweeper.close();
-    waitingRooms.dismissAll();
   }
 
   boolean leads() {
@@ -86,9 +84,9 @@ final class Shard implements Views.Observer {
   }
 
   @Override
-  public void discarded() {
-    sweeper.forgetAll();
-    waitingRooms.dismissAll();
+  public void discarded(QueueView view) {
+    sweeper.forget(view);
+    waitingRooms.dismiss(view.subject());
   }
 
   private void leaderChanged() {

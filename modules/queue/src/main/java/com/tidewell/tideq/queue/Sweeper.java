@@ -40,8 +40,6 @@ final class Sweeper {
   /** The round's writes that have no outcome yet. The next round waits for them. */
   private int unfinished;
 
-  private boolean closed;
-
   Sweeper(Stores stores, Views views, Retention retention) {
     this.stores = stores;
     this.loop = stores.loop();
@@ -54,28 +52,22 @@ final class Sweeper {
     visitWithin(view, GATHER_MILLIS);
   }
 
-  void forgetAll() {
-    agenda.clear();
-  }
-
-  void close() {
-    closed = true;
-    forgetAll();
-    if (timer != null) timer.cancel();
+  void forget(QueueView view) {
+    agenda.remove(view);
   }
 
   private void visitWithin(QueueView view, long delayMillis) {
     long dueMillis = LongMath.saturatedAdd(loop.nowMillis(), delayMillis);
     var chores = view.chores();
     if (dueMillis >= chores.visitMillis) return;
-    if (chores.visitMillis != Chores.NEVER) agenda.remove(view);
+    if (chores.visitMillis != Chores.NEVER) forget(view);
     chores.visitMillis = dueMillis;
     agenda.add(view);
     setTimer();
   }
 
   private void setTimer() {
-    if (closed || unfinished > 0 || agenda.isEmpty()) return;
+    if (unfinished > 0 || agenda.isEmpty()) return;
     long dueMillis = Math.max(pausedUntilMillis, agenda.first().chores().visitMillis);
     if (dueMillis >= timerMillis) return;
     if (timer != null) timer.cancel();
@@ -91,7 +83,7 @@ final class Sweeper {
     for (int i = 0; i < QUEUES_PER_ROUND && !budget.isSpent() && isAnyDue(); i++) {
       var view = agenda.removeFirst();
       view.chores().visitMillis = Chores.NEVER;
-      if (views.isCurrent(view)) visit(view, releases, budget);
+      visit(view, releases, budget);
     }
     if (!releases.ranges().isEmpty()) {
       var released = begin();
@@ -111,12 +103,13 @@ final class Sweeper {
       views.forget(view);
       return;
     }
-    boolean pruned = releases.forgetReleased(view);
+    boolean leads = stores.isLeader();
+    boolean progress = releases.addFinished(view, leads);
     long nextMillis = view.profile().dropped() ? DROPPED_REVISIT_MILLIS : Chores.NEVER;
-    if (stores.isLeader()) nextMillis = Math.min(nextMillis, lead(view, releases, budget));
+    if (leads) nextMillis = Math.min(nextMillis, lead(view, releases, budget));
     if (!view.chores().finished.isEmpty()) nextMillis = Math.min(nextMillis, GATHER_MILLIS);
     // What is cut short goes to the back of the queues that are due.
-    boolean cutShort = budget.isSpent() && (pruned || stores.isLeader());
+    boolean cutShort = budget.isSpent() && (progress || leads);
     visitWithin(view, cutShort ? 0 : nextMillis);
   }
 
@@ -126,13 +119,13 @@ final class Sweeper {
       var enforced = begin();
       retention.enforce(view, _ -> enforced.run());
     }
-    boolean releasing = releases.add(view);
-    retirement.step(view, budget, this::begin);
+    boolean wrote = releases.addClosed(view);
+    wrote |= retirement.step(view, budget, this::begin);
     long expiry = QueueView.millisUntil(retention.nextExpiryMillis(view), stores.streamMillis());
     long retire = QueueView.millisUntil(view.chores().retireMillis, stores.stateMillis());
     // Leases are lapsed as they end, so that no later call has to do millions at once.
     long idleMillis = Math.min(Math.min(expiry, retire), view.millisUntilTimed());
-    return releasing ? GATHER_MILLIS : Math.max(GATHER_MILLIS, idleMillis);
+    return wrote ? GATHER_MILLIS : Math.max(GATHER_MILLIS, idleMillis);
   }
 
   private boolean hasLeftNothing(QueueView view) {

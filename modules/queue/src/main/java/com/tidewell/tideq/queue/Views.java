@@ -22,8 +22,8 @@ final class Views implements Stream.Listener, StateStore.Listener {
     /** Calls that wait on the queue must check their routes again. */
     void rerouted(long subject);
 
-    /** Every view has been thrown away. */
-    void discarded();
+    /** The view has been thrown away. */
+    void discarded(QueueView view);
   }
 
   private static final int LOADS_PER_TURN = 64;
@@ -62,9 +62,10 @@ final class Views implements Stream.Listener, StateStore.Listener {
     return view.equals(loaded.get(view.subject()));
   }
 
-  /** Frees the memory of a deleted queue that has left nothing behind. */
+  /** The view is loaded again if it is ever needed. */
   void forget(QueueView view) {
-    loaded.remove(view.subject(), view);
+    loaded.remove(view.subject());
+    observer.discarded(view);
   }
 
   /** Reports every queue to the observer, which now has a leader's work to do for it. */
@@ -81,8 +82,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   void close() {
     closed = true;
-    loaded.clear();
-    unloaded.clear();
+    discardAll();
   }
 
   @Override
@@ -113,9 +113,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
   @Override
   public void reloaded() {
     if (closed) return;
-    loaded.clear();
-    unloaded.clear();
-    observer.discarded();
+    discardAll();
     stores
         .state()
         .spaces(space -> {
@@ -138,6 +136,12 @@ final class Views implements Stream.Listener, StateStore.Listener {
       view.chores().expiryMillis = 0;
       observer.rerouted(view.subject());
     }
+  }
+
+  private void discardAll() {
+    loaded.values().forEach(observer::discarded);
+    loaded.clear();
+    unloaded.clear();
   }
 
   private void loadSoon(long subject) {

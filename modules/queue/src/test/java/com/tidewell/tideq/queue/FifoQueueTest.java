@@ -1,0 +1,144 @@
+package com.tidewell.tideq.queue;
+
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
+import static com.tidewell.tideq.queue.TestQueue.bodies;
+import static com.tidewell.tideq.queue.TestQueue.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Reply.Verdict;
+import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.simkit.Simulation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FifoQueueTest {
+  private final SimulatedShards shards = new SimulatedShards(3);
+  private final Simulation simulation = shards.simulation;
+  private final TestQueue queue = shards.queue(FIFO);
+
+  @Test
+  void groupWaitsWhileAnEarlierMessageIsInFlight() {
+    queue.sendToGroup(1, List.of("a1", "a2", "a3"));
+    queue.sendToGroup(2, List.of("b1"));
+    var first = queue.receive(2, 30);
+
+    assertThat(bodies(first)).containsExactly("a1", "a2");
+    assertThat(bodies(queue.receive(10, 30))).containsExactly("b1");
+    queue.delete(first.getFirst());
+    assertThat(queue.receive(10, 30)).isEmpty();
+    var wait = new ArrayList<Reply.Messages>();
+    queue.start(queue.receiveCall(10, 30, 20_000), reply -> wait.add((Reply.Messages) reply));
+    queue.delete(first.getLast());
+    simulation.runUntil(100, () -> !wait.isEmpty());
+    assertThat(bodies(wait.getFirst().messages())).containsExactly("a3");
+  }
+
+  @Test
+  void releasedHeadComesAgainWhileItsSuccessorIsInFlight() {
+    queue.sendToGroup(1, List.of("1", "2", "3"));
+    var first = queue.receive(2, 30);
+    queue.changeVisibility(first.getFirst(), 0);
+
+    assertThat(bodies(queue.receive(10, 30))).containsExactly("1");
+    queue.changeVisibility(first.getLast(), 0);
+    assertThat(queue.receive(10, 30)).isEmpty();
+  }
+
+  @Test
+  void receiptEndsWithItsTimeout() {
+    queue.sendToGroup(1, List.of("1"));
+    var message = queue.receiveOne(1);
+    simulation.runFor(1100);
+
+    assertThat(queue.delete(message)).isEqualTo(Verdict.LAPSED);
+    assertThat(queue.drain()).containsExactly("1");
+  }
+
+  @Test
+  void replayDoesNotOvertakeAHeadThatAnotherWorkerHolds() {
+    queue.sendToGroup(1, List.of("1", "2"));
+    queue.call(new Call.Receive(2, 1, 0, 77, true));
+    simulation.runFor(1100);
+    queue.receiveOne(30);
+
+    assertThat(queue.call(new Call.Receive(2, 1, 0, 77, true)).messages()).isEmpty();
+  }
+
+  @Test
+  void shorterDelayDoesNotOvertake() {
+    queue.sendAll(List.of(queue.outgoing("1", 10, 1), queue.outgoing("2", 0, 1)));
+    assertThat(queue.receive(10, 30)).isEmpty();
+
+    assertThat(bodies(queue.call(queue.receiveCall(10, 30, 20_000)).messages()))
+        .containsExactly("1", "2");
+  }
+
+  @Test
+  void blockedGroupWithADeepBacklogHoldsUpNoOther() {
+    queue.sendToGroup(1, numbered("a", 20_000));
+    var head = queue.receiveOne(3600);
+    queue.sendToGroup(2, numbered("b", 50));
+
+    assertThat(bodies(queue.receive(1, 0))).containsExactly("b0");
+    shards.restartAll();
+    assertThat(queue.drain()).isEqualTo(numbered("b", 50));
+    shards.failOver(0);
+    queue.delete(head);
+    assertThat(queue.drain()).isEqualTo(numbered("a", 20_000).subList(1, 20_000));
+  }
+
+  @Test
+  void purgeUnblocksEveryGroup() {
+    queue.sendToGroup(1, numbered("old", 100));
+    queue.receiveAll(3600);
+    queue.purge();
+    queue.sendToGroup(1, List.of("new"));
+
+    assertThat(queue.drain()).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void eachGroupIsFinishedInOrderByCarelessWorkersThroughFailovers(long seed) {
+    var world = new SimulatedShards(seed);
+    var jobs = world.queue(FIFO);
+    var random = world.simulation.random();
+    var sent = new TreeMap<Integer, ArrayDeque<String>>();
+    var messages = new ArrayList<Call.Outgoing>();
+    for (int i = 0; i < 1500; i++) {
+      int group = 1 + random.nextInt(1 + random.nextInt(12));
+      sent.computeIfAbsent(group, _ -> new ArrayDeque<>()).add(group + ":" + i);
+      messages.add(jobs.outgoing(group + ":" + i, 0, group));
+    }
+    jobs.sendAll(messages);
+
+    var held = new ArrayList<List<Message>>();
+    for (int step = 0; sent.values().stream().anyMatch(group -> !group.isEmpty()); step++) {
+      assertThat(step).isLessThan(5000);
+      if (random.nextInt(100) == 0) world.failOver(0);
+      if (random.nextInt(300) == 0) world.restartAll();
+      var batch = jobs.receive(1 + random.nextInt(10), 3600);
+      if (!batch.isEmpty()) held.add(batch);
+      if (held.isEmpty() || random.nextInt(3) == 0) continue;
+      boolean givesUp = false;
+      for (var message : held.remove(random.nextInt(held.size()))) {
+        givesUp |= random.nextInt(20) == 0;
+        var body = message.payload().asUtf8();
+        assertThat(givesUp ? jobs.changeVisibility(message, 0) : jobs.delete(message))
+            .isIn(Verdict.OK, Verdict.LAPSED);
+        if (givesUp) continue;
+        assertThat(sent.get(Integer.parseInt(body.substring(0, body.indexOf(':')))).poll())
+            .isEqualTo(body);
+      }
+    }
+    assertThat(jobs.tally()).isEqualTo(Tally.EMPTY);
+  }
+}

@@ -1,0 +1,216 @@
+package com.tidewell.tideq.queue;
+
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static com.tidewell.tideq.queue.TestQueue.bodies;
+import static com.tidewell.tideq.queue.TestQueue.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Reply.Verdict;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.queue.TestQueue.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Dead letters and redrives, between a queue on one shard and its dead-letter queue on another. */
+class MovesTest {
+  private SimulatedShards shards;
+  private TestQueue source;
+  private TestQueue dead;
+
+  private void createQueues(long seed, Rules rules, int maxReceiveCount) {
+    shards = new SimulatedShards(seed);
+    dead = shards.queueOn(1, rules);
+    source = anotherSource(rules, maxReceiveCount);
+  }
+
+  private TestQueue anotherSource(Rules rules, int maxReceiveCount) {
+    var deadLetter = new Rules.DeadLetter(dead.part, maxReceiveCount);
+    return shards.queue(
+        new Rules(rules.fifo(), rules.retentionSeconds(), rules.maxInFlight(), deadLetter));
+  }
+
+  /** Sends messages and has each use up its one delivery. The next receive moves them. */
+  private void exhaust(TestQueue queue, List<String> bodies) {
+    queue.send(bodies);
+    queue.receiveAll(10);
+    shards.simulation.runFor(10_100);
+  }
+
+  private void deadLetter(TestQueue queue, List<String> bodies) {
+    exhaust(queue, bodies);
+    while (!queue.tally().equals(Tally.EMPTY)) queue.receive(10, 30);
+  }
+
+  private Redrive awaitRedrive() {
+    for (int seconds = 0; seconds < 120; seconds++) {
+      var task = dead.call(new Call.ListRedrives()).tasks().getFirst();
+      if (!task.status().isActive()) return task;
+      shards.simulation.runFor(1000);
+    }
+    throw new AssertionError("the redrive does not end");
+  }
+
+  @Test
+  void deadLetterKeepsItsIdAndItsReceiveCount() {
+    createQueues(1, STANDARD, 2);
+    source.send("poison");
+    var first = source.receiveOne(0);
+    var second = source.receiveOne(0);
+
+    assertThat(source.receive(1, 0)).isEmpty();
+    assertThat(source.delete(second)).isEqualTo(Verdict.STALE_RECEIPT);
+    assertThat(source.tally()).isEqualTo(Tally.EMPTY);
+    assertThat(dead.list())
+        .containsExactly(new Reply.Listed(1, Message.State.VISIBLE, 2, "poison".length()));
+    var letter = dead.receiveOne(30);
+    assertThat(letter.payload().asUtf8()).isEqualTo("poison");
+    assertThat(letter.receiveCount()).isEqualTo(3);
+    assertThat(letter.firstReceiveWallMillis()).isEqualTo(first.firstReceiveWallMillis());
+    assertThat(letter.origin())
+        .isEqualTo(new Message.Origin(source.part.subject(), first.sequence(), source.part));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void eachMessageArrivesOnceThroughPowerCuts(long seed) {
+    createQueues(seed, STANDARD, 1);
+    exhaust(source, numbered("m", 400));
+    var random = shards.simulation.random();
+    while (!source.tally().equals(Tally.EMPTY)) {
+      source.start(source.receiveCall(10, 30, 0), _ -> {});
+      shards.simulation.runFor(random.nextInt(12));
+      if (random.nextBoolean()) shards.restartAll();
+      else shards.failOver(random.nextInt(2));
+    }
+
+    assertThat(dead.drain()).containsExactlyInAnyOrderElementsOf(numbered("m", 400));
+  }
+
+  @Test
+  void moveRepeatedLongAfterTheDedupWindowAddsNothing() {
+    createQueues(1, STANDARD, 1);
+    exhaust(source, List.of("poison"));
+    shards.courierLosesReplies = true;
+    source.receive(1, 30);
+    assertThat(dead.drain()).containsExactly("poison");
+    shards.courierIsCut = true;
+    shards.simulation.runFor(400_000);
+    shards.restartAll();
+    assertThat(source.tally()).isEqualTo(new Tally(0, 1, 0));
+
+    shards.courierIsCut = false;
+    shards.courierLosesReplies = false;
+    shards.simulation.runFor(5000);
+    assertThat(source.tally()).isEqualTo(Tally.EMPTY);
+    assertThat(dead.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  @Test
+  void purgeWaitsForAMoveAndKeepsItsBody() {
+    createQueues(1, STANDARD, 1);
+    exhaust(source, List.of("poison"));
+    shards.courierIsCut = true;
+    source.receive(1, 30);
+    source.send("purged");
+    var purges = new ArrayList<Reply>();
+    source.start(new Call.Purge(source.freshKey()), purges::add);
+    shards.simulation.runFor(10_000);
+    shards.restartAll();
+    shards.simulation.runFor(10_000);
+    assertThat(purges).isEmpty();
+    assertThat(source.heldBytes()).isEqualTo("poison".length());
+
+    shards.courierIsCut = false;
+    shards.simulation.runUntil(() -> !purges.isEmpty());
+    assertThat(dead.drain()).containsExactly("poison");
+    assertThat(source.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  @Test
+  void deletedTargetSendsTheMessageBackForGood() {
+    createQueues(1, STANDARD, 1);
+    exhaust(source, List.of("poison"));
+    dead.call(new Call.Drop());
+
+    assertThat(source.receiveOne(0).receiveCount()).isEqualTo(2);
+    assertThat(source.receiveOne(0).receiveCount()).isEqualTo(3);
+  }
+
+  @Test
+  void fifoGroupGoesOnOnceItsHeadHasLeft() {
+    createQueues(1, FIFO, 1);
+    source.sendToGroup(1, List.of("poison 1", "poison 2", "sound"));
+    source.receive(2, 0);
+
+    assertThat(source.drain()).containsExactly("sound");
+    assertThat(dead.drain()).containsExactly("poison 1", "poison 2");
+  }
+
+  @Test
+  void redriveReturnsEachMessageToItsSourceThroughAFailover() {
+    createQueues(1, STANDARD, 1);
+    var other = anotherSource(STANDARD, 1);
+    deadLetter(source, numbered("a", 150));
+    deadLetter(other, numbered("b", 150));
+    long startMillis = shards.simulation.nowMillis();
+
+    dead.call(new Call.StartRedrive(7, null, 50));
+    assertThat(dead.call(new Call.StartRedrive(8, null, 50)).tasks())
+        .extracting(Redrive::id)
+        .containsExactly(7L);
+    shards.simulation.runFor(2000);
+    shards.failOver(1);
+
+    assertThat(awaitRedrive())
+        .extracting(Redrive::status, Redrive::moved, Redrive::toMove)
+        .containsExactly(Status.COMPLETED, 300L, 300L);
+    assertThat(shards.simulation.nowMillis() - startMillis).isGreaterThan(5800);
+    var again = source.receiveAll(30);
+    assertThat(bodies(again)).isEqualTo(numbered("a", 150));
+    assertThat(again)
+        .allMatch(m -> m.origin() == null && m.receiveCount() == 1 && m.redrivenWallMillis() != 0);
+    assertThat(other.drain()).isEqualTo(numbered("b", 150));
+    assertThat(dead.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  @Test
+  void cancelledRedriveLeavesTheRestWhereItWas() {
+    createQueues(1, STANDARD, 1);
+    deadLetter(source, numbered("m", 50));
+    var destination = shards.queue(STANDARD);
+    dead.call(new Call.StartRedrive(7, destination.part, 10));
+    shards.simulation.runFor(1000);
+    dead.call(new Call.CancelRedrive(7));
+
+    var task = awaitRedrive();
+    assertThat(task.status()).isEqualTo(Status.CANCELLED);
+    assertThat(task.moved()).isBetween(1L, 20L).isEqualTo(destination.tally().visible());
+    assertThat(dead.tally()).isEqualTo(new Tally(50 - task.moved(), 0, 0));
+  }
+
+  @Test
+  void redriveWithNowhereToGoFailsAndLosesNothing() {
+    createQueues(1, STANDARD, 1);
+    deadLetter(source, List.of("poison"));
+    source.call(new Call.Drop());
+    dead.call(new Call.StartRedrive(7, null, 0));
+    assertThat(awaitRedrive())
+        .extracting(Redrive::status, Redrive::moved)
+        .containsExactly(Status.FAILED_DESTINATION_GONE, 0L);
+    assertThat(dead.drain()).containsExactly("poison");
+
+    dead.send("sent straight here");
+    dead.call(new Call.StartRedrive(8, null, 0));
+    assertThat(awaitRedrive().status()).isEqualTo(Status.FAILED_NO_SOURCE);
+    assertThat(dead.drain()).containsExactly("sent straight here");
+  }
+}

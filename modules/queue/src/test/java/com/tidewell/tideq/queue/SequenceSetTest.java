@@ -1,0 +1,47 @@
+package com.tidewell.tideq.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SequenceSetTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 65_500, (1L << 30) - 40, (7L << 32) - 40})
+  void agreesWithATreeSetAround(long base) {
+    var random = new SplittableRandom(base);
+    var set = new SequenceSet();
+    var model = new TreeSet<Long>();
+    for (int step = 0; step < 20_000; step++) {
+      long sequence = base + random.nextInt(100);
+      switch (random.nextInt(20)) {
+        case 0 -> {
+          set.removeThrough(sequence);
+          model.headSet(sequence, true).clear();
+        }
+        case 1, 2 -> {
+          long last = sequence + random.nextInt(-1, 30);
+          set.addRange(sequence, last);
+          LongStream.rangeClosed(sequence, last).forEach(model::add);
+        }
+        case 3, 4, 5, 6, 7, 8 -> {
+          set.add(sequence);
+          model.add(sequence);
+        }
+        default -> {
+          set.remove(sequence);
+          model.remove(sequence);
+        }
+      }
+      long probe = base + random.nextInt(140);
+      assertThat(set.size()).isEqualTo(model.size());
+      assertThat(set.contains(probe)).isEqualTo(model.contains(probe));
+      assertThat(set.next(probe))
+          .isEqualTo(Objects.requireNonNullElse(model.ceiling(probe), SequenceSet.NONE));
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.ShardTime;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.raft.SimulatedNodes;
+import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.state.ReplicatedStateStore;
+import com.tidewell.tideq.state.StateStore;
+import com.tidewell.tideq.stream.ReplicatedStream;
+import com.tidewell.tideq.stream.Stream;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Two shards on three simulated nodes, and a router that repeats a call until it is answered. */
+final class SimulatedShards {
+  static final Rules STANDARD = new Rules(false, 345_600, 2_000_000, null);
+  static final Rules FIFO = new Rules(true, 345_600, 2_000_000, null);
+
+  private static final long ATTEMPT_MILLIS = 3000;
+  private static final long RETRY_MILLIS = 20;
+
+  record Local(Loop loop, Stream stream, StateStore state, Engine engine) {}
+
+  final SimulatedNodes<List<Local>> nodes;
+  final Simulation simulation;
+
+  /** Whether moves fail to reach their target, and whether the target's replies are lost. */
+  boolean courierIsCut;
+
+  boolean courierLosesReplies;
+  private long lastNumber;
+
+  SimulatedShards(long seed) {
+    this(seed, EngineLimits.DEFAULT);
+  }
+
+  SimulatedShards(long seed, EngineLimits limits) {
+    nodes =
+        new SimulatedNodes<>(
+            seed, 3, node -> List.of(build(node, 0, limits), build(node, 1, limits)));
+    simulation = nodes.simulation();
+  }
+
+  TestQueue queue(Rules rules) {
+    return queueOn(0, rules);
+  }
+
+  TestQueue queueOn(int shard, Rules rules) {
+    var queue = new TestQueue(this, new Part(shard, freshNumber()));
+    queue.configure(rules);
+    return queue;
+  }
+
+  long freshNumber() {
+    return ++lastNumber;
+  }
+
+  static int streamGroup(int shard) {
+    return 2 * shard + 1;
+  }
+
+  static int stateGroup(int shard) {
+    return 2 * shard + 2;
+  }
+
+  int leader(int shard) {
+    return nodes.leader(stateGroup(shard));
+  }
+
+  Local local(int node, int shard) {
+    return nodes.get(node).get(shard);
+  }
+
+  /** Cuts the state leader's power, and boots it again once another node has taken over. */
+  void failOver(int shard) {
+    int old = leader(shard);
+    nodes.powerCut(old);
+    leader(shard);
+    nodes.restart(old);
+  }
+
+  void restartAll() {
+    nodes.ids().forEach(nodes::powerCut);
+    nodes.ids().forEach(nodes::restart);
+  }
+
+  /** Moves a group's leadership to that node. */
+  void steer(int group, int node) {
+    while (nodes.leader(group) != node) {
+      var leader = nodes.replica(nodes.leader(group), group);
+      local(nodes.leader(group), 0).loop.execute(() -> leader.transferLeadership(node));
+      simulation.runFor(200);
+    }
+  }
+
+  /** One attempt at one node, with no deadline. */
+  Runnable attempt(int node, Part part, long version, Call<?> call, Consumer<Reply> done) {
+    var never = new ShardTime(Replica.NO_DEADLINE, Replica.NO_DEADLINE);
+    return local(node, part.shard())
+        .engine
+        .handle(new Request(part.subject(), version, never, call), done);
+  }
+
+  void route(Part part, long version, Call<?> call, Consumer<Reply> done) {
+    var again =
+        call instanceof Call.Receive first
+            ? new Call.Receive(
+                first.max(), first.visibilitySeconds(), first.waitMillis(), first.attempt(), true)
+            : call;
+    var leaders =
+        nodes.ids().stream()
+            .filter(
+                node -> nodes.isUp(node) && local(node, part.shard()).state.replica().isLeader())
+            .toList();
+    if (leaders.isEmpty()) {
+      simulation.afterMillis(RETRY_MILLIS, () -> route(part, version, call, done));
+      return;
+    }
+    int node = leaders.get(simulation.random().nextInt(leaders.size()));
+    boolean[] over = {false};
+    Consumer<Reply> first =
+        reply -> {
+          if (over[0]) return;
+          over[0] = true;
+          if (reply instanceof Reply.Retry)
+            simulation.afterMillis(RETRY_MILLIS, () -> route(part, version, again, done));
+          else simulation.afterMicros(50, () -> done.accept(reply));
+        };
+    local(node, part.shard()).loop.execute(() -> attempt(node, part, version, call, first));
+    long waitMillis = call instanceof Call.Receive receive ? receive.waitMillis() : 0;
+    simulation.afterMillis(ATTEMPT_MILLIS + waitMillis, () -> first.accept(new Reply.Retry(0)));
+  }
+
+  private Local build(SimulatedNodes.Node node, int shard, EngineLimits limits) {
+    var loop = node.loop();
+    var stream = new ReplicatedStream(node.host(streamGroup(shard)));
+    var state = new ReplicatedStateStore(node.host(stateGroup(shard)));
+    Engine.Courier courier =
+        (part, call, done) -> carry(part, call, reply -> loop.execute(() -> done.accept(reply)));
+    return new Local(
+        loop, stream, state, new QueueEngine(shard, loop, stream, state, courier, limits));
+  }
+
+  private void carry(Part part, Call<?> call, Consumer<Reply> done) {
+    var unavailable = new Reply.Refused(Refusal.UNAVAILABLE);
+    if (courierIsCut) done.accept(unavailable);
+    else
+      route(
+          part,
+          Request.ANY_VERSION,
+          call,
+          reply -> done.accept(courierLosesReplies ? unavailable : reply));
+  }
+}
