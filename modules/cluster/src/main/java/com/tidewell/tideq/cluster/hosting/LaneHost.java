@@ -8,7 +8,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.routing.Post;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardHost;
-import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.queue.QueueEngine;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.state.ReplicatedStateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
@@ -76,10 +76,6 @@ public final class LaneHost {
     Invariant.present(hosted.remove(shard), "the replica").stopAndDrop();
   }
 
-  private static Engine engine(Engine.Courier courier) {
-    return Invariant.present(null, "QueueEngine for " + courier);
-  }
-
   private Hosted startCatalog(List<Integer> founders) {
     var host = raft.host(Groups.CATALOG, loop, post.peers(), founders);
     var replica = catalog.host(host);
@@ -102,7 +98,7 @@ public final class LaneHost {
     var stateHost = raft.host(Groups.state(shard), loop, post.peers(), founders);
     var stream = new ReplicatedStream(streamHost, StreamSettings.ofHeap(cacheBytesPerShard));
     var state = new ReplicatedStateStore(stateHost);
-    var engine = engine(router.courier());
+    var engine = new QueueEngine(shard, loop, stream, state, router.courier());
     var door = new ShardHost(shard, post, engine, state.replica());
     door.start();
     Runnable stopAndDrop =
