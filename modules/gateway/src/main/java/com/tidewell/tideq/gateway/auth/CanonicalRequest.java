@@ -41,10 +41,9 @@ final class CanonicalRequest {
       coversHost |= name.equals("host");
       coversAction |= name.equals("x-amz-target");
       out.append(name).append(':');
-      for (var values = headers.valueStringIterator(name); values.hasNext(); ) {
-        appendValue(out, values.next());
-        if (values.hasNext()) out.append(',');
-      }
+      var values = headers.getAll(name);
+      for (int i = 0; i < values.size(); i++)
+        appendValue(i == 0 ? out : out.append(','), values.get(i));
       out.append('\n');
     }
     if (!coversHost || !coversAction)

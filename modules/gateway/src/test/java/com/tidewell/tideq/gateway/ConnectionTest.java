@@ -1,0 +1,146 @@
+package com.tidewell.tideq.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Reply;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConnectionTest {
+  private static final String HEALTH = "GET /health/ready HTTP/1.1\r\nHost: x\r\n\r\n";
+  private static final String SEND = "{'QueueUrl':'jobs','MessageBody':'hello'}";
+
+  private final TestNode node = new TestNode(1 << 20);
+
+  @BeforeEach
+  void createQueue() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+  }
+
+  @Test
+  void readinessNeedsNoSignatureAndFollowsTheNode() {
+    assertThat(node.exchange(HEALTH).status()).isEqualTo(200);
+    node.catalog.ready = false;
+    assertThat(node.exchange(HEALTH).status()).isEqualTo(503);
+  }
+
+  @Test
+  void aRequestThatArrivesAByteAtATimeIsServed() {
+    var socket = node.connect();
+    node.request("SendMessage", SEND).chars().forEach(c -> socket.write(Character.toString(c)));
+    assertThat(socket.read().text("/MD5OfMessageBody"))
+        .isEqualTo("5d41402abc4b2a76b9719d911017c592");
+  }
+
+  @Test
+  void pipelinedRequestsWaitForTheOneBefore() {
+    node.shards.holding = true;
+    var socket = node.connect().write(node.request("SendMessage", SEND) + HEALTH + HEALTH);
+    assertThat(socket.read()).isNull();
+    assertThat(socket.channel().config().isAutoRead()).isFalse();
+
+    node.shards.held.getFirst().complete(new Reply.Sent(List.of(1L)));
+
+    assertThat(socket.read().body()).contains("MessageId");
+    assertThat(socket.read().body()).isEqualTo("ready\n");
+    assertThat(socket.read().body()).isEqualTo("ready\n");
+    assertThat(socket.channel().config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void closingAConnectionCancelsItsWaitingReceive() {
+    node.shards.holding = true;
+    node.connect()
+        .write(node.request("ReceiveMessage", "{'QueueUrl':'jobs','WaitTimeSeconds':20}"))
+        .close();
+    assertThat(node.shards.held.getFirst()).isCancelled();
+  }
+
+  @Test
+  void overloadIsRefusedRetryablyUntilCallsFinish() {
+    String large = node.request("SendMessage", SEND.replace("hello", "x".repeat(300_000)));
+    node.shards.holding = true;
+    var first = node.connect().write(large);
+    var second = node.connect().write(large);
+
+    var refusal = second.read();
+    assertThat(refusal.status()).isEqualTo(503);
+    assertThat(refusal.head()).contains("Retry-After: 1", "x-amz-retry-after: 1000");
+    assertThat(node.shards.held).hasSize(1);
+
+    node.shards.holding = false;
+    node.shards.held.getFirst().complete(new Reply.Sent(List.of(1L)));
+    assertThat(first.read().status()).isEqualTo(200);
+    assertThat(second.write(large).read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void requestsThatAreCutOffGiveTheirMemoryBack() {
+    String large = node.request("SendMessage", SEND.replace("hello", "x".repeat(300_000)));
+    for (int i = 0; i < 10; i++) node.connect().write(large.substring(0, 200_000)).close();
+    assertThat(node.exchange(large).status()).isEqualTo(200);
+  }
+
+  @Test
+  void anOversizedRequestIsRefusedBeforeItsBodyAndTheConnectionGoesOn() {
+    var socket = node.connect().write("POST / HTTP/1.1\r\nContent-Length: 8000000\r\n\r\n");
+    assertThat(socket.read().status()).isEqualTo(413);
+    assertThat(socket.write("x".repeat(8_000_000)).write(HEALTH).read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientThatAsksForLeaveToSendItsBodyGetsIt() {
+    String request = node.request("SendMessage", SEND, "Expect", "100-continue");
+    int bodyStart = request.indexOf("\r\n\r\n") + 4;
+    var socket = node.connect().write(request.substring(0, bodyStart));
+    assertThat(socket.read().status()).isEqualTo(100);
+    assertThat(socket.write(request.substring(bodyStart)).read().status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "not http\r\n\r\n",
+        "POST / HTTP/1.1\r\nContent-Length: -4\r\n\r\n",
+        "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
+      })
+  void malformedHttpIsRefusedAndTheConnectionClosed(String request) {
+    var socket = node.connect().write(request);
+    assertThat(socket.read().status()).isEqualTo(400);
+    assertThat(socket.channel().isOpen()).isFalse();
+  }
+
+  @Test
+  void aHeadThatTricklesInIsRefusedAfterTenSecondsWhileAnIdleConnectionStays() {
+    var idle = node.connect();
+    var slow = node.connect().write("POST / HTTP/1.1\r\n");
+    for (int i = 0; i < 11; i++) {
+      slow.write("a: b\r\n");
+      node.loop.runFor(1_000);
+    }
+    assertThat(slow.read().status()).isEqualTo(408);
+    assertThat(slow.channel().isOpen()).isFalse();
+    assertThat(idle.write(HEALTH).read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void requestsThatWaitedThroughAPauseAreNeverRun() {
+    String send = node.request("SendMessage", SEND);
+    var open = node.connect();
+    var halfRead = node.connect().write(send.substring(0, send.length() - 1));
+    node.loop.pauseFor(11_000);
+
+    halfRead.write("}");
+    open.write(send);
+    var acceptedByTheKernel = node.connect().write(send);
+
+    assertThat(node.shards.calls).isEmpty();
+    assertThat(List.of(open, halfRead, acceptedByTheKernel))
+        .noneMatch(socket -> socket.channel().isOpen());
+    node.loop.runFor(1_000);
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+  }
+}

@@ -1,0 +1,146 @@
+package com.tidewell.tideq.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A catalog in memory, with a node's copy of it that a test can leave behind. */
+final class FakeCatalog implements Directory, Admin {
+  static final AccessKey TENANT = new AccessKey("TENANTKEY", "tenant-secret", 111122223333L);
+  static final AccessKey STRANGER = new AccessKey("STRANGERKEY", "stranger-secret", 444455556666L);
+
+  private final Map<String, AccessKey> keys =
+      new HashMap<>(Map.of(TENANT.id(), TENANT, STRANGER.id(), STRANGER));
+  private final Map<QueueName, Queue> current = new HashMap<>();
+  private final Map<QueueName, Queue> staleCopy = new HashMap<>();
+  private long lastSubject;
+  int width = 1;
+  boolean ready = true;
+
+  /** The node goes on giving today's routes until a shard has refused one. */
+  void freezeCopy() {
+    staleCopy.putAll(current);
+  }
+
+  /** Whether a shard would accept this route. If not, the node's copy catches up. */
+  boolean confirms(Queue route) {
+    boolean isCurrent = route.equals(current.get(QueueName.of(route)));
+    if (!isCurrent) staleCopy.clear();
+    return isCurrent;
+  }
+
+  @Override
+  public CompletableFuture<AccessKey> key(String id) {
+    return found(keys.get(id), Refusal.NO_SUCH_KEY);
+  }
+
+  @Override
+  public CompletableFuture<Queue> queue(long account, String name) {
+    var key = new QueueName(account, name);
+    return found(staleCopy.getOrDefault(key, current.get(key)), Refusal.NO_SUCH_QUEUE);
+  }
+
+  @Override
+  public @Nullable Queue queueOf(long subject) {
+    return current.values().stream()
+        .filter(queue -> queue.parts().getFirst().subject() == subject)
+        .findAny()
+        .orElse(null);
+  }
+
+  @Override
+  public CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
+    var parts =
+        IntStream.range(0, width).mapToObj(shard -> new Part(shard, ++lastSubject)).toList();
+    return completedFuture(
+        current.computeIfAbsent(
+            new QueueName(account, name), _ -> new Queue(account, name, 1, parts, settings, 0, 0)));
+  }
+
+  @Override
+  public CompletableFuture<Queue> update(
+      long account, String name, UnaryOperator<QueueSettings> change) {
+    var updated =
+        current.computeIfPresent(
+            new QueueName(account, name),
+            (_, old) ->
+                new Queue(
+                    account,
+                    name,
+                    old.version() + 1,
+                    old.parts(),
+                    change.apply(old.settings()),
+                    0,
+                    0));
+    return found(updated, Refusal.NO_SUCH_QUEUE);
+  }
+
+  @Override
+  public CompletableFuture<Queue> delete(long account, String name) {
+    return found(current.remove(new QueueName(account, name)), Refusal.NO_SUCH_QUEUE);
+  }
+
+  @Override
+  public CompletableFuture<List<Queue>> list(
+      long account, String prefix, String afterName, int max) {
+    return completedFuture(
+        current.values().stream()
+            .filter(queue ->
+                queue.account() == account
+                    && queue.name().startsWith(prefix)
+                    && queue.name().compareTo(afterName) > 0)
+            .sorted(Comparator.comparing(Queue::name))
+            .limit(max)
+            .toList());
+  }
+
+  @Override
+  public CompletableFuture<AccessKey> createTenant(String name, AccessKey firstKey) {
+    keys.put(firstKey.id(), firstKey);
+    return completedFuture(firstKey);
+  }
+
+  @Override
+  public CompletableFuture<Queue> queue(String tenant, String name) {
+    return queue(TENANT.account(), name);
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> status() {
+    return completedFuture(
+        new ClusterStatus(
+            List.of(self()), new ClusterStatus.GroupStatus(1, 1, List.of()), List.of()));
+  }
+
+  @Override
+  public ClusterStatus.NodeStatus self() {
+    return new ClusterStatus.NodeStatus(1, "http://node.test", true, 0);
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  private static <T> CompletableFuture<T> found(@Nullable T value, Refusal ifAbsent) {
+    return value == null ? failedFuture(new RefusedException(ifAbsent)) : completedFuture(value);
+  }
+}

@@ -1,0 +1,100 @@
+package com.tidewell.tideq.gateway;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Reply;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Shards that record their calls, and keep just enough to hand each message out once. */
+final class FakeShards implements Queues {
+  final List<Call<?>> calls = new ArrayList<>();
+  final List<CompletableFuture<Reply>> held = new ArrayList<>();
+
+  /** Whether calls are left in {@link #held}, unanswered. */
+  boolean holding;
+
+  private final FakeCatalog catalog;
+  private final Map<Part, List<Message>> stored = new HashMap<>();
+  private final Map<Part, Integer> delivered = new HashMap<>();
+
+  FakeShards(FakeCatalog catalog) {
+    this.catalog = catalog;
+  }
+
+  List<DedupKey> sentKeys() {
+    return callsOf(Call.Send.class).stream()
+        .flatMap(send -> send.messages().stream())
+        .map(Call.Outgoing::key)
+        .toList();
+  }
+
+  <C> List<C> callsOf(Class<C> kind) {
+    return calls.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each call gets the reply that it declares.
+  public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
+    if (!catalog.confirms(queue)) return failedFuture(new RefusedException(Refusal.STALE_ROUTE));
+    calls.add(call);
+    var reply = new CompletableFuture<Reply>();
+    if (holding) {
+      held.add(reply);
+    } else {
+      reply.complete(answer(part, call, stored.computeIfAbsent(part, _ -> new ArrayList<>())));
+    }
+    return (CompletableFuture<R>) reply;
+  }
+
+  private Reply answer(Part part, Call<?> call, List<Message> messages) {
+    return switch (call) {
+      case Call.Send send ->
+          new Reply.Sent(send.messages().stream().map(each -> store(messages, each)).toList());
+      case Call.Receive receive -> {
+        int from = delivered.getOrDefault(part, 0);
+        delivered.put(part, Math.min(messages.size(), from + receive.max()));
+        yield new Reply.Messages(List.copyOf(messages.subList(from, delivered.get(part))));
+      }
+      case Call.Get get ->
+          new Reply.Messages(
+              messages.stream().filter(each -> each.sequence() == get.sequence()).toList());
+      case Call.ListMessages list -> {
+        var page =
+            messages.stream()
+                .skip(list.afterSequence())
+                .limit(list.max())
+                .map(each -> new Reply.Listed(each.sequence(), each.state(), 0, 1))
+                .toList();
+        long end = list.afterSequence() + page.size();
+        yield new Reply.Listing(page, end < messages.size() ? end : 0);
+      }
+      case Call.Delete delete ->
+          new Reply.Verdicts(Collections.nCopies(delete.receipts().size(), Reply.Verdict.OK));
+      case Call.ChangeVisibility change ->
+          new Reply.Verdicts(Collections.nCopies(change.changes().size(), Reply.Verdict.OK));
+      case Call.Count _ -> new Reply.Counts(messages.size(), 0, 0, 0);
+      case Call.StartRedrive _, Call.CancelRedrive _, Call.ListRedrives _ ->
+          new Reply.Redrives(List.of());
+      default -> new Reply.Done();
+    };
+  }
+
+  private static long store(List<Message> messages, Call.Outgoing sent) {
+    messages.add(
+        new Message(messages.size() + 1, sent.payload(), Message.State.VISIBLE, 7, 1, 0, null, 0));
+    return messages.size();
+  }
+}

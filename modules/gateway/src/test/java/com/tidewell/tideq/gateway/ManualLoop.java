@@ -1,0 +1,66 @@
+package com.tidewell.tideq.gateway;
+
+import com.tidewell.tideq.base.Loop;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A loop whose time moves only when a test says so. */
+final class ManualLoop implements Loop {
+  private static final long START_WALL_MILLIS = 1_800_000_000_000L;
+
+  private record Due(long atMillis, Runnable task) {}
+
+  private final PriorityQueue<Due> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Due::atMillis));
+  private final RandomGenerator random = new SplittableRandom(1);
+  private long nowMillis;
+
+  void runFor(long millis) {
+    long end = nowMillis + millis;
+    while (!timers.isEmpty() && timers.peek().atMillis() <= end) {
+      var due = timers.remove();
+      nowMillis = Math.max(nowMillis, due.atMillis());
+      due.task().run();
+    }
+    nowMillis = end;
+  }
+
+  /** Lets time pass with nothing run, as when a process is stopped. */
+  void pauseFor(long millis) {
+    nowMillis += millis;
+  }
+
+  @Override
+  public long nowMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long wallMillis() {
+    return START_WALL_MILLIS + nowMillis;
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    var due = new Due(nowMillis + delayMillis, task);
+    timers.add(due);
+    return () -> timers.remove(due);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+}

@@ -1,0 +1,130 @@
+package com.tidewell.tideq.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.base.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.URI;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
+
+/** A gateway over a fake cluster. Requests are signed by the AWS SDK, not by code of ours. */
+final class TestNode {
+  static final Bytes SECRET = Bytes.utf8("a secret for tests");
+
+  final ManualLoop loop = new ManualLoop();
+  final FakeCatalog catalog = new FakeCatalog();
+  final FakeShards shards = new FakeShards(catalog);
+
+  private final Backend backend = new Backend(loop, shards, catalog, catalog);
+  private final Gateway gateway;
+
+  TestNode() {
+    this(64 << 20);
+  }
+
+  TestNode(long maxHeldBytes) {
+    gateway = new Gateway(new GatewaySettings(SECRET, null, maxHeldBytes));
+    gateway.attach(backend);
+  }
+
+  /** A connection. Requests are strings in which each character stands for a byte. */
+  record Socket(EmbeddedChannel channel) {
+    @CanIgnoreReturnValue
+    Socket write(String bytes) {
+      if (channel.isOpen()) channel.writeInbound(Unpooled.copiedBuffer(bytes, ISO_8859_1));
+      return this;
+    }
+
+    @Nullable Answer read() {
+      ByteBuf response = channel.readOutbound();
+      if (response == null) return null;
+      var answer = Answer.parse(response.toString(UTF_8));
+      response.release();
+      return answer;
+    }
+
+    void close() {
+      channel.finishAndReleaseAll();
+    }
+  }
+
+  Socket connect() {
+    var channel = new EmbeddedChannel();
+    gateway.serve(channel, backend);
+    return new Socket(channel);
+  }
+
+  @CanIgnoreReturnValue
+  Answer exchange(String request) {
+    var socket = connect().write(request);
+    var answer = socket.read();
+    socket.close();
+    return answer;
+  }
+
+  /** Calls as the tenant. Single quotes in the JSON stand for double ones. */
+  @CanIgnoreReturnValue
+  Answer call(String action, String json, String... headers) {
+    return exchange(request(action, json, headers));
+  }
+
+  String request(String action, String json, String... headers) {
+    return request(FakeCatalog.TENANT, "AmazonSQS." + action, json, headers);
+  }
+
+  String request(AccessKey key, String target, String json, String... headers) {
+    var head =
+        head("/")
+            .putHeader("X-Amz-Target", target)
+            .putHeader("Content-Type", "application/x-amz-json-1.0");
+    for (int i = 0; i < headers.length; i += 2) head.appendHeader(headers[i], headers[i + 1]);
+    return sign(key, head, json.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  Answer query(String form) {
+    return exchange(sign(FakeCatalog.TENANT, head("/"), form.getBytes(UTF_8)));
+  }
+
+  static SdkHttpRequest.Builder head(String path) {
+    return SdkHttpRequest.builder()
+        .method(SdkHttpMethod.POST)
+        .uri(URI.create("http://node.test" + path));
+  }
+
+  String sign(AccessKey key, SdkHttpRequest.Builder head, byte[] body) {
+    var signed =
+        AwsV4HttpSigner.create()
+            .sign(request ->
+                request
+                    .identity(AwsCredentialsIdentity.create(key.id(), key.secret()))
+                    .request(
+                        head.putHeader("Content-Length", Integer.toString(body.length)).build())
+                    .payload(ContentStreamProvider.fromByteArray(body))
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "sqs")
+                    .putProperty(AwsV4HttpSigner.REGION_NAME, "eu-west-1")
+                    .putProperty(
+                        AwsV4HttpSigner.SIGNING_CLOCK,
+                        Clock.fixed(Instant.ofEpochMilli(loop.wallMillis()), ZoneOffset.UTC)))
+            .request();
+    var text = new StringBuilder(signed.method() + " " + signed.encodedPath());
+    signed.encodedQueryParameters().ifPresent(query -> text.append('?').append(query));
+    text.append(" HTTP/1.1\r\n");
+    signed.forEachHeader(
+        (name, values) -> values.forEach(value -> text.append(name + ": " + value + "\r\n")));
+    return text + "\r\n" + new String(body, ISO_8859_1);
+  }
+}

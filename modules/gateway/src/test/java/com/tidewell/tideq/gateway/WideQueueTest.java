@@ -1,0 +1,76 @@
+package com.tidewell.tideq.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WideQueueTest {
+  private static final int MESSAGES = 40;
+
+  private final TestNode node = new TestNode();
+  private final List<String> ids = new ArrayList<>();
+
+  @BeforeEach
+  void fillAQueueOfThreeParts() {
+    node.catalog.width = 3;
+    node.call("CreateQueue", "{'QueueName':'wide'}");
+    for (int i = 0; i < MESSAGES; i += 2) {
+      String entry = "{'Id':'%1$d','MessageBody':'m%1$d','MessageDeduplicationId':'%1$d'}";
+      var sent =
+          node.call(
+              "SendMessageBatch",
+              "{'QueueUrl':'wide','Entries':["
+                  + entry.formatted(i)
+                  + ","
+                  + entry.formatted(i + 1)
+                  + "]}");
+      ids.addAll(sent.json().findValuesAsString("MessageId"));
+    }
+  }
+
+  @Test
+  void aCountAndAPurgeCoverEveryPart() {
+    var counted = node.call("GetQueueAttributes", "{'QueueUrl':'wide','AttributeNames':['All']}");
+    node.call("PurgeQueue", "{'QueueUrl':'wide'}");
+
+    assertThat(counted.text("/Attributes/ApproximateNumberOfMessages")).isEqualTo("" + MESSAGES);
+    assertThat(node.shards.callsOf(Call.Purge.class)).hasSize(3);
+  }
+
+  @Test
+  void noReceiveComesBackEmptyWhileAnyPartHasAMessage() {
+    var received =
+        IntStream.range(0, MESSAGES)
+            .mapToObj(_ ->
+                node.call("ReceiveMessage", "{'QueueUrl':'wide'}").text("/Messages/0/MessageId"));
+    assertThat(received).containsExactlyInAnyOrderElementsOf(ids).doesNotHaveDuplicates();
+    assertThat(node.call("ReceiveMessage", "{'QueueUrl':'wide'}").body()).isEqualTo("{}");
+  }
+
+  @Test
+  void pagesLeadThroughEveryPartAndEachIdFindsItsMessage() {
+    var listed = new ArrayList<String>();
+    String token = "";
+    do {
+      var page =
+          node.call(
+                  "ListMessages", "{'QueueUrl':'wide','MaxResults':7,'NextToken':'" + token + "'}")
+              .json();
+      listed.addAll(page.findValuesAsString("MessageId"));
+      token = page.path("NextToken").asString("");
+    } while (!token.isEmpty());
+
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(ids);
+    for (int i = 0; i < MESSAGES; i++) {
+      assertThat(
+              node.call("GetMessage", "{'QueueUrl':'wide','MessageId':'" + ids.get(i) + "'}")
+                  .text("/Message/Body"))
+          .isEqualTo("m" + i);
+    }
+  }
+}
