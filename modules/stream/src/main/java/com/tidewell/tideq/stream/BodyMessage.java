@@ -11,8 +11,7 @@ sealed interface BodyMessage extends Encodable {
   /** The first byte of a message. */
   enum Kind {
     REQUEST,
-    REPLY,
-    DISK
+    REPLY
   }
 
   /** What a replica has to say about one body. */
@@ -53,18 +52,10 @@ sealed interface BodyMessage extends Encodable {
     }
   }
 
-  record Disk(boolean full) implements BodyMessage {
-    @Override
-    public void encode(Encoder out) {
-      out.choice(Kind.DISK).bool(full);
-    }
-  }
-
   static BodyMessage decode(Decoder in) {
     return switch (in.choice(Kind.values())) {
       case REQUEST -> new Request(in.fixed64(), in.list(BodyRef::decode));
       case REPLY -> new Reply(in.fixed64(), in.list(Answer::decode));
-      case DISK -> new Disk(in.bool());
     };
   }
 }

@@ -40,11 +40,6 @@ final class BodyReader {
             });
   }
 
-  /** Does not wait for a repair, so two replicas that lack a body never wait for each other. */
-  void readLocal(BodyRef ref, Consumer<@Nullable Bytes> done) {
-    context.bodies().read(ref, done);
-  }
-
   /** Gives the body once a good copy is stored here, or null if none could be had. */
   void repair(BodyRef ref, Consumer<@Nullable Bytes> done) {
     var waiting = repairs.get(ref);

@@ -9,12 +9,10 @@ final class BodyServer {
   private static final int MAX_BATCHES = 4;
 
   private final StreamContext context;
-  private final BodyReader reader;
   private long readingBytes;
 
-  BodyServer(StreamContext context, BodyReader reader) {
+  BodyServer(StreamContext context) {
     this.context = context;
-    this.reader = reader;
   }
 
   void serve(int node, BodyMessage.Request request) {
@@ -39,15 +37,18 @@ final class BodyServer {
       done.accept(withoutBody(ref));
       return;
     }
-    reader.readLocal(
-        ref,
-        body -> {
-          if (context.isClosed()) return;
-          done.accept(
-              body != null
-                  ? new BodyMessage.Answer(BodyMessage.Status.HERE, body)
-                  : withoutBody(ref));
-        });
+    // No repair here, or two replicas that lack a body would wait for each other.
+    context
+        .bodies()
+        .read(
+            ref,
+            body -> {
+              if (context.isClosed()) return;
+              done.accept(
+                  body != null
+                      ? new BodyMessage.Answer(BodyMessage.Status.HERE, body)
+                      : withoutBody(ref));
+            });
   }
 
   private BodyMessage.Answer withoutBody(BodyRef ref) {

@@ -61,8 +61,14 @@ final class BodyStore {
   void drop(PageId id, long slots) {
     var page = pages.get(id);
     if ((page.filled() & slots) == 0) return;
+    page.spent |= page.lastSlot() == PageId.SLOTS - 1;
     clear(page, slots);
-    pages.changed(page);
+    if (page.spent && page.isEmpty()) {
+      write(page);
+      pages.remove(id);
+    } else {
+      pages.changed(page);
+    }
   }
 
   /** Gives null unless this node has a true copy. The callback may run inside this call. */

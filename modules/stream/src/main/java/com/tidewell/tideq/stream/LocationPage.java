@@ -13,6 +13,9 @@ final class LocationPage extends SlotPage {
   /** Whether the table has a row for it. Most pages fill and empty between two checkpoints. */
   boolean inTable;
 
+  /** Whether its last slot has been used, so that once it is empty it is of no more interest. */
+  boolean spent;
+
   private LocationPage(PageId id) {
     super(id, 2);
   }

@@ -32,7 +32,7 @@ final class MessageIndex {
             cacheBytes / 2,
             id -> readSubject(table, id),
             subject -> table.put(RowKind.SUBJECT.key(subject.id, 0), subject.toBytes()));
-    closedPages = new RowCache<>(cacheBytes / 2, id -> readPage(table, id), this::writeUnlessEmpty);
+    closedPages = new RowCache<>(cacheBytes / 2, id -> readPage(table, id), this::write);
   }
 
   /** The slots of that page that a saved index, such as a snapshot's, shows as released. */
@@ -52,7 +52,7 @@ final class MessageIndex {
     long sequence = ++subject.last;
     if (PageId.slotOf(sequence) == 0) {
       if (!subject.tail.isEmpty()) {
-        writeUnlessEmpty(subject.tail);
+        write(subject.tail);
         closedPages.add(subject.tail.id(), subject.tail);
       }
       subject.tail = new IndexPage(PageId.of(subject.id, sequence));
@@ -108,11 +108,11 @@ final class MessageIndex {
     return sequence <= subject(subject).last && find(subject, sequence) == null;
   }
 
-  long releasedSlots(PageId id) {
+  long heldSlots(PageId id) {
     var subject = subject(id.subject());
-    long appended = id.slotsThrough(subject.last);
-    if (appended == 0 || id.number() < PageId.numberOf(subject.floor)) return appended;
-    return appended & ~page(subject, id.number()).filled();
+    if (id.number() < PageId.numberOf(subject.floor) || id.number() > subject.tailNumber())
+      return 0;
+    return page(subject, id.number()).filled();
   }
 
   void scan(long subjectId, long afterSequence, Stream.Visitor visitor) {
@@ -181,8 +181,12 @@ final class MessageIndex {
     }
     page.clear(slots);
     if (page.id().number() == subject.tailNumber()) return;
-    if (page.isEmpty()) table.delete(RowKind.INDEX_PAGE.key(page.id()));
-    closedPages.changed(page);
+    if (page.isEmpty()) {
+      table.delete(RowKind.INDEX_PAGE.key(page.id()));
+      closedPages.remove(page.id());
+    } else {
+      closedPages.changed(page);
+    }
   }
 
   /** The first unreleased sequence number after that one, or the next to be appended. */
@@ -220,8 +224,8 @@ final class MessageIndex {
     return page(subject, page.emptyUntil);
   }
 
-  private void writeUnlessEmpty(IndexPage page) {
-    if (!page.isEmpty()) table.put(RowKind.INDEX_PAGE.key(page.id()), page.toBytes());
+  private void write(IndexPage page) {
+    table.put(RowKind.INDEX_PAGE.key(page.id()), page.toBytes());
   }
 
   private static Subject readSubject(PageReader table, long id) {

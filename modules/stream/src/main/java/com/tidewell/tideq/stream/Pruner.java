@@ -6,8 +6,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drops the local bodies whose release this replica never applied, because a snapshot took it past
- * that entry. It works in slices, and a row in the local table has it start again after a restart.
+ * Drops the local bodies that a newly loaded snapshot does not list, since this replica will never
+ * apply their release. It works in slices, and a row in the local table has it start again after a
+ * restart.
  */
 final class Pruner {
   private static final int PAGES_PER_SLICE = 256;
@@ -21,9 +22,9 @@ final class Pruner {
 
   /** Prunes some pages from that key on. Returns where to go on, or null at the end. */
   static @Nullable Bytes pruneSlice(
-      BodyStore bodies, Bytes from, ToLongFunction<PageId> releasedSlots) {
+      BodyStore bodies, Bytes from, ToLongFunction<PageId> deadSlots) {
     var pages = bodies.pagesFrom(from, PAGES_PER_SLICE);
-    for (var page : pages) bodies.drop(page, releasedSlots.applyAsLong(page));
+    for (var page : pages) bodies.drop(page, deadSlots.applyAsLong(page));
     if (pages.size() < PAGES_PER_SLICE) return null;
     return RowKind.after(RowKind.LOCATIONS.key(pages.getLast()));
   }
@@ -34,13 +35,17 @@ final class Pruner {
     position = RowKind.LOCATIONS.key();
   }
 
+  boolean isRunning() {
+    return position != null;
+  }
+
   void resume() {
     if (context.localTable().get(RowKind.PRUNING_OWED.key()) != null) start();
   }
 
   private void step() {
     var from = Invariant.present(position, "the pruner's position");
-    position = pruneSlice(context.bodies(), from, context.index()::releasedSlots);
+    position = pruneSlice(context.bodies(), from, page -> ~context.index().heldSlots(page));
     if (position != null) {
       context.later(1, this::step);
     } else {

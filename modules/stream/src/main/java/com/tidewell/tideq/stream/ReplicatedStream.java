@@ -24,7 +24,7 @@ public final class ReplicatedStream implements Stream {
   private final BodyFetcher fetcher;
   private final BodyReader reader;
   private final BodyServer server;
-  private final DiskWatch disks;
+
   private final StreamMachine machine;
   private final Replica<StreamOutcome> replica;
 
@@ -36,13 +36,13 @@ public final class ReplicatedStream implements Stream {
     context = new StreamContext(host, settings);
     fetcher = new BodyFetcher(context);
     reader = new BodyReader(context, fetcher);
-    server = new BodyServer(context, reader);
-    disks = new DiskWatch(context);
+    server = new BodyServer(context);
+
     machine = new StreamMachine(context, fetcher);
     host.storage().evacuateWith(Evacuation.evacuator(context, reader));
     replica = host.start(machine);
     context.setReplica(replica);
-    replica.onApplied(disks::check);
+
     host.peers().listen(Ports.bodies(host.group()), this::receive);
     new Scrubber(context, reader).start();
     context.later(TICK_MILLIS, this::tick);
@@ -65,7 +65,7 @@ public final class ReplicatedStream implements Stream {
       List<Keyed> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
-    boolean full = disks.isAnyFull();
+    boolean full = replica.isAnyDiskFull();
     var commands = new ArrayList<Bytes>(messages.size());
     var keys = new ArrayList<Key>(messages.size());
     for (var message : messages) {
@@ -83,7 +83,7 @@ public final class ReplicatedStream implements Stream {
   @Override
   public void appendOnce(
       long subject, long source, List<Numbered> messages, Consumer<List<StreamOutcome>> done) {
-    if (disks.isAnyFull()) {
+    if (replica.isAnyDiskFull()) {
       context
           .loop()
           .execute(() -> done.accept(Collections.nCopies(messages.size(), Refused.DISK_FULL)));
@@ -264,7 +264,6 @@ public final class ReplicatedStream implements Stream {
     switch (BodyMessage.decode(new Decoder(message))) {
       case BodyMessage.Request request -> server.serve(node, request);
       case BodyMessage.Reply reply -> fetcher.receive(node, reply);
-      case BodyMessage.Disk disk -> disks.receive(node, disk);
     }
   }
 

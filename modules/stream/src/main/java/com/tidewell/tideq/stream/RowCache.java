@@ -70,10 +70,16 @@ final class RowCache<K, V extends RowCache.Row> {
     recount(row);
   }
 
+  /** Frees the place of a row that is not likely to be used again. The table must be up to date. */
+  void remove(K key) {
+    forget(Invariant.present(rows.remove(key), "a cached row"));
+  }
+
   void writeBack() {
     for (V row : dirty) {
-      store.accept(row);
-      ((Row) row).dirty = false;
+      Row state = row;
+      if (!state.evicted) store.accept(row);
+      state.dirty = false;
     }
     dirty.clear();
   }
@@ -91,7 +97,11 @@ final class RowCache<K, V extends RowCache.Row> {
     // Writing them all keeps the dirty list from holding on to evicted rows.
     if (oldest.dirty) writeBack();
     oldestFirst.remove();
-    oldest.evicted = true;
-    usedBytes -= oldest.countedBytes;
+    forget(oldest);
+  }
+
+  private void forget(Row row) {
+    row.evicted = true;
+    usedBytes -= row.countedBytes;
   }
 }

@@ -26,6 +26,7 @@ final class SnapshotBodies {
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
+  private final Pruner pruner;
   private final PageReader snapshot;
   private final int donorNode;
   private final Runnable done;
@@ -38,11 +39,13 @@ final class SnapshotBodies {
   SnapshotBodies(
       StreamContext context,
       BodyFetcher fetcher,
+      Pruner pruner,
       PageReader snapshot,
       int donorNode,
       Runnable done) {
     this.context = context;
     this.fetcher = fetcher;
+    this.pruner = pruner;
     this.snapshot = snapshot;
     this.donorNode = donorNode;
     this.done = done;
@@ -69,7 +72,10 @@ final class SnapshotBodies {
 
   private void step() {
     if (inFlight >= BATCHES_IN_FLIGHT) return;
-    if (cursor.isFinished()) {
+    if (pruner.isRunning()) {
+      // It works from the previous snapshot, and would drop what is fetched for this one.
+      stepAfter(PAUSE_MILLIS);
+    } else if (cursor.isFinished()) {
       if (inFlight > 0) return;
       ended = true;
       done.run();

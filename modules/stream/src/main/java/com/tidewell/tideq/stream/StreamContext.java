@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of one stream replica share: its host, its current state and its bodies. */
 final class StreamContext {
   /** The first table that belongs to the state machine. Snapshots leave it alone. */
-  private static final int LOCAL_TABLE = 16;
+  static final int LOCAL_TABLE = 16;
 
   private final GroupHost host;
   private final StreamSettings settings;
@@ -80,7 +80,7 @@ final class StreamContext {
     this.replica = replica;
   }
 
-  /** The other nodes of the group, as far as this replica knows them, with this one first. */
+  /** The group's other nodes, as far as this replica knows them, the preferred one first. */
   List<Integer> otherMembers(int preferredNode) {
     var nodes = new LinkedHashSet<Integer>();
     nodes.add(preferredNode);

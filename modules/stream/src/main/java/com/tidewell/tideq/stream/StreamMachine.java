@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Joins the replicated state to Raft, and to this node's bodies when a snapshot replaces it. */
-final class StreamMachine implements StateMachine<StreamOutcome>, Stream.Listener {
+final class StreamMachine implements StateMachine<StreamOutcome> {
   private final StreamContext context;
   private final BodyFetcher fetcher;
   private final Pruner pruner;
@@ -31,10 +31,10 @@ final class StreamMachine implements StateMachine<StreamOutcome>, Stream.Listene
     boolean isSnapshot = context.isLoaded();
     if (isSnapshot) context.state().dedup().close();
     long cacheBytes = context.settings().cacheBytes() * 2 / 3;
-    context.setState(new StreamState(pages, context.bodies(), this, cacheBytes));
+    context.setState(new StreamState(pages, context.bodies(), listeners, cacheBytes));
     if (isSnapshot) {
       pruner.start();
-      reloaded();
+      listeners.forEach(Stream.Listener::reloaded);
     } else {
       pruner.resume();
     }
@@ -54,18 +54,8 @@ final class StreamMachine implements StateMachine<StreamOutcome>, Stream.Listene
 
   @Override
   public Runnable prepare(PageReader snapshot, int donorNode, Runnable done) {
-    var transfer = new SnapshotBodies(context, fetcher, snapshot, donorNode, done);
+    var transfer = new SnapshotBodies(context, fetcher, pruner, snapshot, donorNode, done);
     transfer.start();
     return transfer::cancel;
-  }
-
-  @Override
-  public void appended(long subject, long sequence, long timeMillis, long tag, int bodyBytes) {
-    for (var listener : listeners) listener.appended(subject, sequence, timeMillis, tag, bodyBytes);
-  }
-
-  @Override
-  public void reloaded() {
-    listeners.forEach(Stream.Listener::reloaded);
   }
 }

@@ -8,22 +8,23 @@ import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.StreamOutcome.Done;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state, as loaded from one table, and the rules by which commands change it. */
 final class StreamState {
   private final Pages table;
   private final BodyStore bodies;
-  private final Stream.Listener listener;
+  private final List<Stream.Listener> listeners;
   private final MessageIndex index;
   private final DedupTable dedup;
   private long reliedOn;
   private long savedReliedOn;
 
-  StreamState(Pages table, BodyStore bodies, Stream.Listener listener, long cacheBytes) {
+  StreamState(Pages table, BodyStore bodies, List<Stream.Listener> listeners, long cacheBytes) {
     this.table = table;
     this.bodies = bodies;
-    this.listener = listener;
+    this.listeners = listeners;
     index = new MessageIndex(table, cacheBytes);
     dedup = new DedupTable(table);
     var row = table.get(RowKind.RELIED_ON.key());
@@ -131,7 +132,9 @@ final class StreamState {
   private Done store(Subject subject, Command.Content content, long timeMillis, Location location) {
     long sequence = index.append(subject, timeMillis, content);
     bodies.place(subject.id, sequence, location);
-    listener.appended(subject.id, sequence, timeMillis, content.tag(), content.body().length());
+    for (var listener : listeners) {
+      listener.appended(subject.id, sequence, timeMillis, content.tag(), content.body().length());
+    }
     return new Done(sequence, false);
   }
 

@@ -31,8 +31,7 @@ class CodecTest {
     var messages =
         List.of(
             new BodyMessage.Request(a, List.of(new BodyRef(a, b, body.length, c))),
-            new BodyMessage.Reply(a, List.of(answer, BodyMessage.Answer.RELEASED)),
-            new BodyMessage.Disk(a > b));
+            new BodyMessage.Reply(a, List.of(answer, BodyMessage.Answer.RELEASED)));
 
     for (var command : commands)
       assertThat(Command.decode(new Decoder(command.toBytes()))).isEqualTo(command);

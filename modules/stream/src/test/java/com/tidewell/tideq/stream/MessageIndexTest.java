@@ -118,10 +118,8 @@ class MessageIndexTest {
     long sequence = random.nextLong(1, model.last + 3);
     assertThat(index.isReleased(subject, sequence))
         .isEqualTo(sequence <= model.last && !held.containsKey(sequence));
-    assertThat(
-            (index.releasedSlots(PageId.of(subject, sequence)) >>> PageId.slotOf(sequence) & 1)
-                == 1)
-        .isEqualTo(index.isReleased(subject, sequence));
+    assertThat((index.heldSlots(PageId.of(subject, sequence)) >>> PageId.slotOf(sequence) & 1) == 1)
+        .isEqualTo(held.containsKey(sequence));
     assertThat(scan(index, subject, sequence - 1))
         .isEqualTo(List.copyOf(held.tailMap(sequence).values()));
 

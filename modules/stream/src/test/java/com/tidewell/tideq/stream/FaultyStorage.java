@@ -1,0 +1,154 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.LogRecord;
+import com.tidewell.tideq.storage.Pages;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real storage of one group, with faults that a test switches on and counters that it reads.
+ */
+final class FaultyStorage implements GroupStorage {
+  /** What is wrong with a node's disk. It outlasts the node's restarts. */
+  static final class Faults {
+    boolean full;
+
+    /** Bodies below this address read as damaged. */
+    long damagedBelow;
+
+    /** Whether damage goes unnoticed by the log's own checksum, as a misplaced write would. */
+    boolean silent;
+
+    /** Stops bulk writes once this many copies have been made. */
+    long backedUpAfterCopies = Long.MAX_VALUE;
+
+    long copies;
+    long copiesByEvacuation;
+    long reads;
+  }
+
+  private final GroupStorage real;
+  private final Faults faults;
+  private long endAddress;
+  private boolean evacuating;
+
+  FaultyStorage(GroupStorage real, Faults faults) {
+    this.real = real;
+    this.faults = faults;
+  }
+
+  /** Damages every record appended since this boot, and all before them. */
+  void damageAll() {
+    faults.damagedBelow = endAddress;
+  }
+
+  @Override
+  public Location append(Bytes head, Bytes body) {
+    faults.copies++;
+    if (evacuating) faults.copiesByEvacuation++;
+    return real.append(head, body);
+  }
+
+  @Override
+  public @Nullable LogRecord readCached(Location location) {
+    return location.address() < faults.damagedBelow ? null : real.readCached(location);
+  }
+
+  @Override
+  public void read(Location location, Consumer<@Nullable LogRecord> done) {
+    faults.reads++;
+    real.read(
+        location,
+        record -> done.accept(location.address() < faults.damagedBelow ? damage(record) : record));
+  }
+
+  @Override
+  public void retain(Location location) {
+    endAddress = Math.max(endAddress, location.address() + location.length());
+    real.retain(location);
+  }
+
+  @Override
+  public void evacuateWith(Evacuator evacuator) {
+    real.evacuateWith((from, to, done) -> {
+      evacuating = true;
+      evacuator.evacuate(
+          from,
+          to,
+          () -> {
+            evacuating = false;
+            done.run();
+          });
+    });
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return faults.copies >= faults.backedUpAfterCopies || real.isBackedUp();
+  }
+
+  @Override
+  public boolean isFull() {
+    return faults.full || real.isFull();
+  }
+
+  @Override
+  public Pages pages(int table) {
+    return real.pages(table);
+  }
+
+  @Override
+  public void replay(RecordVisitor visitor) {
+    real.replay(visitor);
+  }
+
+  @Override
+  public void whenSynced(Runnable task) {
+    real.whenSynced(task);
+  }
+
+  @Override
+  public void release(Location location) {
+    real.release(location);
+  }
+
+  @Override
+  public void keepFrom(long address) {
+    real.keepFrom(address);
+  }
+
+  @Override
+  public long segmentBytes() {
+    return real.segmentBytes();
+  }
+
+  @Override
+  public void beforeCheckpoint(Runnable save) {
+    real.beforeCheckpoint(save);
+  }
+
+  @Override
+  public void checkpoint(Runnable done) {
+    real.checkpoint(done);
+  }
+
+  @Override
+  public long stalledMillis() {
+    return real.stalledMillis();
+  }
+
+  @Override
+  public void drop() {
+    real.drop();
+  }
+
+  private @Nullable LogRecord damage(@Nullable LogRecord record) {
+    if (record == null || !faults.silent) return null;
+    var flipped = record.body().toArray();
+    flipped[flipped.length - 1] ^= 1;
+    return new LogRecord(record.head(), Bytes.wrap(flipped));
+  }
+}

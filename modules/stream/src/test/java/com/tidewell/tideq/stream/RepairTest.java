@@ -1,0 +1,195 @@
+package com.tidewell.tideq.stream;
+
+import static com.tidewell.tideq.stream.SimulatedStream.body;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.stream.Stream.Range;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RepairTest {
+  private static final long ORDERS = 7;
+
+  private final SimulatedStream cluster = new SimulatedStream(2);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedBodyIsFetchedFromAPeerEvenWithTheLeaderDown(boolean silent) {
+    cluster.appendAll(ORDERS, 1, 20);
+    int damaged = damage(cluster.follower(), silent);
+    cluster.nodes.crash(cluster.leader());
+
+    for (long sequence = 1; sequence <= 20; sequence++) {
+      assertThat(cluster.read(damaged, ORDERS, sequence)).isEqualTo(body(sequence));
+    }
+    cluster.assertHoldsIntact(damaged, ORDERS, 20);
+  }
+
+  @Test
+  void flippedBitsAndLostFilesUnderTheCheckpointAreRepairedUnaided() {
+    cluster.appendAll(ORDERS, 1, 2_000);
+    int damaged = leave(cluster.follower());
+    var disk = cluster.nodes.disk(damaged);
+    var files = disk.files("log");
+    disk.flipBit(files.get(3), 9_000);
+    disk.truncate(files.get(5), 9_000);
+    disk.delete(files.get(7));
+
+    cluster.nodes.restart(damaged);
+    cluster.catchUp(damaged);
+    cluster.nodes.crash(cluster.leader());
+    cluster.simulation.runFor(600_000);
+
+    assertThat(cluster.faults(damaged).copies).isPositive();
+    cluster.assertHoldsIntact(damaged, ORDERS, 2_000);
+  }
+
+  @Test
+  void aBodyThatIsBadEverywhereIsNeitherServedNorForgotten() {
+    cluster.appendAll(ORDERS, 1, 1);
+    for (int node : cluster.nodes.ids()) damage(node, true);
+
+    assertThat(cluster.read(1, ORDERS, 1)).isNull();
+    assertThat(cluster.on(1).isReleased(ORDERS, 1)).isFalse();
+
+    cluster.faults(3).damagedBelow = 0;
+    assertThat(cluster.read(1, ORDERS, 1)).isEqualTo(body(1));
+  }
+
+  @Test
+  void closingEndsARepairAndKeepsTheData() {
+    cluster.appendAll(ORDERS, 1, 6_000);
+    int closing = damage(cluster.follower(), false);
+    cluster.nodes.isolate(closing);
+
+    Bytes body =
+        cluster.call(
+            closing,
+            (stream, done) -> {
+              stream.read(ORDERS, 1, done);
+              cluster.nodes.get(closing).loop().schedule(100, stream::close);
+            });
+    cluster.simulation.runFor(60_000);
+
+    assertThat(body).isNull();
+    assertThat(cluster.on(closing).dedupBytes()).isZero();
+    cluster.faults(closing).damagedBelow = 0;
+    cluster.nodes.heal();
+    cluster.nodes.restart(closing);
+    cluster.assertHoldsIntact(closing, ORDERS, 6_000);
+  }
+
+  @Test
+  void theScrubRepairsWhatNobodyReadsAndThenRests() {
+    cluster.appendAll(ORDERS, 1, 1_000);
+    int damaged = damage(cluster.follower(), false);
+
+    cluster.simulation.runFor(60_000);
+    assertThat(cluster.on(damaged).repairedBodies()).isEqualTo(1_000);
+    cluster.assertHoldsIntact(damaged, ORDERS, 1_000);
+
+    long reads = cluster.faults(damaged).reads;
+    cluster.simulation.runFor(200_000);
+    assertThat(cluster.faults(damaged).reads).isEqualTo(reads);
+  }
+
+  @Test
+  void aSnapshotBringsOnlyTheMissingBodiesAndDropsTheReleased() {
+    cluster.appendAll(ORDERS, 1, 1_000);
+    int away = leave(cluster.follower());
+    cluster.appendAll(ORDERS, 1_001, 3_000);
+    cluster.release(List.of(new Range(ORDERS, 1, 400), new Range(ORDERS, 1_001, 2_500)));
+
+    cluster.nodes.restart(away);
+
+    cluster.assertHoldsIntact(away, ORDERS, 1_100);
+    assertThat(cluster.faults(away).copies).isEqualTo(500);
+    assertThat(cluster.locations(away)).hasSize(1_100);
+  }
+
+  @Test
+  void anInterruptedSnapshotKeepsWhatItFetchedAndSkipsWhatIsReleasedMeanwhile() {
+    int away = leave(cluster.follower());
+    cluster.appendAll(ORDERS, 1, 2_000);
+    var faults = cluster.faults(away);
+    faults.backedUpAfterCopies = 500;
+    cluster.nodes.restart(away);
+    cluster.simulation.runUntil(() -> faults.copies >= 500);
+    cluster.simulation.runFor(1_000);
+    assertThat(cluster.locations(away)).hasSizeBetween(500, 700);
+
+    cluster.nodes.powerCut(away);
+    cluster.nodes.restart(away);
+    cluster.simulation.runFor(2_000);
+    cluster.release(ORDERS, 1_001, 2_000);
+    cluster.simulation.runFor(500);
+    faults.backedUpAfterCopies = Long.MAX_VALUE;
+
+    cluster.assertHoldsIntact(away, ORDERS, 1_000);
+    assertThat(faults.copies - faults.copiesByEvacuation).isEqualTo(1_000);
+  }
+
+  @Test
+  void aSnapshotFromADamagedDonorTakesItsBodiesFromTheThirdReplica() {
+    cluster.appendAll(ORDERS, 1, 1_000);
+    int wiped = cluster.follower();
+    cluster.nodes.followers(SimulatedStream.GROUP).forEach(cluster::catchUp);
+    damage(cluster.leader(), true);
+    cluster.nodes.wipe(wiped);
+    cluster.nodes.restart(wiped);
+
+    cluster.assertHoldsIntact(wiped, ORDERS, 1_000);
+  }
+
+  @Test
+  void bodiesLostEverywhereDoNotKeepAReplicaOut() {
+    int away = leave(cluster.follower());
+    cluster.appendAll(ORDERS, 1, 10);
+    for (int node : cluster.nodes.ids()) {
+      if (node != away) damage(node, false);
+    }
+    cluster.appendAll(8, 1, 1_000);
+
+    cluster.nodes.restart(away);
+
+    cluster.assertHoldsIntact(away, 8, 1_000);
+    assertThat(cluster.held(away, ORDERS)).hasSize(10);
+  }
+
+  @Test
+  void aFullReplicaDropsWhatTheSnapshotReleasedBeforeItFetchesMore() {
+    cluster.appendAll(ORDERS, 1, 500);
+    int away = leave(cluster.follower());
+    cluster.appendAll(ORDERS, 501, 1_500);
+    cluster.release(ORDERS, 1, 1_000);
+    cluster.faults(away).full = true;
+    cluster.faults(away).backedUpAfterCopies = 0;
+
+    cluster.nodes.restart(away);
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.locations(away)).isEmpty();
+    cluster.faults(away).backedUpAfterCopies = Long.MAX_VALUE;
+    cluster.assertHoldsIntact(away, ORDERS, 500);
+  }
+
+  @CanIgnoreReturnValue
+  private int damage(int node, boolean silent) {
+    cluster.catchUp(node);
+    cluster.faults(node).silent = silent;
+    cluster.nodes.get(node).storage().damageAll();
+    return node;
+  }
+
+  /** Stops the node once it has a checkpoint of all that is committed. */
+  private int leave(int node) {
+    cluster.catchUp(node);
+    assertThat(cluster.localRows(node, RowKind.PRUNING_OWED)).isEmpty();
+    cluster.nodes.crash(node);
+    return node;
+  }
+}
