@@ -23,6 +23,10 @@
       <artifactId>tideq-state</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.tidewell.tideq</groupId>
       <artifactId>tideq-simkit</artifactId>
       <scope>test</scope>

@@ -15,10 +15,6 @@
       <artifactId>tideq-raft</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.roaringbitmap</groupId>
-      <artifactId>RoaringBitmap</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.tidewell.tideq</groupId>
       <artifactId>tideq-simkit</artifactId>
       <scope>test</scope>

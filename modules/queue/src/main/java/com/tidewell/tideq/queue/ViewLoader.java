@@ -1,7 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import org.roaringbitmap.longlong.Roaring64Bitmap;
-
 /**
  * Builds a queue's view from the stores, reading only the records of unreleased messages.
  *
@@ -15,7 +13,7 @@ final class ViewLoader {
     var view = new QueueView(stores, subject, profile);
     long space = Spaces.messages(subject);
     view.onFloorRaised(stores.state().floor(space).key());
-    var retired = stores.state().retired(space);
+
     long done = 0;
     while (true) {
       var unreleased = stores.entryAfter(subject, done);
@@ -24,7 +22,8 @@ final class ViewLoader {
       if (releasedThrough > done) view.visible().removeFromTail(done + 1, releasedThrough);
       done =
           Math.min(
-              stores.recordAfter(subject, releasedThrough), next(retired, releasedThrough + 1));
+              stores.recordAfter(subject, releasedThrough),
+              stores.state().retiredAfter(space, releasedThrough));
       if (done == SequenceSet.NONE) break;
       var record = stores.record(subject, done);
       if (record == null) view.visible().remove(done);
@@ -49,11 +48,5 @@ final class ViewLoader {
           if (pending) view.onAppended(sequence, timeMillis, tag);
           return true;
         });
-  }
-
-  private static long next(Roaring64Bitmap keys, long from) {
-    if (keys.isEmpty()) return SequenceSet.NONE;
-    var later = keys.getLongIteratorFrom(from);
-    return later.hasNext() ? later.next() : SequenceSet.NONE;
   }
 }

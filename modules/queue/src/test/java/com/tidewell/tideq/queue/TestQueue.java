@@ -23,6 +23,7 @@ final class TestQueue {
   private final SimulatedShards shards;
   final Part part;
   long version;
+  Rules rules;
 
   /** The exact counts. */
   record Tally(long visible, long inFlight, long delayed) {
@@ -64,6 +65,7 @@ final class TestQueue {
   }
 
   void configure(Rules rules) {
+    this.rules = rules;
     version++;
     call(new Call.Configure(rules));
   }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /** The state store on a Raft group. */
 public final class ReplicatedStateStore implements StateStore {
@@ -90,11 +89,10 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
-  public Roaring64Bitmap retired(long space) {
-    var keys = new Roaring64Bitmap();
+  public long retiredAfter(long space, long afterKey) {
     var known = records().space(space);
-    if (known != null) known.retired.forEach((first, last) -> keys.addRange(first, last + 1));
-    return keys;
+    long key = known == null ? Runs.NONE : known.retired.ceiling(afterKey + 1);
+    return key == Runs.NONE ? Long.MAX_VALUE : key;
   }
 
   @Override

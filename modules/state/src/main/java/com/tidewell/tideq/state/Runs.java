@@ -13,11 +13,6 @@ import java.util.TreeMap;
 final class Runs implements Encodable {
   static final long NONE = -1;
 
-  @FunctionalInterface
-  interface Visitor {
-    void visit(long first, long last);
-  }
-
   /** The last number of each run, by its first. Runs neither touch nor overlap. */
   private final NavigableMap<Long, Long> runs = new TreeMap<>();
 
@@ -73,9 +68,5 @@ final class Runs implements Encodable {
   void removeThrough(long number) {
     remove(number);
     runs.headMap(number, true).clear();
-  }
-
-  void forEach(Visitor visitor) {
-    runs.forEach(visitor::visit);
   }
 }

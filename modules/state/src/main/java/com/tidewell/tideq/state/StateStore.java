@@ -4,7 +4,6 @@ import com.tidewell.tideq.raft.Replica;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /**
  * A replicated store of small records that change only by compare-and-swap. A key is a space and a
@@ -61,8 +60,8 @@ public interface StateStore {
   /** Whether the key has no record and can never get one. */
   boolean isRetired(long space, long key);
 
-  /** A copy of the retired keys above the floor. */
-  Roaring64Bitmap retired(long space);
+  /** The first retired key after that one and above the floor, or {@link Long#MAX_VALUE}. */
+  long retiredAfter(long space, long afterKey);
 
   /** Visits each space that has ever been written to. */
   void spaces(LongConsumer visitor);

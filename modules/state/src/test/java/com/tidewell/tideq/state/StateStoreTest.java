@@ -84,7 +84,8 @@ class StateStoreTest {
 
     assertThat(write(new Write.Create(SPACE, 5, VALUE, false))).isEqualTo(Refused.CLOSED);
     assertThat(create(4, false)).isGreaterThan(retiredAt);
-    assertThat(leader().retired(SPACE).toArray()).containsExactly(5);
+    assertThat(leader().retiredAfter(SPACE, 0)).isEqualTo(5);
+    assertThat(leader().retiredAfter(SPACE, 5)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test

@@ -1,0 +1,170 @@
+package com.tidewell.tideq.queue;
+
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static com.tidewell.tideq.queue.TestQueue.receipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.queue.MessageState.Leased;
+import com.tidewell.tideq.queue.TestQueue.Tally;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Each replica's view must come right whichever of its two stores was ahead, and whenever it was
+ * loaded. The two leaders are kept apart and their links delayed in turn, under mixed traffic.
+ */
+class ViewTest {
+  private static final int STATE = SimulatedShards.stateGroup(0);
+  private static final int STREAM = SimulatedShards.streamGroup(0);
+  private static final int LONG_SECONDS = 900;
+
+  private SimulatedShards shards;
+  private RandomGenerator random;
+  private boolean working;
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("tideq.seeds", 8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyReplicaAgreesWithAFullScanOfTheStores(long seed) {
+    shards = new SimulatedShards(seed);
+    random = shards.simulation.random();
+    var queues =
+        List.of(queue(false, false), queue(false, true), queue(true, false), queue(true, true));
+
+    working = true;
+    for (var queue : queues) {
+      for (int worker = 0; worker < 4; worker++) work(queue);
+    }
+    for (int round = 0; round < 10; round++) disturb();
+    working = false;
+    shards.nodes.heal();
+    shards.simulation.runFor(30_000);
+
+    for (int node : shards.nodes.ids()) {
+      shards.steer(STATE, node);
+      for (var queue : queues) assertAgreesWithStores(queue, node);
+    }
+    shards.simulation.runFor(LONG_SECONDS * 1000L);
+    shards.steer(STATE, 1 + random.nextInt(3));
+    for (var queue : queues) {
+      queue.configure(queue.rules.fifo() ? FIFO : STANDARD);
+      assertThat(queue.list()).hasSameSizeAs(queue.drain());
+    }
+    shards.simulation.runFor(400_000);
+    for (var queue : queues) {
+      assertThat(queue.heldBytes()).isZero();
+      assertThat(queue.recordKeys()).isEmpty();
+    }
+  }
+
+  private TestQueue queue(boolean fifo, boolean hasDeadLetters) {
+    var deadLetter =
+        hasDeadLetters
+            ? new Rules.DeadLetter(shards.queueOn(1, fifo ? FIFO : STANDARD).part, 1)
+            : null;
+    return shards.queue(new Rules(fifo, 345_600, 2_000_000, deadLetter));
+  }
+
+  private void disturb() {
+    var nodes = shards.nodes;
+    nodes.heal();
+    int stateLeader = 1 + random.nextInt(3);
+    int streamLeader = stateLeader % 3 + 1;
+    int follower = streamLeader % 3 + 1;
+    shards.steer(STATE, stateLeader);
+    shards.steer(STREAM, streamLeader);
+    int late = random.nextBoolean() ? stateLeader : streamLeader;
+    if (random.nextBoolean()) nodes.network().cut(late, follower);
+    else nodes.network().delay(late, follower, 300);
+    shards.simulation.runFor(random.nextInt(500, 3000));
+    if (random.nextInt(3) == 0) nodes.restart(random.nextBoolean() ? follower : stateLeader);
+    shards.simulation.runFor(random.nextInt(1000));
+  }
+
+  private void work(TestQueue queue) {
+    if (!working) return;
+    Consumer<Reply> next =
+        _ -> shards.simulation.afterMillis(random.nextInt(60), () -> work(queue));
+    int choice = random.nextInt(1000);
+    if (choice == 0) {
+      queue.start(new Call.Purge(queue.freshKey()), next);
+    } else if (choice < 450) {
+      queue.start(
+          new Call.Send(
+              IntStream.range(0, random.nextInt(1, 6)).mapToObj(_ -> message(queue)).toList()),
+          next);
+    } else {
+      int seconds = random.nextInt(100) == 0 ? LONG_SECONDS : 1;
+      queue.start(
+          queue.receiveCall(random.nextInt(1, 11), seconds, random.nextInt(100)),
+          reply -> {
+            var messages = reply instanceof Reply.Messages(var some) ? some : List.<Message>of();
+            queue.start(use(messages.stream().map(TestQueue::receipt).toList()), next);
+          });
+    }
+  }
+
+  private Call.Outgoing message(TestQueue queue) {
+    if (queue.rules.fifo())
+      return queue.outgoing("m", random.nextInt(40) == 0 ? 1 : 0, random.nextInt(1, 8));
+    return queue.outgoing(
+        "m", random.nextInt(50) == 0 ? LONG_SECONDS : Math.max(0, random.nextInt(-5, 3)), 0);
+  }
+
+  private Call<?> use(List<Receipt> receipts) {
+    var most = receipts.stream().filter(_ -> random.nextInt(10) > 0).toList();
+    if (random.nextInt(6) > 0) return new Call.Delete(most);
+    return new Call.ChangeVisibility(
+        most.stream().map(receipt -> new Call.Change(receipt, random.nextInt(3))).toList());
+  }
+
+  private void assertAgreesWithStores(TestQueue queue, int node) {
+    var local = shards.local(node, 0);
+    var stores = new Stores(local.loop(), local.stream(), local.state());
+    long subject = queue.part.subject();
+    var expected = new TreeMap<Long, Message.State>();
+    long floor = local.state().floor(Spaces.messages(subject)).key();
+    local.stream()
+        .scan(
+            subject,
+            floor,
+            (sequence, timeMillis, tag, _) -> {
+              var record = stores.record(subject, sequence);
+              if (record == null) {
+                boolean delayed =
+                    timeMillis + Tag.delaySeconds(tag) * 1000L > stores.streamMillis();
+                expected.put(sequence, delayed ? Message.State.DELAYED : Message.State.VISIBLE);
+              } else if (MessageState.of(record) instanceof Leased lease) {
+                boolean hidden = lease.untilMillis() > stores.stateMillis();
+                expected.put(sequence, hidden ? Message.State.IN_FLIGHT : Message.State.VISIBLE);
+              }
+              return true;
+            });
+
+    var listed = new TreeMap<Long, Message.State>();
+    queue.list().forEach(message -> listed.put(message.sequence(), message.state()));
+    assertThat(listed).isEqualTo(expected);
+    assertThat(queue.tally())
+        .isEqualTo(
+            new Tally(
+                Collections.frequency(expected.values(), Message.State.VISIBLE),
+                Collections.frequency(expected.values(), Message.State.IN_FLIGHT),
+                Collections.frequency(expected.values(), Message.State.DELAYED)));
+  }
+}
