@@ -1,0 +1,105 @@
+package com.tidewell.tideq.harness.load;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.harness.support.Wait;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The operator's view of the cluster. These calls are not part of the history. */
+public final class Admin {
+  private static final int READY_TIMEOUT_MILLIS = 2000;
+  private static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  /** The owner of some test queues. */
+  public record Tenant(String name, Credentials key) {}
+
+  private final Wire wire;
+  private final Credentials key;
+
+  Admin(Wire wire, Credentials key) {
+    this.wire = wire;
+    this.key = key;
+  }
+
+  public Tenant createTenant() {
+    return Wait.toGet("a new tenant", this::tryCreateTenant);
+  }
+
+  /** Each try has a new name, as a tenant whose answer was lost is of no use. */
+  private Optional<Tenant> tryCreateTenant() {
+    String name = "faults-" + UUID.randomUUID();
+    return call(wire.anyNode(), "CreateTenant", Map.of("name", name))
+        .map(j -> new Credentials(j.path("accessKey").asString(), j.path("secretKey").asString()))
+        .map(tenantKey -> new Tenant(name, tenantKey));
+  }
+
+  public int shardOf(TestQueue queue) {
+    var request = Map.of("tenant", queue.tenant().name(), "name", queue.name());
+    return Wait.toGet("the queue's shard", () -> call(wire.anyNode(), "QueueInfo", request))
+        .path("shards")
+        .path(0)
+        .asInt();
+  }
+
+  /** The status, once every group has a leader that is up. */
+  public Status status() {
+    return Wait.toGet("leaders", () -> statusFrom(wire.anyNode()).filter(Admin::isLed));
+  }
+
+  private static boolean isLed(Status status) {
+    var up = status.nodes().stream().filter(Status.Node::up).map(Status.Node::id).toList();
+    return status.groups().stream().allMatch(group -> up.contains(group.leader()));
+  }
+
+  /** Waits until every node serves, and sees every replica sound and current. */
+  public void awaitHealth() {
+    if (!Wait.atMost(Wait.PATIENCE, () -> ailments().isEmpty())) {
+      throw Wait.gaveUp("the cluster to recover: " + ailments());
+    }
+  }
+
+  private List<Object> ailments() {
+    for (int node : wire.nodes()) {
+      List<Object> found =
+          isReady(node)
+              ? statusFrom(node).map(Status::ailments).orElse(List.of("no status"))
+              : List.of("not ready");
+      if (!found.isEmpty()) {
+        return List.of("node " + node + " says", found);
+      }
+    }
+    return List.of();
+  }
+
+  private boolean isReady(int node) {
+    try {
+      var url = wire.endpoint(node).resolve("/health/ready").toURL();
+      var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(READY_TIMEOUT_MILLIS);
+      connection.setReadTimeout(READY_TIMEOUT_MILLIS);
+      int status = connection.getResponseCode();
+      connection.disconnect();
+      return status == 200;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private Optional<Status> statusFrom(int node) {
+    return call(node, "Status", Map.of()).map(json -> JSON.treeToValue(json, Status.class));
+  }
+
+  private Optional<JsonNode> call(int node, String action, Object request) {
+    return Wire.resultOf(action, wire.call(node, key, Actions.admin(action), request, null));
+  }
+}

@@ -1,0 +1,108 @@
+package com.tidewell.tideq.harness.load;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Invocation;
+import com.tidewell.tideq.client.Outcome.Answered;
+import com.tidewell.tideq.client.Outcome.NeverSent;
+import com.tidewell.tideq.harness.history.Call;
+import com.tidewell.tideq.harness.history.Outcome;
+import com.tidewell.tideq.harness.support.Report;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * Makes SQS calls, and says what each answer proves. An answer that fits no promise fails the run.
+ */
+final class Exchange {
+  private static final Set<String> RECEIPT_ACTIONS =
+      Set.of("DeleteMessage", "ChangeMessageVisibility");
+  private static final Set<String> RECEIPT_REFUSALS =
+      Set.of(
+          "ReceiptHandleIsInvalid",
+          "InvalidParameterValue",
+          "InvalidParameterValueException",
+          "MessageNotInflight",
+          "AWS.SimpleQueueService.MessageNotInflight");
+
+  /** The body is missing unless the call succeeded. A call that was not sent has no history. */
+  record Result(Call call, boolean sent, JsonNode body) {}
+
+  private final Wire wire;
+  private final Report report;
+
+  Exchange(Wire wire, Report report) {
+    this.wire = wire;
+    this.report = report;
+  }
+
+  Result call(
+      TestQueue queue,
+      int node,
+      String action,
+      Map<String, ?> members,
+      @Nullable Invocation invocation) {
+    Map<String, Object> request = new HashMap<>(members);
+    request.put("QueueUrl", queue.url());
+    long start = report.nowNanos();
+    var result = wire.call(node, queue.tenant().key(), Actions.sqs(action), request, invocation);
+    var call = new Call(queue.id(), node, start, report.nowNanos(), Outcome.UNKNOWN);
+    if (!(result instanceof Answered answer)) {
+      return new Result(call, !(result instanceof NeverSent), MissingNode.getInstance());
+    }
+    if (answer.isSuccess()) {
+      return new Result(call.with(Outcome.OK), true, answer.json());
+    }
+    // A 500 is retryable, but owns up to a bug.
+    boolean passing = answer.isRetryable() && answer.status() != 500;
+    Outcome outcome = passing ? Outcome.UNKNOWN : refusal(action, answer.errorCode(), answer);
+    return new Result(call.with(outcome), true, MissingNode.getInstance());
+  }
+
+  /** Makes a plain call for one entry and a batch call for more. Returns a result for each. */
+  List<Result> callForEach(
+      TestQueue queue,
+      int node,
+      String action,
+      List<Map<String, Object>> entries,
+      @Nullable Invocation invocation) {
+    if (entries.size() == 1) {
+      return List.of(call(queue, node, action, entries.getFirst(), invocation));
+    }
+    List<Map<String, Object>> numbered = new ArrayList<>();
+    for (Map<String, Object> entry : entries) {
+      Map<String, Object> withId = new HashMap<>(entry);
+      withId.put("Id", Integer.toString(numbered.size()));
+      numbered.add(withId);
+    }
+    Result batch = call(queue, node, action + "Batch", Map.of("Entries", numbered), invocation);
+    var unknown =
+        new Result(batch.call().with(Outcome.UNKNOWN), batch.sent(), MissingNode.getInstance());
+    List<Result> results = new ArrayList<>(Collections.nCopies(entries.size(), unknown));
+    for (JsonNode entry : batch.body().path("Successful")) {
+      results.set(entry.path("Id").asInt(), new Result(batch.call(), true, entry));
+    }
+    for (JsonNode entry : batch.body().path("Failed")) {
+      String code = entry.path("Code").asString();
+      if (entry.path("SenderFault").asBoolean() && !code.equals("RequestThrottled")) {
+        Call refused = batch.call().with(refusal(action, code, entry.path("Message")));
+        results.set(entry.path("Id").asInt(), new Result(refused, true, unknown.body()));
+      }
+    }
+    return List.copyOf(results);
+  }
+
+  private Outcome refusal(String action, String code, Object details) {
+    if (RECEIPT_ACTIONS.contains(action) && RECEIPT_REFUSALS.contains(code)) {
+      return Outcome.REFUSED;
+    }
+    report.fail("%s was answered with %s: %s".formatted(action, code, details));
+    return Outcome.UNKNOWN;
+  }
+}

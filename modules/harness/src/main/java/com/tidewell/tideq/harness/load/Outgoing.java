@@ -1,0 +1,64 @@
+package com.tidewell.tideq.harness.load;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/**
+ * A message to send. Its body begins with its key, by which the checker knows it again.
+ *
+ * @param hasDedupId without one, only attempts under the same invocation ID are the same message
+ */
+public record Outgoing(long key, int bodyChars, boolean hasDedupId, int delaySeconds) {
+  /** The key of a body that no client of ours wrote. */
+  private static final long STRANGER = -1;
+
+  private static final int FIFO_GROUPS = 8;
+  private static final int MOST_BODY_CHARS = 256 * 1024;
+  private static final String FILLER =
+      new SplittableRandom(0)
+          .ints(2 * MOST_BODY_CHARS, ' ', '~' + 1)
+          .mapToObj(Character::toString)
+          .collect(Collectors.joining());
+
+  public Outgoing delayed(int seconds) {
+    return new Outgoing(key, bodyChars, hasDedupId, seconds);
+  }
+
+  Outgoing withoutDedupId() {
+    return new Outgoing(key, bodyChars, false, delaySeconds);
+  }
+
+  int group() {
+    return (int) (key % FIFO_GROUPS);
+  }
+
+  String body() {
+    int offset = (int) (key * 7919 % MOST_BODY_CHARS);
+    return key + ":é\n" + FILLER.substring(offset, offset + bodyChars);
+  }
+
+  static long keyOf(String body) {
+    try {
+      return Long.parseLong(body, 0, Math.max(0, body.indexOf(':')), 10);
+    } catch (NumberFormatException _) {
+      return STRANGER;
+    }
+  }
+
+  Map<String, Object> toRequest(TestQueue queue) {
+    Map<String, Object> request = new LinkedHashMap<>();
+    request.put("MessageBody", body());
+    if (hasDedupId) {
+      request.put("MessageDeduplicationId", "key-" + key);
+    }
+    if (delaySeconds > 0) {
+      request.put("DelaySeconds", delaySeconds);
+    }
+    if (queue.declared().fifo()) {
+      request.put("MessageGroupId", "group-" + group());
+    }
+    return request;
+  }
+}

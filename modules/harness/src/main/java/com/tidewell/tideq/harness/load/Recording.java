@@ -1,0 +1,168 @@
+package com.tidewell.tideq.harness.load;
+
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.harness.history.Event;
+import com.tidewell.tideq.harness.history.HistoryWriter;
+import com.tidewell.tideq.harness.support.Report;
+import com.tidewell.tideq.harness.support.Wait;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A new tenant on a running cluster, its queues, the traffic on them, and the history of it all.
+ */
+public final class Recording implements Closeable {
+  private static final int WORKERS = 64;
+
+  private final Report report;
+  private final HistoryWriter history;
+  private final Wire wire;
+  private final Admin admin;
+  private final RecordedClient client;
+  private final Traffic traffic;
+  private final Jobs jobs;
+  private final Queues queues;
+
+  /** Waits for the cluster to be healthy. */
+  public Recording(ClusterFile cluster, Path historyFile, Report report) throws IOException {
+    this.report = report;
+    wire = new Wire(cluster);
+    admin = new Admin(wire, cluster.admin());
+    admin.awaitHealth();
+    history = new HistoryWriter(historyFile);
+    client = new RecordedClient(wire, history, report);
+    traffic = new Traffic(wire.nodes(), report);
+    jobs = new Jobs(client, wire, traffic);
+    queues = new Queues(wire, history, traffic, admin.createTenant());
+  }
+
+  public Admin admin() {
+    return admin;
+  }
+
+  public RecordedClient client() {
+    return client;
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  public Jobs jobs() {
+    return jobs;
+  }
+
+  public Queues queues() {
+    return queues;
+  }
+
+  public HistoryWriter history() {
+    return history;
+  }
+
+  public int anyNode() {
+    return wire.anyNode();
+  }
+
+  /** Creates queues of every kind, and starts every kind of call on them through every node. */
+  public void startMixedTraffic(int sendsPerSecond) {
+    List<TestQueue> purged = queues.create("purged-", 2);
+    TestQueue deadLetters = queues.create("dead-letters");
+    List<TestQueue> sentTo = new ArrayList<>(queues.create("plain-", 4));
+    sentTo.addAll(purged);
+    sentTo.add(queues.create("ordered.fifo"));
+    sentTo.add(queues.createWithDeadLetters("failing", deadLetters, 2));
+    startUnrulyTraffic(sendsPerSecond, sentTo);
+    traffic.start(5, List.of(deadLetters), jobs::consumeUnruly);
+    traffic.start(5, List.of(deadLetters), jobs::observe);
+    traffic.start(1, purged, client::purge);
+  }
+
+  /** Starts every kind of call but purges, through every node. */
+  public void startUnrulyTraffic(int sendsPerSecond, List<TestQueue> on) {
+    traffic.start(sendsPerSecond, on, jobs::produceUnruly);
+    traffic.start(sendsPerSecond * 1.5, on, jobs::consumeUnruly);
+    traffic.start(sendsPerSecond * 0.5, on, jobs::observe);
+  }
+
+  /** Sends so many messages in batches, a batch to each queue in turn. */
+  public void fill(List<TestQueue> into, long messages, int bodyChars) {
+    traffic.repeat(
+        Math.ceilDiv(messages, Jobs.BATCH),
+        WORKERS,
+        batch -> {
+          int count = (int) Math.min(Jobs.BATCH, messages - batch * Jobs.BATCH);
+          TestQueue queue = into.get((int) (batch % into.size()));
+          jobs.sendSurely(queue, anyNode(), jobs.newMessages(count, bodyChars));
+        });
+  }
+
+  /** States that since then the node (0 for all) has had no majority for these queues. */
+  public void hadNoMajority(List<TestQueue> which, int node, long sinceNanos) {
+    long now = report.nowNanos();
+    which.forEach(queue -> history.add(new Event.NoMajority(queue.id(), node, sinceNanos, now)));
+  }
+
+  /** States that since then the node (0 for all) has had no excuse for not serving these queues. */
+  public void wasHealthy(List<TestQueue> which, int node, long sinceNanos) {
+    long now = report.nowNanos();
+    which.forEach(queue -> history.add(new Event.Healthy(queue.id(), node, sinceNanos, now)));
+  }
+
+  /** Once the faults are over: waits for health, stops the traffic, and empties every queue. */
+  public void drain() {
+    admin.awaitHealth();
+    traffic.stop();
+    report.say("the cluster is healthy; draining");
+    long since = report.nowNanos();
+    List<TestQueue> all = queues.all();
+    // Sources first, because draining them can still move messages.
+    for (boolean sources : new boolean[] {true, false}) {
+      var now = all.stream().filter(q -> q.declared().hasDeadLetterQueue() == sources).toList();
+      traffic.repeat(now.size(), WORKERS, i -> drain(now.get((int) i), now.size()));
+    }
+    wasHealthy(all, 0, since);
+  }
+
+  private void drain(TestQueue queue, int amongQueues) {
+    long left = depth(queue);
+    client.list(queue, anyNode(), 1000, Integer.MAX_VALUE);
+    for (long progressNanos = report.nowNanos(); left > 0; ) {
+      int workers = Math.clamp(left / 100, 1, Math.max(4, WORKERS / amongQueues));
+      traffic.repeat(workers, workers, _ -> consumeAll(queue));
+      long before = left;
+      left = depth(queue);
+      if (left < before) {
+        progressNanos = report.nowNanos();
+      } else if (report.nowNanos() - progressNanos > Wait.PATIENCE.toNanos()) {
+        report.fail("queue %s counts %d messages that never come".formatted(queue.name(), left));
+        break;
+      }
+      Wait.millis(left == 0 ? 0 : 200);
+    }
+    wire.nodes().forEach(node -> client.count(queue, node));
+    history.add(new Event.Drained(queue.id()));
+  }
+
+  private void consumeAll(TestQueue queue) {
+    List<Held> held;
+    do {
+      held = jobs.consume(queue, anyNode(), Jobs.BATCH);
+    } while (!held.isEmpty());
+  }
+
+  public long depth(TestQueue queue) {
+    return Wait.toGet("a count", () -> client.count(queue, anyNode())).total();
+  }
+
+  @Override
+  public void close() throws IOException {
+    traffic.abandon();
+    report.say("calls that did not succeed: %s", wire.failures());
+    wire.close();
+    history.close();
+  }
+}

@@ -1,0 +1,40 @@
+package com.tidewell.tideq.harness.load;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The parts of the admin API's status that the harness reads. */
+public record Status(List<Node> nodes, Group catalog, List<Shard> shards) {
+  /** Under load a current replica is still this many entries behind, at times. */
+  private static final int CURRENT_LAG = 500;
+
+  public record Node(int id, boolean up) {}
+
+  public record Shard(int shard, Group stream, Group state) {}
+
+  public record Replica(int node, long lag, boolean suspect) {}
+
+  /** The leader is 0 if there is none. */
+  public record Group(int leader, long term, List<Replica> replicas) {
+    public List<Integer> members() {
+      return replicas.stream().map(Replica::node).toList();
+    }
+
+    boolean isWhole() {
+      return leader != 0 && replicas.stream().allMatch(r -> !r.suspect() && r.lag() <= CURRENT_LAG);
+    }
+  }
+
+  public List<Group> groups() {
+    var ofShards = shards.stream().flatMap(shard -> Stream.of(shard.stream(), shard.state()));
+    return Stream.concat(Stream.of(catalog), ofShards).toList();
+  }
+
+  /** What stands between the cluster and full health. */
+  List<Object> ailments() {
+    return Stream.<Object>concat(
+            nodes.stream().filter(node -> !node.up()),
+            groups().stream().filter(group -> !group.isWhole()))
+        .toList();
+  }
+}

@@ -1,0 +1,114 @@
+package com.tidewell.tideq.harness.load;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.Client;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Connection;
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Invocation;
+import com.tidewell.tideq.client.Outcome;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Blocking calls to chosen nodes, over as many connections as there are calls under way. */
+public final class Wire implements AutoCloseable {
+  /** A node answers within 10 s, if only to say that it cannot. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private static final int DIALS_AT_ONCE = 100;
+
+  private record Pool(URI endpoint, Deque<Connection> idle) {}
+
+  private final Client client =
+      new Client(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
+  private final Map<Integer, Pool> pools = new TreeMap<>();
+  private final Multiset<String> failures = ConcurrentHashMultiset.create();
+  private final List<Integer> nodes;
+
+  public Wire(ClusterFile cluster) {
+    for (ClusterFile.Node node : cluster.nodes()) {
+      pools.put(node.id(), new Pool(node.endpoint(), new ConcurrentLinkedDeque<>()));
+    }
+    nodes = List.copyOf(pools.keySet());
+  }
+
+  public List<Integer> nodes() {
+    return nodes;
+  }
+
+  public int anyNode() {
+    return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+  }
+
+  URI endpoint(int node) {
+    return requireNonNull(pools.get(node)).endpoint();
+  }
+
+  /** Opens connections ahead of their use. A connection dials at its first call. */
+  void connect(int node, int connections, Credentials key) {
+    Pool pool = requireNonNull(pools.get(node));
+    var hello = new Call(key, Actions.sqs("ListQueues"), "{}".getBytes(StandardCharsets.UTF_8));
+    while (pool.idle().size() < connections) {
+      List<Connection> some =
+          Stream.generate(() -> client.connection(pool.endpoint()))
+              .limit(Math.min(DIALS_AT_ONCE, connections - pool.idle().size()))
+              .toList();
+      some.stream().map(one -> one.call(hello)).toList().forEach(CompletableFuture::join);
+      pool.idle().addAll(some);
+    }
+  }
+
+  Outcome call(
+      int node, Credentials key, String target, Object request, @Nullable Invocation invocation) {
+    byte[] json = JsonMapper.shared().writeValueAsBytes(request);
+    Pool pool = requireNonNull(pools.get(node));
+    Connection idle = pool.idle().pollFirst();
+    Connection connection = idle == null ? client.connection(pool.endpoint()) : idle;
+    Outcome outcome = connection.call(new Call(key, target, json, TIMEOUT, invocation)).join();
+    pool.idle().addFirst(connection);
+    if (!(outcome instanceof Outcome.Answered answer && answer.isSuccess())) {
+      failures.add(outcome instanceof Outcome.Unknown(String why) ? why : outcome.label());
+    }
+    return outcome;
+  }
+
+  /** The answer to a call that must not be refused, or nothing if it is worth another try. */
+  static Optional<JsonNode> resultOf(String action, Outcome outcome) {
+    if (outcome.isRetryable()) {
+      return Optional.empty();
+    }
+    if (outcome instanceof Outcome.Answered answer && answer.isSuccess()) {
+      return Optional.of(answer.json());
+    }
+    throw new CallFailedException(action, outcome);
+  }
+
+  /** How often calls have ended in each way other than success. */
+  public String failures() {
+    return failures.toString();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

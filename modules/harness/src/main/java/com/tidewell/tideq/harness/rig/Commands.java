@@ -1,0 +1,26 @@
+package com.tidewell.tideq.harness.rig;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs other programs. */
+final class Commands {
+  private Commands() {}
+
+  static Path tideq() {
+    return Path.of(System.getProperty("tideq.root", "."), "bin", "tideq").toAbsolutePath();
+  }
+
+  /** Waits for the command, and throws with its output if it fails. */
+  static void run(Object... words) throws IOException {
+    List<String> command = Stream.of(words).map(Object::toString).toList();
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(String.join(" ", command) + " failed:\n" + output);
+    }
+  }
+}

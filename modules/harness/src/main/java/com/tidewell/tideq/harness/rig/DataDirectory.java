@@ -1,0 +1,122 @@
+package com.tidewell.tideq.harness.rig;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.tidewell.tideq.harness.support.Report;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What disks and operators do to a node's data. */
+public final class DataDirectory {
+  /** The parts of a data directory. */
+  public static final List<String> PARTS = List.of("log", "pages", "identity");
+
+  private final Path dir;
+  private final Path backup;
+  private final Report report;
+
+  DataDirectory(Path dir, Report report) {
+    this.dir = dir;
+    this.report = report;
+    backup = dir.resolveSibling("backup");
+  }
+
+  /** Safe while the node runs. */
+  public long sizeMb() {
+    while (true) {
+      try {
+        return filesIn(dir).stream().mapToLong(file -> file.toFile().length()).sum() >> 20;
+      } catch (IOException | UncheckedIOException e) {
+        if (!Files.isDirectory(dir)) {
+          throw new IllegalStateException(e);
+        }
+        // A file went away under the walk.
+      }
+    }
+  }
+
+  public void wipe() throws IOException {
+    report.say("wipe %s", dir);
+    MoreFiles.deleteDirectoryContents(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  public void backUp() throws IOException {
+    report.say("back up %s", dir);
+    Commands.run("cp", "-Rp", dir, backup);
+  }
+
+  /** Puts the backup in the directory's place, so every file is a copy. */
+  public void restoreCopy() throws IOException {
+    report.say("replace %s with its backup", dir);
+    MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.move(backup, dir);
+  }
+
+  /** Writes the backup over the same files, as a disk does that returns to a snapshot. */
+  public void rollBack() throws IOException {
+    report.say("roll %s back in place", dir);
+    for (Path file : filesIn(dir)) {
+      if (!Files.exists(backup.resolve(dir.relativize(file)))) {
+        Files.delete(file);
+      }
+    }
+    Commands.run("cp", "-Rp", backup + "/.", dir);
+    MoreFiles.deleteRecursively(backup, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** Flips a bit in each file of one of the {@link #PARTS}. */
+  public void flipBits(String part, RandomGenerator random) throws IOException {
+    damage(
+        part,
+        "flip a bit",
+        random,
+        (file, offset) -> {
+          file.seek(offset);
+          int original = file.read();
+          file.seek(offset);
+          file.write(original ^ (1 << random.nextInt(Byte.SIZE)));
+        });
+  }
+
+  /** Cuts short each file of one of the {@link #PARTS}. */
+  public void truncate(String part, RandomGenerator random) throws IOException {
+    damage(part, "truncate", random, RandomAccessFile::setLength);
+  }
+
+  private interface Damage {
+    void apply(RandomAccessFile file, long offset) throws IOException;
+  }
+
+  /** Aims at bytes that are not zero, as most of a preallocated file holds nothing yet. */
+  private void damage(String part, String what, RandomGenerator random, Damage damage)
+      throws IOException {
+    for (Path path : filesIn(dir.resolve(part))) {
+      byte[] bytes = Files.readAllBytes(path);
+      long used = offsetsInUse(bytes).count();
+      if (used > 0) {
+        int offset = offsetsInUse(bytes).skip(random.nextLong(used)).findFirst().orElseThrow();
+        report.say("%s at byte %d of %s", what, offset, path);
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+          damage.apply(file, offset);
+        }
+      }
+    }
+  }
+
+  private static IntStream offsetsInUse(byte[] bytes) {
+    return IntStream.range(0, bytes.length).filter(offset -> bytes[offset] != 0);
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package com.tidewell.tideq.harness.rig;
+
+import static java.util.Objects.requireNonNull;
+
+import com.tidewell.tideq.harness.support.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node. If its process ends without being killed, the run fails. */
+public final class NodeProcess {
+  private static final int LOG_LINES_SHOWN = 25;
+
+  private final int id;
+  private final Path dir;
+  private final Path log;
+  private final Shim shim;
+  private final Report report;
+  private volatile @Nullable Process process;
+
+  NodeProcess(int id, Path dir, Path shimLibrary, Report report) throws IOException {
+    this.id = id;
+    this.dir = dir;
+    this.report = report;
+    log = dir.resolveSibling("node" + id + ".log");
+    shim = new Shim(shimLibrary, dir.resolveSibling("node" + id + ".shim"));
+  }
+
+  public int id() {
+    return id;
+  }
+
+  /** Damage it only while the node is down. */
+  public DataDirectory data() {
+    return new DataDirectory(dir.resolve("data"), report);
+  }
+
+  /** Starts the node unless it is running, and does not wait for it to serve. */
+  public void start() throws IOException {
+    if (process != null) {
+      return;
+    }
+    report.say("start node %d", id);
+    var builder = new ProcessBuilder(Commands.tideq().toString(), "node", "--dir", dir.toString());
+    builder.environment().putAll(shim.environment());
+    builder
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    Process started = builder.start();
+    process = started;
+    Thread.startVirtualThread(() -> exited(started.onExit().join()));
+  }
+
+  private void exited(Process ended) {
+    if (ended.equals(process)) {
+      report.abort(
+          "node %d exited with status %d:\n%s".formatted(id, ended.exitValue(), logTail()));
+    }
+  }
+
+  private String logTail() {
+    try {
+      List<String> lines = Files.readAllLines(log);
+      int first = Math.max(0, lines.size() - LOG_LINES_SHOWN);
+      return String.join("\n", lines.subList(first, lines.size()));
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
+  public void kill() {
+    Process running = process;
+    if (running != null) {
+      report.say("kill node %d", id);
+      process = null;
+      running.destroyForcibly().onExit().join();
+    }
+  }
+
+  public void pause() throws IOException {
+    report.say("pause node %d", id);
+    signal("STOP");
+  }
+
+  public void resume() throws IOException {
+    report.say("resume node %d", id);
+    signal("CONT");
+  }
+
+  private void signal(String name) throws IOException {
+    Commands.run("sh", "-c", "kill -" + name + " " + requireNonNull(process).pid());
+  }
+
+  public void slowDisk(int millisPerSync) {
+    report.say("slow the disk of node %d by %d ms a sync", id, millisPerSync);
+    shim.delaySyncs(millisPerSync);
+  }
+
+  public void stallDisk() {
+    report.say("stall the disk of node %d", id);
+    shim.delaySyncs(Shim.STALLED);
+  }
+
+  public void mendDisk() {
+    shim.delaySyncs(0);
+  }
+
+  /** Beyond 15 minutes the node would rightly refuse the clients' signatures. */
+  public void offsetClock(int seconds) {
+    report.say("set the wall clock of node %d to %+d s", id, seconds);
+    shim.offsetClock(seconds);
+  }
+
+  /** The memory that the process occupies, from Linux's {@code /proc}. */
+  public long residentMb() throws IOException {
+    Path status = Path.of("/proc", Long.toString(requireNonNull(process).pid()), "status");
+    return Files.readAllLines(status).stream()
+        .filter(line -> line.startsWith("RssAnon:"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) / 1024)
+        .sum();
+  }
+}

@@ -1,0 +1,146 @@
+package com.tidewell.tideq.harness.scenario;
+
+import com.tidewell.tideq.harness.load.Recording;
+import com.tidewell.tideq.harness.rig.DataDirectory;
+import com.tidewell.tideq.harness.rig.LocalCluster;
+import com.tidewell.tideq.harness.rig.Network;
+import com.tidewell.tideq.harness.rig.NodeProcess;
+import com.tidewell.tideq.harness.support.Wait;
+import java.io.IOException;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Mixed traffic under a seeded series of faults. Half of them strike while the cluster is still
+ * recovering from the last. Data is damaged on one node at a time, as the fault model requires.
+ */
+final class RandomFaults {
+  /** Longer than a node holds a call, and than the pause after which it drops its calls. */
+  private static final int LONG_FAULT_SECONDS = 12;
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private interface Fault {
+    void strike(NodeProcess node) throws IOException;
+  }
+
+  private final Run run;
+  private final RandomGenerator random;
+  private final LocalCluster cluster;
+  private final Network network;
+  private final Recording recording;
+
+  private RandomFaults(Run run) throws IOException {
+    this.run = run;
+    random = run.random();
+    recording = run.start(run.spec(run.options().nodes(), run.size(4, 8)));
+    cluster = run.cluster();
+    network = cluster.network();
+  }
+
+  static void run(Run run) throws IOException {
+    new RandomFaults(run).play();
+  }
+
+  private void play() throws IOException {
+    List<Fault> faults =
+        List.of(
+            node -> lose(node, node::kill, node::start),
+            node -> lose(node, node::pause, node::resume),
+            node -> lose(node, node::stallDisk, node::mendDisk),
+            node -> cutOff(node, () -> network.isolate(node.id())),
+            node -> cutOff(node, () -> network.mute(node.id())),
+            node -> cutOff(node, () -> network.deafen(node.id())),
+            node -> hold(() -> network.separate(node.id(), cluster.after(node).id()), this::mend),
+            node -> hold(() -> network.delayInto(node.id(), random.nextInt(50, 800)), this::mend),
+            node -> hold(() -> node.slowDisk(random.nextInt(20, 500)), node::mendDisk),
+            node -> hold(() -> node.offsetClock(random.nextInt(-600, 600)), network::reset),
+            node ->
+                hold(
+                    () -> List.of(node, cluster.after(node)).forEach(NodeProcess::kill),
+                    cluster::startAll),
+            _ -> hold(cluster::killAll, cluster::startAll),
+            this::damage,
+            this::goBackInTime);
+    recording.startMixedTraffic(run.size(100, 1000));
+    long start = run.report().nowNanos();
+    while (run.report().secondsSince(start) < run.options().seconds()) {
+      Wait.millis(random.nextInt(2000));
+      NodeProcess node = cluster.node(random.nextInt(cluster.nodes().size()) + 1);
+      faults.get(random.nextInt(faults.size())).strike(node);
+      if (random.nextBoolean()) {
+        recording.admin().awaitHealth();
+      }
+    }
+  }
+
+  private void hold(Step begin, Step end) throws IOException {
+    begin.run();
+    Wait.millis(random.nextInt(200, 4000));
+    end.run();
+  }
+
+  /** Takes a node out, at times for long enough to demand that the others serve. */
+  private void lose(NodeProcess node, Step begin, Step end) throws IOException {
+    if (random.nextInt(4) > 0) {
+      hold(begin, end);
+      return;
+    }
+    recording.admin().awaitHealth();
+    begin.run();
+    run.othersServe(node, LONG_FAULT_SECONDS);
+    end.run();
+  }
+
+  private void cutOff(NodeProcess node, Step cut) throws IOException {
+    long[] since = new long[1];
+    lose(
+        node,
+        () -> {
+          cut.run();
+          since[0] = run.report().nowNanos();
+        },
+        () -> {
+          recording.hadNoMajority(recording.queues().all(), node.id(), since[0]);
+          mend();
+        });
+  }
+
+  private void mend() {
+    if (random.nextBoolean()) {
+      network.reset();
+    }
+    network.mend();
+  }
+
+  private void damage(NodeProcess node) throws IOException {
+    recording.admin().awaitHealth();
+    node.kill();
+    String part = DataDirectory.PARTS.get(random.nextInt(DataDirectory.PARTS.size()));
+    switch (random.nextInt(3)) {
+      case 0 -> node.data().wipe();
+      case 1 -> node.data().flipBits(part, random);
+      default -> node.data().truncate(part, random);
+    }
+    node.start();
+    recording.admin().awaitHealth();
+  }
+
+  private void goBackInTime(NodeProcess node) throws IOException {
+    recording.admin().awaitHealth();
+    node.kill();
+    node.data().backUp();
+    node.start();
+    recording.admin().awaitHealth();
+    hold(() -> {}, node::kill);
+    if (random.nextBoolean()) {
+      node.data().rollBack();
+    } else {
+      node.data().restoreCopy();
+    }
+    node.start();
+    recording.admin().awaitHealth();
+  }
+}

@@ -1,0 +1,70 @@
+package com.tidewell.tideq.harness.scenario;
+
+import com.tidewell.tideq.harness.check.Checker;
+import com.tidewell.tideq.harness.check.Verdict;
+import com.tidewell.tideq.harness.support.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Locale;
+
+/** Every scenario that runs on real processes. docs/guarantees.md describes them. */
+public enum Scenario {
+  RANDOM(RandomFaults::run),
+  STALE_READS(StaleReads::laggingFollowers),
+  RETRY_STORM(RetryStorm::run),
+  CLEANUP_RACE(CleanupRace::run),
+  OVERLOAD(Overload::run),
+  ROLLING_KILLS(Failovers::rollingKills),
+  LOST_MAJORITY(Failovers::lostMajority),
+  CLOCK_JUMPS(Leases::clockJumps),
+  DEDUP_AFTER_PURGE(Failovers::dedupAfterPurge),
+  ISOLATED_LEADER(Failovers::isolatedLeader),
+  RESTARTED_FOLLOWER(StaleReads::restartedFollower),
+  PAUSED_LEADER(StaleReads::pausedLeader),
+  CONTENDED_RECEIVE(Leases::contendedReceive),
+  EXPIRY_RACE(Leases::expiryRace),
+  DEEP_PURGE(Backlogs::deepPurge),
+  LISTING_CHURN(Backlogs::listingChurn),
+  DAMAGED_FILES(BadDisks::damagedFiles),
+  WIPED_VOTER(BadDisks::wipedVoter),
+  KILLS_DURING_CLEANUP(Backlogs::killsDuringCleanup),
+  STUCK_MESSAGES(Backlogs::stuckMessages),
+  FULL_DISK(BadDisks::fullDisk),
+  DELETE_HOLES(Backlogs::deleteHoles),
+  SMALL_HEAP(Backlogs::smallHeap);
+
+  interface Script {
+    void play(Run run) throws IOException;
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker") // each is a reference to a static method
+  private final Script script;
+
+  Scenario(Script script) {
+    this.script = script;
+  }
+
+  /** Plays the scenario and checks its history. Whatever goes wrong is in the report's failures. */
+  public void run(Options options, Report report) throws IOException {
+    report.say("%s, seed %d, in %s", this, options.seed(), options.dir());
+    try (var run = new Run(options, report)) {
+      try {
+        script.play(run);
+        run.healAndDrain();
+      } catch (IOException | RuntimeException e) {
+        report.fail(e);
+      }
+    }
+    Thread.interrupted(); // a second node may have aborted the run, and the check must not be
+    if (Files.exists(options.historyFile())) {
+      Verdict verdict = Checker.check(options.historyFile());
+      report.say("%s", verdict);
+      report.expect(verdict.passed(), "broke " + verdict.broken());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
