@@ -10,9 +10,16 @@ import java.util.function.LongSupplier;
  * @param shards fixed when the cluster is created
  * @param cpuMillis the CPU time that this process has used
  * @param memoryBytes what the process may use; held calls get a share of it
+ * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
  */
 public record NodeSpec(
-    int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes) {
+    int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes, long replaceAfterMillis) {
+  public static final long DEFAULT_REPLACE_AFTER_MILLIS = 600_000;
+
+  public NodeSpec(int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes) {
+    this(id, shards, founders, cpuMillis, memoryBytes, DEFAULT_REPLACE_AFTER_MILLIS);
+  }
+
   /** How many shards a node holds a replica of, on average, when the cluster is founded. */
   public int shardsPerNode() {
     return Math.min(shards, Math.ceilDiv(shards * Placement.REPLICAS, founders.size()));

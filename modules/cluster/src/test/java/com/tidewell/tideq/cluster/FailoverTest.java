@@ -1,0 +1,140 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.bodies;
+
+/** One shard on nodes 1 to 3, called from node 4, which holds no replica. */
+class FailoverTest {
+  private static final int GATEWAY = 4;
+
+  private final TestCluster cluster = new TestCluster(11, 4, 1);
+  private final Queue queue = cluster.create(GATEWAY, "jobs");
+  private final int leader = settledLeader();
+
+  private int settledLeader() {
+    cluster.simulation.runFor(5_000);
+    return cluster.leader(0);
+  }
+
+  private void awaitOtherLeader() {
+    cluster.simulation.runUntil(() -> cluster.leaders(Groups.state(0)).stream().anyMatch(id -> id != leader)
+        && cluster.leaders(Groups.stream(0)).stream().anyMatch(id -> id != leader));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "paused", "cut off"})
+  void heldSendAndParkedPollFollowTheElection(String fate) {
+    var poll = cluster.poll(GATEWAY, queue, 20_000);
+    cluster.simulation.runFor(4_000);
+    switch (fate) {
+      case "killed" -> cluster.kill(leader);
+      case "paused" -> cluster.process(leader).pause();
+      default -> cluster.network.isolate(leader);
+    }
+    int survivor = leader % 3 + 1;
+    var send = cluster.call(survivor, queue, cluster.sendOf("job"));
+    awaitOtherLeader();
+
+    cluster.simulation.runUntil(300, () -> send.isDone() && poll.isDone());
+
+    assertThat(bodies(poll.join())).containsExactly("job");
+  }
+
+  @Test
+  void pollThatMovedWaitsOnlyForWhatIsLeft() {
+    long start = cluster.simulation.nowMillis();
+    var poll = cluster.poll(GATEWAY, queue, 20_000);
+    cluster.simulation.runFor(12_000);
+    cluster.kill(leader);
+
+    assertThat(cluster.finish(poll).messages()).isEmpty();
+    assertThat(cluster.simulation.nowMillis() - start).isBetween(20_000L, 20_300L);
+  }
+
+  @Test
+  void cancelledPollClaimsNothing() {
+    var poll = cluster.poll(GATEWAY, queue, 20_000);
+    cluster.simulation.runFor(100);
+    poll.cancel(false);
+    cluster.simulation.runFor(100);
+
+    cluster.send(1, queue, "job");
+
+    assertThat(cluster.drain(2, queue)).containsExactly("job");
+  }
+
+  @Test
+  void pollOfAKilledGatewayClaimsNothing() {
+    var unused = cluster.poll(GATEWAY, queue, 20_000);
+    cluster.simulation.runFor(100);
+    cluster.kill(GATEWAY);
+    cluster.simulation.runFor(100);
+
+    cluster.send(1, queue, "job");
+
+    assertThat(cluster.drain(2, queue)).containsExactly("job");
+  }
+
+  @Test
+  void receiveWhoseAnswerWasLostGetsItsMessages() {
+    cluster.send(GATEWAY, queue, "job");
+    cluster.network.cut(leader, GATEWAY);
+    var poll = cluster.poll(GATEWAY, queue, 0);
+    cluster.simulation.runFor(500);
+    cluster.network.heal();
+
+    assertThat(bodies(cluster.finish(poll))).containsExactly("job");
+  }
+
+  @Test
+  void leaderOutOfReachIsCalledThroughAFollower() {
+    cluster.network.cut(leader, GATEWAY);
+    cluster.network.cut(GATEWAY, leader);
+
+    cluster.send(GATEWAY, queue, "job");
+
+    assertThat(cluster.drain(GATEWAY, queue)).containsExactly("job");
+  }
+
+  @Test
+  void attemptThatArrivesAfterItsDeadlineDoesNothing() {
+    cluster.send(GATEWAY, queue, "prompt");
+    for (int replica = 1; replica <= 3; replica++) cluster.network.delay(GATEWAY, replica, 16_000);
+
+    assertThat(cluster.refusal(cluster.call(GATEWAY, queue, cluster.sendOf("late")))).isEqualTo(Refusal.UNAVAILABLE);
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.drain(1, queue)).containsExactly("prompt");
+  }
+
+  @Test
+  void longPauseFailsHeldCalls() {
+    var poll = cluster.poll(GATEWAY, queue, 20_000);
+    cluster.process(GATEWAY).pause();
+    cluster.simulation.runFor(11_000);
+    cluster.process(GATEWAY).resume();
+
+    cluster.simulation.runUntil(100, poll::isDone);
+
+    assertThat(cluster.refusal(poll)).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
+  void callsBeyondTheBudgetAreRefusedAtOnce() {
+    cluster.kill(1, 2);
+    var body = "x".repeat(100_000);
+    var sends = IntStream.range(0, 40).mapToObj(_ -> cluster.call(GATEWAY, queue, cluster.sendOf(body))).toList();
+
+    assertThat(cluster.refusal(sends.getLast())).isEqualTo(Refusal.OVERLOADED);
+    assertThat(sends.getFirst()).isNotDone();
+  }
+
+  @Test
+  void everySendGetsThroughOnceInFoulWeather() {
+    cluster.network.setWeather(SimNetwork.Weather.FOUL);
+    var sent = IntStream.range(0, 200).mapToObj(i -> "job " + i).toList();
+    sent.forEach(body -> cluster.send(GATEWAY, queue, body));
+    cluster.network.setWeather(SimNetwork.Weather.FAIR);
+
+    assertThat(cluster.drain(GATEWAY, queue)).containsExactlyInAnyOrderElementsOf(sent);
+  }
+}

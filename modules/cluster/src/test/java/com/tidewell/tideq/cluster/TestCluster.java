@@ -1,0 +1,206 @@
+package com.tidewell.tideq.cluster;
+
+/** Whole nodes of two loops each, on simulated disks and a simulated network. */
+final class TestCluster {
+  static final long ACCOUNT = 7;
+  static final long REPLACE_AFTER_MILLIS = 30_000;
+  static final QueueSettings SETTINGS = settings(30);
+
+  private static final class Machine {
+    final SimDisk disk;
+    SimProcess process;
+    Node node;
+
+    Machine(SimDisk disk) {
+      this.disk = disk;
+    }
+  }
+
+  final Simulation simulation;
+  final SimNetwork network;
+  private final int shards;
+  private final List<Founder> founders;
+  private final Map<Integer, Machine> machines = new TreeMap<>();
+
+  TestCluster(long seed, int nodes, int shards) {
+    this(seed, shards, IntStream.rangeClosed(1, nodes).mapToObj(id -> founder(id, "")).toList());
+  }
+
+  TestCluster(long seed, int shards, List<Founder> founders) {
+    this.shards = shards;
+    this.founders = founders;
+    simulation = new Simulation(seed);
+    network = new SimNetwork(simulation);
+    founders.forEach(founder -> boot(founder.id(), true));
+    awaitReady();
+  }
+
+  static Founder founder(int id, String zone) {
+    return new Founder(id, "peer" + id, "http://node" + id, zone, "");
+  }
+
+  static QueueSettings settings(int visibilitySeconds) {
+    return new QueueSettings(new Rules(false, 345_600, 120_000, null), visibilitySeconds, 0, 0, 1 << 20, new TreeMap<>(), new TreeMap<>());
+  }
+
+  Node node(int id) {
+    return machines.get(id).node;
+  }
+
+  SimProcess process(int id) {
+    return machines.get(id).process;
+  }
+
+  List<Integer> running() {
+    return machines.keySet().stream().filter(id -> process(id).isRunning()).toList();
+  }
+
+  void awaitReady() {
+    simulation.runUntil(() -> running().stream().allMatch(id -> node(id) != null && node(id).backend(0).admin().isReady()));
+  }
+
+  void kill(int... ids) {
+    for (int id : ids) process(id).kill();
+  }
+
+  void cutPower(int id) {
+    machines.get(id).disk.cutPower();
+  }
+
+  void wipe(int id) {
+    kill(id);
+    machines.get(id).disk.wipe();
+  }
+
+  /** A node that has never run starts with an empty disk. */
+  void start(int... ids) {
+    for (int id : ids) boot(id, false);
+    simulation.runUntil(() -> Arrays.stream(ids).allMatch(id -> node(id) != null));
+  }
+
+  private void boot(int id, boolean format) {
+    var machine = machines.computeIfAbsent(id, _ -> new Machine(new SimDisk(simulation)));
+    if (machine.process != null) machine.process.kill();
+    var process = new SimProcess(simulation);
+    machine.process = process;
+    machine.node = null;
+    var disk = machine.disk.mount(process);
+    if (format) NodeStorage.format(disk);
+    var storage = NodeStorage.open(disk, StorageSettings.tiny());
+    var loops = List.of(process.newLoop(), process.newLoop());
+    loops.getFirst().execute(() -> {
+      var raft = new RaftNode(id, storage, loops.getFirst(), RaftSettings.defaults());
+      var host = network.join(id, process, raft.greeter());
+      var spec = new NodeSpec(id, shards, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS);
+      machine.node = Node.start(spec, storage, raft, loops.stream().map(loop -> new Lane(loop, host.peers(loop))).toList());
+    });
+  }
+
+  /** Begins a call on the node's second loop, so that it has to cross to the home loop. */
+  <T> CompletableFuture<T> begin(int id, Function<Backend, CompletableFuture<T>> call) {
+    var backend = node(id).backend(1);
+    return simulation.await(started -> backend.loop().execute(() -> started.accept(call.apply(backend))));
+  }
+
+  @CanIgnoreReturnValue
+  <T> T finish(CompletableFuture<T> future) {
+    simulation.runUntil(future::isDone);
+    return future.join();
+  }
+
+  @CanIgnoreReturnValue
+  <T> T on(int id, Function<Backend, CompletableFuture<T>> call) {
+    return finish(begin(id, call));
+  }
+
+  <T> Refusal refusal(int id, Function<Backend, CompletableFuture<T>> call) {
+    return refusal(begin(id, call));
+  }
+
+  Refusal refusal(CompletableFuture<?> future) {
+    simulation.runUntil(future::isDone);
+    return ((RefusedException) future.exceptionNow()).refusal();
+  }
+
+  @CanIgnoreReturnValue
+  Queue create(int id, String name) {
+    return on(id, backend -> backend.directory().create(ACCOUNT, name, SETTINGS));
+  }
+
+  /** One queue on each shard, in the shards' order. */
+  List<Queue> queueOnEachShard(int id) {
+    var byShard = new TreeMap<Integer, Queue>();
+    for (int i = 0; byShard.size() < shards; i++) {
+      var queue = create(id, "queue-" + i);
+      byShard.putIfAbsent(shardOf(queue), queue);
+    }
+    return List.copyOf(byShard.values());
+  }
+
+  Queue lookUp(int id, String name) {
+    return on(id, backend -> backend.directory().queue(ACCOUNT, name));
+  }
+
+  <R extends Reply> CompletableFuture<R> call(int id, Queue queue, Call<R> call) {
+    return begin(id, backend -> backend.queues().call(queue, queue.parts().getFirst(), call));
+  }
+
+  Call.Send sendOf(String body) {
+    var key = new DedupKey(simulation.random().nextLong(), simulation.random().nextLong(), 0);
+    return new Call.Send(List.of(new Call.Outgoing(key, 0, 0, Bytes.utf8(body))));
+  }
+
+  @CanIgnoreReturnValue
+  long send(int id, Queue queue, String body) {
+    return finish(call(id, queue, sendOf(body))).sequences().getFirst();
+  }
+
+  CompletableFuture<Reply.Messages> poll(int id, Queue queue, int waitMillis) {
+    return call(id, queue, new Call.Receive(10, 600, waitMillis, simulation.random().nextLong() | 1, false));
+  }
+
+  /** Receives until the queue gives no more. */
+  List<String> drain(int id, Queue queue) {
+    var all = new ArrayList<String>();
+    while (all.addAll(bodies(finish(poll(id, queue, 0))))) {}
+    return all;
+  }
+
+  static List<String> bodies(Reply.Messages reply) {
+    return reply.messages().stream().map(message -> message.payload().asUtf8()).toList();
+  }
+
+  static int shardOf(Queue queue) {
+    return queue.parts().getFirst().shard();
+  }
+
+  ClusterStatus status(int id) {
+    return on(id, backend -> backend.admin().status());
+  }
+
+  /** The running nodes that hold a replica of the shard, or of the catalog. */
+  List<Integer> hosts(int shard) {
+    return running().stream().filter(id -> node(id).replicas().containsKey(Groups.state(shard))).toList();
+  }
+
+  int leader(int shard) {
+    simulation.runUntil(() -> !leaders(Groups.state(shard)).isEmpty());
+    return leaders(Groups.state(shard)).getFirst();
+  }
+
+  List<Integer> leaders(int group) {
+    return running().stream().filter(id -> {
+      var replica = node(id).replicas().get(group);
+      return replica != null && replica.isLeader();
+    }).toList();
+  }
+
+  /** Looks now and then, for conditions that are too costly to test after every event. */
+  void eventually(long limitMillis, BooleanSupplier condition) {
+    long deadline = simulation.nowMillis() + limitMillis;
+    while (!condition.getAsBoolean()) {
+      assertThat(simulation.nowMillis()).as("seed %d: time taken", simulation.seed()).isLessThan(deadline);
+      simulation.runFor(100);
+    }
+  }
+}
