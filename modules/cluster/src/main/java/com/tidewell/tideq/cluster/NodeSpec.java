@@ -13,10 +13,16 @@ import java.util.function.LongSupplier;
  * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
  */
 public record NodeSpec(
-    int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes, long replaceAfterMillis) {
+    int id,
+    int shards,
+    List<Founder> founders,
+    LongSupplier cpuMillis,
+    long memoryBytes,
+    long replaceAfterMillis) {
   public static final long DEFAULT_REPLACE_AFTER_MILLIS = 600_000;
 
-  public NodeSpec(int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes) {
+  public NodeSpec(
+      int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes) {
     this(id, shards, founders, cpuMillis, memoryBytes, DEFAULT_REPLACE_AFTER_MILLIS);
   }
 

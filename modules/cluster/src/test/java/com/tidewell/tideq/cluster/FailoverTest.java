@@ -1,6 +1,16 @@
 package com.tidewell.tideq.cluster;
 
 import static com.tidewell.tideq.cluster.TestCluster.bodies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.SimNetwork;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard on nodes 1 to 3, called from node 4, which holds no replica. */
 class FailoverTest {
@@ -16,8 +26,9 @@ class FailoverTest {
   }
 
   private void awaitOtherLeader() {
-    cluster.simulation.runUntil(() -> cluster.leaders(Groups.state(0)).stream().anyMatch(id -> id != leader)
-        && cluster.leaders(Groups.stream(0)).stream().anyMatch(id -> id != leader));
+    cluster.simulation.runUntil(() ->
+        cluster.leaders(Groups.state(0)).stream().anyMatch(id -> id != leader)
+            && cluster.leaders(Groups.stream(0)).stream().anyMatch(id -> id != leader));
   }
 
   @ParameterizedTest
@@ -64,7 +75,7 @@ class FailoverTest {
 
   @Test
   void pollOfAKilledGatewayClaimsNothing() {
-    var unused = cluster.poll(GATEWAY, queue, 20_000);
+    var _ = cluster.poll(GATEWAY, queue, 20_000);
     cluster.simulation.runFor(100);
     cluster.kill(GATEWAY);
     cluster.simulation.runFor(100);
@@ -100,7 +111,8 @@ class FailoverTest {
     cluster.send(GATEWAY, queue, "prompt");
     for (int replica = 1; replica <= 3; replica++) cluster.network.delay(GATEWAY, replica, 16_000);
 
-    assertThat(cluster.refusal(cluster.call(GATEWAY, queue, cluster.sendOf("late")))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(cluster.call(GATEWAY, queue, cluster.sendOf("late"))))
+        .isEqualTo(Refusal.UNAVAILABLE);
     cluster.simulation.runFor(20_000);
 
     assertThat(cluster.drain(1, queue)).containsExactly("prompt");
@@ -122,7 +134,10 @@ class FailoverTest {
   void callsBeyondTheBudgetAreRefusedAtOnce() {
     cluster.kill(1, 2);
     var body = "x".repeat(100_000);
-    var sends = IntStream.range(0, 40).mapToObj(_ -> cluster.call(GATEWAY, queue, cluster.sendOf(body))).toList();
+    var sends =
+        IntStream.range(0, 40)
+            .mapToObj(_ -> cluster.call(GATEWAY, queue, cluster.sendOf(body)))
+            .toList();
 
     assertThat(cluster.refusal(sends.getLast())).isEqualTo(Refusal.OVERLOADED);
     assertThat(sends.getFirst()).isNotDone();

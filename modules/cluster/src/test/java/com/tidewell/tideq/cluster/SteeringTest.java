@@ -1,12 +1,20 @@
 package com.tidewell.tideq.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.raft.Replica;
+import org.junit.jupiter.api.Test;
+
 class SteeringTest {
   private final TestCluster cluster = new TestCluster(21, 3, 6);
 
   private boolean leadsAreTogetherAndEven() {
     var shards = cluster.status(1).shards();
     return shards.stream().allMatch(shard -> shard.stream().leader() == shard.state().leader())
-        && cluster.running().stream().allMatch(id -> shards.stream().filter(shard -> shard.state().leader() == id).count() == 2);
+        && cluster.running().stream()
+            .allMatch(
+                id -> shards.stream().filter(shard -> shard.state().leader() == id).count() == 2);
   }
 
   @Test
@@ -40,8 +48,11 @@ class SteeringTest {
 
     var status = cluster.status(1);
 
-    assertThat(status.nodes()).extracting(ClusterStatus.NodeStatus::up).containsExactly(true, true, false);
+    assertThat(status.nodes())
+        .extracting(ClusterStatus.NodeStatus::up)
+        .containsExactly(true, true, false);
     assertThat(status.catalog().leader()).isIn(1, 2);
-    assertThat(status.shards()).allSatisfy(shard -> assertThat(shard.state().replicas()).hasSize(3));
+    assertThat(status.shards())
+        .allSatisfy(shard -> assertThat(shard.state().replicas()).hasSize(3));
   }
 }

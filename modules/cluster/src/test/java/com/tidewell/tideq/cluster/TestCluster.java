@@ -1,5 +1,38 @@
 package com.tidewell.tideq.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.raft.RaftNode;
+import com.tidewell.tideq.raft.RaftSettings;
+import com.tidewell.tideq.simkit.SimDisk;
+import com.tidewell.tideq.simkit.SimNetwork;
+import com.tidewell.tideq.simkit.SimProcess;
+import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.StorageSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
 /** Whole nodes of two loops each, on simulated disks and a simulated network. */
 final class TestCluster {
   static final long ACCOUNT = 7;
@@ -40,7 +73,14 @@ final class TestCluster {
   }
 
   static QueueSettings settings(int visibilitySeconds) {
-    return new QueueSettings(new Rules(false, 345_600, 120_000, null), visibilitySeconds, 0, 0, 1 << 20, new TreeMap<>(), new TreeMap<>());
+    return new QueueSettings(
+        new Rules(false, 345_600, 120_000, null),
+        visibilitySeconds,
+        0,
+        0,
+        1 << 20,
+        new TreeMap<>(),
+        new TreeMap<>());
   }
 
   Node node(int id) {
@@ -56,7 +96,9 @@ final class TestCluster {
   }
 
   void awaitReady() {
-    simulation.runUntil(() -> running().stream().allMatch(id -> node(id) != null && node(id).backend(0).admin().isReady()));
+    simulation.runUntil(() ->
+        running().stream()
+            .allMatch(id -> node(id) != null && node(id).backend(0).admin().isReady()));
   }
 
   void kill(int... ids) {
@@ -88,18 +130,26 @@ final class TestCluster {
     if (format) NodeStorage.format(disk);
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
     var loops = List.of(process.newLoop(), process.newLoop());
-    loops.getFirst().execute(() -> {
-      var raft = new RaftNode(id, storage, loops.getFirst(), RaftSettings.defaults());
-      var host = network.join(id, process, raft.greeter());
-      var spec = new NodeSpec(id, shards, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS);
-      machine.node = Node.start(spec, storage, raft, loops.stream().map(loop -> new Lane(loop, host.peers(loop))).toList());
-    });
+    loops
+        .getFirst()
+        .execute(() -> {
+          var raft = new RaftNode(id, storage, loops.getFirst(), RaftSettings.defaults());
+          var host = network.join(id, process, raft.greeter());
+          var spec = new NodeSpec(id, shards, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS);
+          machine.node =
+              Node.start(
+                  spec,
+                  storage,
+                  raft,
+                  loops.stream().map(loop -> new Lane(loop, host.peers(loop))).toList());
+        });
   }
 
   /** Begins a call on the node's second loop, so that it has to cross to the home loop. */
   <T> CompletableFuture<T> begin(int id, Function<Backend, CompletableFuture<T>> call) {
     var backend = node(id).backend(1);
-    return simulation.await(started -> backend.loop().execute(() -> started.accept(call.apply(backend))));
+    return simulation.await(
+        started -> backend.loop().execute(() -> started.accept(call.apply(backend))));
   }
 
   @CanIgnoreReturnValue
@@ -156,7 +206,10 @@ final class TestCluster {
   }
 
   CompletableFuture<Reply.Messages> poll(int id, Queue queue, int waitMillis) {
-    return call(id, queue, new Call.Receive(10, 600, waitMillis, simulation.random().nextLong() | 1, false));
+    return call(
+        id,
+        queue,
+        new Call.Receive(10, 600, waitMillis, simulation.random().nextLong() | 1, false));
   }
 
   /** Receives until the queue gives no more. */
@@ -180,7 +233,9 @@ final class TestCluster {
 
   /** The running nodes that hold a replica of the shard, or of the catalog. */
   List<Integer> hosts(int shard) {
-    return running().stream().filter(id -> node(id).replicas().containsKey(Groups.state(shard))).toList();
+    return running().stream()
+        .filter(id -> node(id).replicas().containsKey(Groups.state(shard)))
+        .toList();
   }
 
   int leader(int shard) {
@@ -189,17 +244,21 @@ final class TestCluster {
   }
 
   List<Integer> leaders(int group) {
-    return running().stream().filter(id -> {
-      var replica = node(id).replicas().get(group);
-      return replica != null && replica.isLeader();
-    }).toList();
+    return running().stream()
+        .filter(id -> {
+          var replica = node(id).replicas().get(group);
+          return replica != null && replica.isLeader();
+        })
+        .toList();
   }
 
   /** Looks now and then, for conditions that are too costly to test after every event. */
   void eventually(long limitMillis, BooleanSupplier condition) {
     long deadline = simulation.nowMillis() + limitMillis;
     while (!condition.getAsBoolean()) {
-      assertThat(simulation.nowMillis()).as("seed %d: time taken", simulation.seed()).isLessThan(deadline);
+      assertThat(simulation.nowMillis())
+          .as("seed %d: time taken", simulation.seed())
+          .isLessThan(deadline);
       simulation.runFor(100);
     }
   }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
 
@@ -18,20 +17,17 @@ final class Deadlines {
 
   private Deadlines() {}
 
-  static ShardTime of(ShardTime lastSeen, long ageMillis, int waitMillis) {
-    long left = LIFE_MILLIS + waitMillis - ageMillis;
+  /** The engine adds the time that a receive may wait. */
+  static ShardTime of(ShardTime lastSeen, long ageMillis) {
+    long left = LIFE_MILLIS - ageMillis;
     return new ShardTime(lastSeen.streamMillis() + left, lastSeen.stateMillis() + left);
   }
 
   /** False if it has passed, or was counted from the clock of a deposed leader that ran ahead. */
   static boolean isPlausible(Request request, ShardTime now) {
-    long most = LIFE_MILLIS + SLACK_MILLIS + waitMillis(request.call());
+
     long stream = request.deadline().streamMillis() - now.streamMillis();
     long state = request.deadline().stateMillis() - now.stateMillis();
-    return Math.min(stream, state) >= 0 && Math.max(stream, state) <= most;
-  }
-
-  static int waitMillis(Call<?> call) {
-    return call instanceof Call.Receive receive ? receive.waitMillis() : 0;
+    return Math.min(stream, state) >= 0 && Math.max(stream, state) <= LIFE_MILLIS + SLACK_MILLIS;
   }
 }

@@ -18,6 +18,7 @@ final class Held {
   final long startMillis;
   final long giveUpMillis;
   final int bytes;
+  private final int fullWaitMillis;
 
   int attempts;
 
@@ -44,13 +45,14 @@ final class Held {
     this.call = call;
     this.done = done;
     startMillis = nowMillis;
-    giveUpMillis = nowMillis + patienceMillis + Deadlines.waitMillis(call);
+    fullWaitMillis = call instanceof Call.Receive receive ? receive.waitMillis() : 0;
+    giveUpMillis = nowMillis + patienceMillis + fullWaitMillis;
     bytes = OVERHEAD_BYTES + payloadBytes(call);
   }
 
   /** Whether a long silence is to be expected. */
   boolean parks() {
-    return Deadlines.waitMillis(call) > 0;
+    return fullWaitMillis > 0;
   }
 
   boolean hasPayload() {
@@ -58,7 +60,7 @@ final class Held {
   }
 
   int waitLeftMillis(long nowMillis) {
-    return (int) Math.max(0, startMillis + Deadlines.waitMillis(call) - nowMillis);
+    return (int) Math.max(0, startMillis + fullWaitMillis - nowMillis);
   }
 
   /** A receive waits only for what is left, and asks for whatever an earlier attempt claimed. */
@@ -76,8 +78,8 @@ final class Held {
               attempts > 0 || receive.replay());
     }
     attempts++;
-    long ageMillis = Math.max(0, nowMillis - startMillis - Deadlines.waitMillis(call));
-    return new Request(subject, version, Deadlines.of(lastSeen, ageMillis, waitMillis), attempt);
+    long ageMillis = Math.max(0, nowMillis - startMillis - fullWaitMillis);
+    return new Request(subject, version, Deadlines.of(lastSeen, ageMillis), attempt);
   }
 
   private static int payloadBytes(Call<?> call) {
