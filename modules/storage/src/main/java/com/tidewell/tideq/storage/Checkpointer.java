@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes checkpoints, one at a time. The order of the steps is what makes a crash safe:
@@ -21,6 +23,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * </ol>
  */
 final class Checkpointer {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
+  /** By then, every group should long have been attached. */
+  private static final int HELD_ROUNDS_BEFORE_WARNING = 20;
+
   private final StorageSettings settings;
   private final Loop worker;
   private final SyncWaits syncWaits;
@@ -39,6 +46,7 @@ final class Checkpointer {
   private List<Runnable> waiters = new ArrayList<>();
   private boolean running;
   private long lastStartMillis;
+  private int heldRounds;
 
   /** A group may apply records after its cut without telling us, so activity ends with one more. */
   private boolean oneMoreOwed = true;
@@ -144,6 +152,9 @@ final class Checkpointer {
 
     private void write() {
       boolean held = census.othersAwaitReplay() || cuts.stream().anyMatch(GroupCut::awaitsReplay);
+      if (held && ++heldRounds == HELD_ROUNDS_BEFORE_WARNING) {
+        LOG.warn("No log can be freed: a stored group has been neither replayed nor dropped");
+      }
       long logStart = held ? head.logStart() : syncedAtStart;
       var batch = new ArrayList<PageChange>();
       cuts.forEach(cut -> cut.addTo(batch));

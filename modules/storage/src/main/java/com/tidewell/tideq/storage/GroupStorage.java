@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One group's share of the node's log and checkpoints. It belongs to the group's loop, on which all
- * callbacks run.
+ * callbacks run, never from within the call that was given them.
  *
  * <p>A record stays on disk while it is newer than the group's last durable checkpoint, or that
  * checkpoint {@linkplain #retain retains} it. {@link #keepFrom} asks for more while there is room.
@@ -27,10 +27,16 @@ public interface GroupStorage {
   /** Table numbers from 0 to 15 are Raft's, and those from 16 to 255 the state machine's. */
   Pages pages(int table);
 
-  /** Visits, in order, the records that were appended after the checkpoint that the pages show. */
+  /**
+   * Visits, in order, the records that were appended after the checkpoint that the pages show. Call
+   * it once: until every stored group has been replayed or dropped, no newer log is freed.
+   */
   void replay(RecordVisitor visitor);
 
-  /** Never blocks and never refuses. Writers of bulk data look at {@link #isBackedUp} first. */
+  /**
+   * Takes up to 32 MiB, and never blocks or refuses. Writers of bulk data look at {@link
+   * #isBackedUp} first.
+   */
   Location append(Bytes head, Bytes body);
 
   /** Runs the task once all that this group has appended so far is synced. Tasks keep order. */

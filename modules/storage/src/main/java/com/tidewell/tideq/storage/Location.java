@@ -1,7 +1,8 @@
 package com.tidewell.tideq.storage;
 
 /**
- * Where a record lies in this node's log. Addresses only rise, and mean nothing on another node.
+ * Where a record lies in this node's log. Addresses only rise, with gaps, and mean nothing on
+ * another node.
  *
  * @param length the bytes that the record takes in the log
  */

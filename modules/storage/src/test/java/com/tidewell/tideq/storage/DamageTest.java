@@ -101,6 +101,24 @@ class DamageTest {
   }
 
   @Test
+  void whatARecycledFileHeldBeforeIsNotTakenForALostWrite() {
+    var old = retained("old");
+    node.start();
+    var lost = retained("new");
+    var disk = node.mount();
+    try (var from = disk.openToRead(TestNode.file(old));
+        var to = disk.openToWrite(TestNode.file(lost), false)) {
+      int offset = Addresses.offset(lost.address());
+      to.write(offset, from.read(offset, lost.length()).asBuffer());
+    }
+
+    node.start();
+
+    assertThat(node.replay(1)).containsExactly("old");
+    assertThat(node.read(1, lost)).isNull();
+  }
+
+  @Test
   void damagedIdentityCostsNoData() {
     node.commit(1, "a");
     node.disk.flipBit(Identity.NAME, 10);

@@ -48,13 +48,13 @@ class LogTest {
   @Test
   void recordLargerThanASegmentAndTheCacheSurvives() {
     node.commit(1, "before");
-    var large = node.commit(1, "large", 1 << 20);
+    var large = node.commit(1, "large", 100_000);
     node.commit(1, "after");
 
     node.cutPowerAndStart();
 
     assertThat(node.replay(1)).containsExactly("before", "large", "after");
-    assertThat(node.read(1, large).body()).isEqualTo(TestNode.body("large", 1 << 20));
+    assertThat(node.read(1, large).body()).isEqualTo(TestNode.body("large", 100_000));
   }
 
   @Test

@@ -1,12 +1,14 @@
 package com.tidewell.tideq.storage.local;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -19,10 +21,12 @@ final class DirectoryLock implements AutoCloseable {
 
   private final Path file;
   private final FileChannel channel;
+  private final boolean knowsBirthTimes;
 
-  private DirectoryLock(Path file, FileChannel channel) {
+  private DirectoryLock(Path file, FileChannel channel, boolean knowsBirthTimes) {
     this.file = file;
     this.channel = channel;
+    this.knowsBirthTimes = knowsBirthTimes;
   }
 
   static DirectoryLock take(Path directory) throws IOException {
@@ -30,26 +34,39 @@ final class DirectoryLock implements AutoCloseable {
     if (!HELD.add(file)) throw inUse(directory);
     DirectoryLock lock = null;
     try {
-      var channel = FileChannel.open(file, CREATE, READ, WRITE);
+      boolean knowsBirthTimes = probeBirthTimes(file);
+      var channel = FileChannel.open(file, WRITE);
       if (channel.tryLock() == null) {
         channel.close();
         throw inUse(directory);
       }
-      lock = new DirectoryLock(file, channel);
+      lock = new DirectoryLock(file, channel, knowsBirthTimes);
       return lock;
     } finally {
       if (lock == null) HELD.remove(file);
     }
   }
 
-  Path file() {
-    return file;
+  /** Whether the file system keeps them. If not, the JDK gives the time of the last change. */
+  boolean knowsBirthTimes() {
+    return knowsBirthTimes;
+  }
+
+  static FileTime birthTime(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).creationTime();
   }
 
   @Override
   public void close() {
     Io.run(file, channel::close);
     HELD.remove(file);
+  }
+
+  /** This opens and closes the file, so it must come before the lock is taken. */
+  private static boolean probeBirthTimes(Path file) throws IOException {
+    FileChannel.open(file, CREATE, WRITE).close();
+    var changed = FileTime.fromMillis(1000);
+    return !birthTime(Files.setLastModifiedTime(file, changed)).equals(changed);
   }
 
   private static IllegalStateException inUse(Path directory) {

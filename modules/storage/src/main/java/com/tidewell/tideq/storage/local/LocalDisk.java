@@ -19,8 +19,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,7 +38,6 @@ public final class LocalDisk implements Disk {
   private final FileStore store;
   private final DirectoryLock lock;
   private final Workers workers;
-  private final boolean knowsBirthTimes;
   private final Arena memory = Arena.ofShared();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean direct;
@@ -56,10 +53,6 @@ public final class LocalDisk implements Disk {
     this.direct = settings.directWrites() && settings.blockBytes() % store.getBlockSize() == 0;
     this.lock = DirectoryLock.take(root);
     this.workers = new Workers(onFailure);
-    // Where a file system keeps no birth time, the JDK gives the time of the last change instead.
-    var changed = FileTime.fromMillis(1000);
-    this.knowsBirthTimes =
-        !birthTime(Files.setLastModifiedTime(lock.file(), changed)).equals(changed);
   }
 
   /**
@@ -157,7 +150,8 @@ public final class LocalDisk implements Disk {
     return Io.get(
         path,
         () ->
-            Files.getAttribute(path, "unix:ino") + (knowsBirthTimes ? " " + birthTime(path) : ""));
+            Files.getAttribute(path, "unix:ino")
+                + (lock.knowsBirthTimes() ? " " + DirectoryLock.birthTime(path) : ""));
   }
 
   @Override
@@ -216,10 +210,6 @@ public final class LocalDisk implements Disk {
   private static OpenOption directOption() throws ReflectiveOperationException {
     return (OpenOption)
         Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-  }
-
-  private static FileTime birthTime(Path path) throws IOException {
-    return Files.readAttributes(path, BasicFileAttributes.class).creationTime();
   }
 
   private static void move(Path from, Path to) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.disk.CorruptPagesException;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Location;
@@ -45,25 +47,35 @@ class LocalDiskTest {
     try (var node = new RealNode(data(), settings)) {
       assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
       assertWhole(node);
-      var read = new ArrayList<LogRecord>();
-      node.await(
-          1,
-          (group, done) ->
-              group.read(
-                  kept,
-                  record -> {
-                    read.add(record);
-                    done.run();
-                  }));
-      assertThat(read).containsExactly(new LogRecord(KEY, KEY));
+      assertThat(read(node, kept)).isEqualTo(new LogRecord(KEY, KEY));
+    }
+  }
+
+  /** The directory was written by the first build of this format. It is never to be regenerated. */
+  @Test
+  void directoryOfFormatOneOpensWhole() throws IOException {
+    copy(Path.of("src/test/resources/format-1"), data());
+
+    try (var node = new RealNode(data(), SETTINGS)) {
+      assertThat(node.storage.condition()).isEqualTo(Condition.COPIED);
+      assertThat(node.storage.groups()).containsExactly(1);
+      assertThat(replay(node)).containsExactly("tail");
+      var saved = new ArrayList<Bytes>();
+      node.run(1, group -> saved.add(group.pages(16).get(Bytes.utf8("location"))));
+      var in = new Decoder(saved.getFirst());
+      var retained = new Location(in.number(), in.smallNumber());
+      assertThat(read(node, retained).body().asUtf8()).isEqualTo("a body");
+      assertThat(node.storage.stats().liveBytes()).isEqualTo(retained.length());
     }
   }
 
   @Test
-  void secondOpenOfADirectoryIsRefused() {
+  void directoryIsRefusedToThisAndOtherProcessesUntilItIsClosed() throws IOException {
     try (var _ = new RealNode(data(), SETTINGS)) {
       assertThatThrownBy(() -> new RealNode(data(), SETTINGS)).hasMessageContaining("in use");
+      assertThat(SecondProcess.tryToOpen(data())).contains("in use");
     }
+    assertThat(SecondProcess.tryToOpen(data())).contains("opened");
   }
 
   @Test
@@ -98,6 +110,23 @@ class LocalDiskTest {
       }
     }
     assertThat(conditions).contains(Condition.DAMAGED, Condition.COPIED);
+  }
+
+  @Test
+  void pageDamageMetWhileRunningIsRememberedThoughItDoesNotShowAgain() throws IOException {
+    fill(SETTINGS);
+    var table =
+        files(data()).stream().filter(f -> f.toString().endsWith(".sst")).toList().getLast();
+    byte[] content = Files.readAllBytes(table);
+    try (var node = new RealNode(data(), SETTINGS)) {
+      // The large page before this key keeps it out of the blocks that opening has cached.
+      Files.write(table, new byte[content.length]);
+      assertThatThrownBy(() -> node.run(1, group -> group.pages(16).get(KEY)))
+          .hasCauseInstanceOf(CorruptPagesException.class);
+    }
+    Files.write(table, content);
+
+    assertThat(condition(data())).isEqualTo(Condition.DAMAGED);
   }
 
   @Test
@@ -188,6 +217,7 @@ class LocalDiskTest {
       node.run(1, group -> kept.add(group.append(KEY, KEY)));
       node.run(1, group -> group.retain(kept.getFirst()));
       node.run(1, group -> group.pages(16).put(KEY, KEY));
+      node.run(1, group -> group.pages(15).put(KEY, Bytes.wrap(new byte[10_000])));
       node.await(1, GroupStorage::checkpoint);
       node.run(1, group -> group.append(Bytes.utf8("tail"), Bytes.EMPTY));
       node.await(1, GroupStorage::whenSynced);
@@ -195,10 +225,21 @@ class LocalDiskTest {
     return kept.getFirst();
   }
 
-  private static void assertWhole(RealNode node) {
+  private static LogRecord read(RealNode node, Location location) {
+    var record = new CompletableFuture<LogRecord>();
+    node.run(1, group -> group.read(location, record::complete));
+    node.join(record);
+    return record.join();
+  }
+
+  private static List<String> replay(RealNode node) {
     var heads = new ArrayList<String>();
     node.run(1, group -> group.replay((_, record) -> heads.add(record.head().asUtf8())));
-    assertThat(heads).containsExactly("tail");
+    return heads;
+  }
+
+  private static void assertWhole(RealNode node) {
+    assertThat(replay(node)).containsExactly("tail");
     node.run(1, group -> assertThat(group.pages(16).get(KEY)).isEqualTo(KEY));
   }
 

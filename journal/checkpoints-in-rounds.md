@@ -1,0 +1,54 @@
+# Checkpoints in rounds
+
+## The problem
+
+Restart must not read the backlog, and the log cannot be freed until what it told is saved elsewhere.
+In our trial of RocksDB, a row per step cost 12 to 81 µs of CPU a message. So groups keep hot state in
+memory and write pages now and then, and those pages must agree with the log after any crash.
+
+## What we built
+
+A round cuts every group in turn, each on its own loop. It waits until the log is synced past the
+cuts, writes them as one RocksDB batch, and flushes. Until then a group reads its changes from two
+sorted maps on top of the database: the open one and the one being written.
+
+The alternatives below were reasoned about, not built.
+
+- **A checkpoint per group, each at its own time.** That needs a flush per group, or bookkeeping of
+  which flush covered which. With rounds, the place where recovery starts is simply the synced
+  address at the start of the round, and an idle group holds nothing back.
+- **Writing pages straight into RocksDB.** It flushes when it likes, and could then hold the effect
+  of a record that a power cut takes from the log.
+
+## Cases that shaped it
+
+- **RocksDB takes a truncated manifest for a crash,** and opens at an older state without a word. The
+  log would replay most of the difference, but not a change made to pages alone. So each checkpoint
+  ends with a synced note in the log, and pages older than a note are damage.
+- **Drop, then a new replica, then a crash** would replay the new replica's records onto the old
+  one's pages. A drop is therefore a note in the log too.
+- **A stored group that nobody has replayed** holds the start of the log where it is. That is safe,
+  but fills the disk, so it is logged.
+- **A save that always writes** must not count as a change, or an idle node would never rest. But a
+  group can apply a record after its cut and touch nothing, so activity ends with one extra round.
+
+## How we know
+
+`CrashTest` crashes a small store at every disk step, by kill and by power cut. It also passed 20,000
+seeds of ten crashes each, with stalls. It found no bug in the first version, so we planted ten.
+
+| Planted bug | Caught by |
+|---|---|
+| Acknowledge without the sync | `CrashTest`, `DamageTest` |
+| No directory sync for a new segment | `CrashTest`, `LogTest` and others |
+| No flush of the pages | `CrashTest`, `PagesPropertyTest` and others |
+| Pages written before the log is synced | `CrashTest` (seeds only), `ReclaimTest` |
+| Segments freed before the flush | `CrashTest` alone |
+| Recovery starts at the round's end, not its start | `CrashTest` alone (seeds only) |
+| Recovery does not sync what it read | `CrashTest` alone |
+| Unsynced memory is reused | `CrashTest`, `LogTest`, `ReclaimTest` |
+| No search for later batches | `DamageTest`, `RecoveryFuzzTest` |
+| A record's checksum ignores its address | **Nothing.** `DamageTest` now has a case that catches it. |
+
+The last one lived because simulated records rarely line up with those of a recycled file. Real ones
+of a fixed size would.

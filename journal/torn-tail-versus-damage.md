@@ -1,0 +1,54 @@
+# Torn tail versus damage
+
+## The problem
+
+After a power cut, the last write may be in any state, and nobody was promised it. After a bit flip,
+an acknowledged write is gone, and the replica must not vote as if it remembered. Both look like a
+bad checksum. To call every one damage would close a cluster after a common power cut. To call none
+loses data, as Jepsen showed for NATS (nats-server #7549).
+
+## The rule
+
+Only one batch is ever unsynced, and each header says where the previous batch ended. A bad batch is
+damage if anything shows that it was synced: a later header, the checkpoint, or a file shorter than
+its first header says. Otherwise it is a torn tail.
+
+That leaves the very last batch, and a last segment that was deleted whole. There storage reports
+the lower synced address, and a peer that saw a higher one makes the node suspect. Within seconds of
+the last write a checkpoint covers it, and the only batch in doubt is that checkpoint's own note.
+
+## Choices
+
+These were reasoned about; only the chosen side was built.
+
+- **Never write over a torn tail.** Each run starts a new segment, whose first header names the end
+  that recovery found. To reuse the old file we would have to erase its rest first, or a leftover
+  sector could join a later batch at the same address.
+- **The same link bridges damage.** Recovery replays up to the bad batch, and the new segment links
+  to that point. The newest link wins. Nothing is truncated or moved, so there is no repair step for
+  a second crash to interrupt, and records past the hole that a checkpoint retains can still be read.
+- **No replay past a hole.** A missing record might be the one that truncated a Raft log.
+- **Checksums include the address and a random log ID.** Recycled files are full of valid old
+  records, and a message body can hold anything, a well-formed header too.
+- **Recovery syncs what it read.** After a plain kill the last batch may be in the page cache alone.
+  A node that answered from it and then lost power would have forgotten a promise.
+- **Lost pages take the log with them** into `damaged/`. Bodies without their index are of no use to
+  the node, but we delete nothing because metadata is missing. The cost is that an operator must
+  free that room, and a node over half full cannot rebuild until then.
+- **A copy is told by the inode number and birth time** of `identity`. The number alone is not
+  enough, since a file system reuses it. The device number is left out, since it can change at boot.
+
+## How we know
+
+`RecoveryFuzzTest` flips, zeroes, overwrites, transplants, truncates and deletes. It demands that
+replay is a prefix of what was written, that no read is wrong, that any loss lowers the synced
+address, and that the node works afterwards. Jazzer ran 142,795 inputs in two minutes and found
+nothing. Those harms do not repair checksums, so forged headers are not covered. `LocalDiskTest`
+harms each of RocksDB's files, and demands `DAMAGED` or intact data.
+
+## A bug that the tests missed
+
+The directory lock did not hold. To learn whether the file system keeps birth times, we set the time
+of the lock file after locking it. The JDK opens and closes a file to do that, and any close releases
+a POSIX lock. The test passed because it tried twice within one process. A trial with two processes
+got as far as RocksDB's own lock. The probe now comes first, and the test starts a real process.
