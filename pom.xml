@@ -28,6 +28,7 @@
     <module>modules/simulator</module>
     <module>modules/harness</module>
     <module>modules/acceptance</module>
+    <module>benchmarks/peers</module>
   </modules>
 
   <properties>

@@ -33,13 +33,20 @@ public final class BenchCommand implements Callable<Integer> {
   static final int UNFINISHED = 3;
 
   @ParentCommand private @Nullable ClusterSource parent;
-  @Spec private @Nullable CommandSpec spec;
+  private @Nullable CommandSpec spec;
   @Mixin private final Options options = new Options();
 
   @Option(
       names = "--json",
       description = "Print the result as JSON. Progress goes to stderr either way.")
   private boolean json;
+
+  /** The last of a repeated option wins, so that a script's defaults can be overridden. */
+  @Spec
+  void attach(CommandSpec command) {
+    command.parser().overwrittenOptionsAllowed(true);
+    spec = command;
+  }
 
   @Override
   public Integer call() throws IOException {

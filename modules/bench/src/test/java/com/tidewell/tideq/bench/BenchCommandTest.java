@@ -189,7 +189,7 @@ class BenchCommandTest {
 
   @ParameterizedTest
   @CsvSource({
-    "--batch 11,2,--batch must be from 1 to 10",
+    "--batch 1 --batch 11,2,--batch must be from 1 to 10",
     "--part 3/2,2,1/N to N/N",
     "--duration soon,2,such as 500ms",
     "--mode drain,3,nothing to drain",
