@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
 
@@ -17,9 +18,8 @@ final class Deadlines {
 
   private Deadlines() {}
 
-  /** The engine adds the time that a receive may wait. */
-  static ShardTime of(ShardTime lastSeen, long ageMillis) {
-    long left = LIFE_MILLIS - ageMillis;
+  static ShardTime of(ShardTime lastSeen, long ageMillis, Call<?> call) {
+    long left = LIFE_MILLIS + waitMillis(call) - ageMillis;
     return new ShardTime(lastSeen.streamMillis() + left, lastSeen.stateMillis() + left);
   }
 
@@ -28,6 +28,11 @@ final class Deadlines {
 
     long stream = request.deadline().streamMillis() - now.streamMillis();
     long state = request.deadline().stateMillis() - now.stateMillis();
-    return Math.min(stream, state) >= 0 && Math.max(stream, state) <= LIFE_MILLIS + SLACK_MILLIS;
+    return Math.min(stream, state) >= 0
+        && Math.max(stream, state) <= LIFE_MILLIS + SLACK_MILLIS + waitMillis(request.call());
+  }
+
+  static int waitMillis(Call<?> call) {
+    return call instanceof Call.Receive receive ? receive.waitMillis() : 0;
   }
 }

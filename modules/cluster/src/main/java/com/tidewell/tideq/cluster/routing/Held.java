@@ -45,7 +45,7 @@ final class Held {
     this.call = call;
     this.done = done;
     startMillis = nowMillis;
-    fullWaitMillis = call instanceof Call.Receive receive ? receive.waitMillis() : 0;
+    fullWaitMillis = Deadlines.waitMillis(call);
     giveUpMillis = nowMillis + patienceMillis + fullWaitMillis;
     bytes = OVERHEAD_BYTES + payloadBytes(call);
   }
@@ -79,7 +79,7 @@ final class Held {
     }
     attempts++;
     long ageMillis = Math.max(0, nowMillis - startMillis - fullWaitMillis);
-    return new Request(subject, version, Deadlines.of(lastSeen, ageMillis), attempt);
+    return new Request(subject, version, Deadlines.of(lastSeen, ageMillis, attempt), attempt);
   }
 
   private static int payloadBytes(Call<?> call) {
