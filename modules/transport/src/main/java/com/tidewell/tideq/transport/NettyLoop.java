@@ -2,6 +2,7 @@ package com.tidewell.tideq.transport;
 
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -80,13 +81,17 @@ public final class NettyLoop implements Loop {
     }
   }
 
-  /** Registers the channel here, and then runs the task on this loop. */
+  /**
+   * Registers the channel here, and runs the task on this loop before anything is read. The
+   * listener goes on first: added later from another thread, it could run after the first read,
+   * whose bytes would then reach no handler.
+   */
   void adopt(Channel channel, Runnable task) {
-    events()
-        .register(channel)
-        .addListener(done -> {
-          if (done.isSuccess()) guard(task);
-        });
+    var registered = new DefaultChannelPromise(channel, events);
+    registered.addListener(done -> {
+      if (done.isSuccess()) guard(task);
+    });
+    var _ = events().register(registered);
   }
 
   EventLoop events() {
