@@ -106,7 +106,8 @@ final class Election {
         request.lastTerm() != log.lastTerm()
             ? Long.compare(request.lastTerm(), log.lastTerm())
             : Long.compare(request.lastIndex(), log.lastIndex());
-    if (comparison < 0 || core.suspicion.trust() == Trust.LOST) return;
+    // One that has lost data has no say. Its answer only shows that it has joined the election.
+    if (comparison < 0 && core.suspicion.trust() != Trust.LOST) return;
     var vote = new Vote(core.term(), request.nonce(), core.suspicion.trust());
     if (request.preliminary()) {
       if (hasLiveLeader()) return;
@@ -139,7 +140,9 @@ final class Election {
   private boolean hasWon() {
     var membership = log.membership();
     if (!votes.containsKey(group.self)) return false;
-    if (votes.keySet().containsAll(membership.voters())) return true;
+    if (votes.keySet().containsAll(membership.voters())) {
+      return membership.hasMajority(node -> votes.get(node) != Trust.LOST);
+    }
     return !core.suspicion.isSuspect()
         && membership.hasMajority(node -> votes.get(node) == Trust.TRUSTED);
   }

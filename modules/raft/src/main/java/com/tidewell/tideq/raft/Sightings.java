@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** How far this node has seen each peer's log synced. Safe for any thread. */
 final class Sightings {
   /** A peer's new run may speak before it has been told of its old one, which must survive that. */
-  private static final int BOOTS_PER_PEER = 3;
+  private static final int BOOTS_PER_PEER = 4;
 
   private static final long SAVE_MILLIS = 1_000;
 

@@ -13,6 +13,9 @@ final class Suspicion {
   private Doubts doubts;
   private long incarnation;
 
+  /** What it was before a clearing that is not yet synced. */
+  private Trust untilSynced = Trust.TRUSTED;
+
   Suspicion(Core<?> core) {
     this.core = core;
     group = core.group;
@@ -25,12 +28,15 @@ final class Suspicion {
     var current = group.node.witness().doubts();
     if (current.equals(doubts)) return;
     doubts = current;
+    if (!isSuspect()) return;
     incarnation = Group.randomId(group.loop);
     core.withdraw();
   }
 
   Trust trust() {
-    return isOfEarlierEra() ? Trust.LOST : doubts.trustOf(core.promises.state().cleared());
+    if (isOfEarlierEra()) return Trust.LOST;
+    var trust = doubts.trustOf(core.promises.state().cleared());
+    return trust == Trust.TRUSTED ? untilSynced : trust;
   }
 
   boolean isSuspect() {
@@ -47,17 +53,18 @@ final class Suspicion {
   }
 
   void onVouch(int leader, Vouch vouch) {
-    if (vouch.incarnation() == incarnation && core.following.syncedIndex() >= vouch.index()) {
-      clear(leader);
-    }
+    if (vouch.incarnation() != incarnation || core.following.syncedIndex() < vouch.index()) return;
+    if (untilSynced != Trust.TRUSTED) return;
+    // Were it to look sound now, a power cut could make it suspect again just as a peer is
+    // replaced.
+    untilSynced = trust();
+    clear(leader);
+    group.whenSynced(() -> untilSynced = Trust.TRUSTED);
   }
 
-  /**
-   * It need not wait for the sync: a crash that loses the record only brings the suspicion back.
-   */
   void clear(int leader) {
-    if (doubts.equals(core.promises.state().cleared())) return;
+    if (doubts.trustOf(core.promises.state().cleared()) == Trust.TRUSTED) return;
     LOG.info("Node {} is trusted in group {}", group.self, group.id);
-    core.promises.clear(doubts, leader);
+    core.promises.clear(doubts.withSoundFrom(group.node.witness().boot()), leader);
   }
 }

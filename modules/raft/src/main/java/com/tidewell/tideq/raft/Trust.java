@@ -7,7 +7,7 @@ enum Trust {
   TRUSTED,
   /** Intact, but possibly old. It votes only in an election that every voter joins. */
   COPIED,
-  /** It has forgotten something, or never knew. */
+  /** It has forgotten something, or never knew. It may join an election, but has no vote. */
   LOST;
 
   private static final Trust[] ALL = values();

@@ -39,9 +39,6 @@ final class Witness implements Greeter {
 
   private volatile Doubts doubts;
 
-  /** One suspicion covers all that earlier runs promised, however many peers speak up. */
-  private boolean lossKnown;
-
   private int unsyncedDoubts;
 
   Witness(Storage storage, Loop loop) {
@@ -52,14 +49,19 @@ final class Witness implements Greeter {
     sightings = new Sightings(notebook, loop);
     var savedDoubts = notebook.read(DOUBTS);
     doubts = savedDoubts == null ? Doubts.NONE : Doubts.decode(savedDoubts);
-    boot = Group.randomId(loop);
-    history = new BootHistory(notebook.read(HISTORY), recoveredAddress, boot);
+    history =
+        new BootHistory(notebook.read(HISTORY), recoveredAddress, loop.wallMillis(), loop.random());
+    history.rankAtLeast(doubts.soundFrom());
+    boot = history.boot();
     var condition = storage.condition();
     if (condition != Storage.Condition.SOUND) {
       LOG.warn(
           "The data directory is {}: its replicas are suspect until peers vouch for them",
           condition);
-      doubt(condition != Storage.Condition.COPIED);
+      raise(
+          condition == Storage.Condition.COPIED
+              ? doubts.afterCopy()
+              : doubts.afterLoss(Group.randomId(loop)));
       notebook.whenSynced(() -> storage.acknowledgeCondition(() -> {}));
     }
     bootRecordAddress = notebook.write(HISTORY, history).address();
@@ -67,6 +69,10 @@ final class Witness implements Greeter {
 
   Doubts doubts() {
     return doubts;
+  }
+
+  long boot() {
+    return boot;
   }
 
   /** Called by a group before it tells a peer of something that it has synced. */
@@ -106,23 +112,17 @@ final class Witness implements Greeter {
   }
 
   private void check(int peer, Sighting sighting) {
-    if (history.contains(sighting)) return;
-    if (!lossKnown) {
-      LOG.warn(
-          "Node {} has seen more on this node's disk than it holds: its replicas are suspect",
-          peer);
-      doubt(true);
-    }
-    history.forgive(sighting);
+    long rank = history.rankIfForgotten(sighting);
+    if (rank == 0 || rank < doubts.soundFrom()) return;
+    LOG.warn("Node {} has seen more on this node's disk than it holds", peer);
+    history.rankAtLeast(rank + 1);
     notebook.write(HISTORY, history);
+    raise(doubts.withSoundFrom(rank + 1));
   }
 
-  private void doubt(boolean lost) {
-    long mark = Group.randomId(loop);
-    var raised = lost ? new Doubts(doubts.copied(), mark) : new Doubts(mark, doubts.lost());
+  private void raise(Doubts raised) {
     notebook.write(DOUBTS, raised);
     doubts = raised;
-    lossKnown |= lost;
     unsyncedDoubts++;
     notebook.whenSynced(() -> unsyncedDoubts--);
   }

@@ -37,6 +37,25 @@ class ReplicationTest {
   }
 
   @Story
+  void proposalsOfOneTurnCostOneAppendAndOneAckAFollower(long seed) {
+    var trio = new Trio(seed);
+    int leader = trio.leader();
+    trio.simulation.runFor(500);
+    trio.sent.clear();
+    trio.simulation.runUntil(() -> !trio.sent.isEmpty());
+    trio.simulation.runFor(10);
+    trio.sent.clear();
+
+    for (int i = 0; i < 20; i++)
+      trio.replica(leader).propose(Ledger.command(i, 0), NO_DEADLINE, _ -> {});
+    trio.simulation.runFor(50);
+
+    assertThat(trio.values(leader)).hasSize(20);
+    assertThat(trio.sent(Message.Append.class)).hasSize(2);
+    assertThat(trio.sent).hasSize(4);
+  }
+
+  @Story
   void followerSubmitsThroughTheLeaderButCannotPropose(long seed) {
     var trio = new Trio(seed);
     int follower = trio.follower(0);

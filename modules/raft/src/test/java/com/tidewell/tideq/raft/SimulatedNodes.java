@@ -37,6 +37,9 @@ public final class SimulatedNodes<T> {
     GroupHost host(int group);
 
     GroupHost host(int group, List<Integer> founders);
+
+    /** Hosts a group that reaches the network through a wrapper of {@link #peers}. */
+    GroupHost host(int group, List<Integer> founders, Peers wrapper);
   }
 
   /** A node's disk as it was at one moment. */
@@ -243,8 +246,13 @@ public final class SimulatedNodes<T> {
 
     @Override
     public GroupHost host(int group, List<Integer> founders) {
-      var host = raft.host(group, loop, peers, founders);
-      return new RecordingHost(group, loop, peers, host.storage(), host, replicas);
+      return host(group, founders, peers);
+    }
+
+    @Override
+    public GroupHost host(int group, List<Integer> founders, Peers wrapper) {
+      var host = raft.host(group, loop, wrapper, founders);
+      return new RecordingHost(group, loop, wrapper, host.storage(), host, replicas);
     }
   }
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.simkit.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -13,6 +14,9 @@ final class Trio {
 
   final SimulatedNodes<Ledger> nodes;
   final Simulation simulation;
+
+  /** Every message since the start, or since the test cleared it. */
+  final List<Message> sent = new ArrayList<>();
 
   Trio(long seed) {
     this(seed, RaftSettings.defaults(), 0);
@@ -25,8 +29,10 @@ final class Trio {
             seed,
             FOUNDERS.size() + spares,
             settings,
-            node ->
-                new Ledger(node.host(GROUP, FOUNDERS.contains(node.id()) ? FOUNDERS : List.of())));
+            node -> {
+              var founders = FOUNDERS.contains(node.id()) ? FOUNDERS : List.<Integer>of();
+              return new Ledger(node.host(GROUP, founders, new Wiretap(node.peers(), sent::add)));
+            });
     simulation = nodes.simulation();
   }
 
@@ -75,6 +81,17 @@ final class Trio {
     simulation.runUntil(() -> isCurrent(node));
     assertThat(barrier(node)).isTrue();
     return values(node);
+  }
+
+  <M extends Message> List<M> sent(Class<M> kind) {
+    return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  List<Integer> voters() {
+    return replica(leader()).status().members().stream()
+        .filter(ReplicaStatus.Member::voter)
+        .map(ReplicaStatus.Member::node)
+        .toList();
   }
 
   boolean isSuspect(int node) {

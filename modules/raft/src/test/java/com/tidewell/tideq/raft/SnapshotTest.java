@@ -1,0 +1,78 @@
+package com.tidewell.tideq.raft;
+
+import static com.tidewell.tideq.raft.Trio.numbers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.raft.Message.Chunk;
+
+class SnapshotTest {
+  private static final RaftSettings SHORT_WINDOW =
+      RaftSettings.defaults().withWindow(16, 1 << 20).withBuffers(1 << 20, 256, 1 << 20);
+
+  @Story
+  void followerBehindTheWindowGetsASnapshotThatSurvivesAPowerCut(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 300));
+    assertThat(trio.nodes.get(follower).snapshots).isOne();
+    trio.write(301, 305);
+    trio.read(follower);
+    trio.nodes.powerCut(follower);
+    trio.nodes.restart(follower);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 305));
+  }
+
+  @Story
+  void pullGoesOnWhereItWasAfterARestart(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 600);
+    trio.nodes.network().delay(trio.leader(), follower, 50);
+    trio.simulation.runUntil(() -> trio.sent(Chunk.class).size() == 50);
+
+    trio.nodes.powerCut(follower);
+    trio.nodes.restart(follower);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 600));
+    assertThat(trio.sent(Chunk.class))
+        .filteredOn(chunk -> chunk.batch().fromKey().length() == 0)
+        .hasSize(1);
+  }
+
+  @Story
+  void nextLeaderFinishesWhatADeadDonorBegan(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    trio.nodes.get(follower).prepareMillis = 2_000;
+    trio.simulation.runUntil(() -> trio.nodes.get(follower).snapshots == 1);
+
+    trio.nodes.crash(trio.leader());
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 300));
+  }
+
+  @Story
+  void leaderThatCannotReadAnEntrySendsASnapshot(long seed) {
+    var trio = new Trio(seed);
+    int follower = leaveBehind(trio, 1_000);
+    var disk = trio.nodes.disk(trio.leader());
+
+    for (var file : disk.files("log").subList(1, 3)) disk.truncate(file, 4096);
+
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 1_000));
+    assertThat(trio.nodes.get(follower).snapshots).isOne();
+  }
+
+  /** Writes that many numbers while a follower is down, and starts it again. */
+  private static int leaveBehind(Trio trio, int count) {
+    int follower = trio.follower(0);
+    trio.read(follower);
+    trio.nodes.crash(follower);
+    trio.write(1, count);
+    trio.simulation.runFor(3_000);
+    trio.nodes.restart(follower);
+    trio.sent.clear();
+    return follower;
+  }
+}
