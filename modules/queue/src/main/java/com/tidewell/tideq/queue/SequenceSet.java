@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * A sorted set of sequence numbers, at two bytes each or less where they lie close together. An
- * empty one holds no memory, as most queues are idle.
+ * A sorted set of sequence numbers, at two bytes each or less where they lie close together. Most
+ * sets are empty or one unbroken run, and those allocate nothing.
  */
 final class SequenceSet {
   /** What a search gives when it finds nothing. It sorts after every sequence number. */
@@ -16,9 +16,10 @@ final class SequenceSet {
   private static final int CHUNK_BITS = 30;
   private static final long CHUNK_SIZE = 1L << CHUNK_BITS;
 
-  /** No chunk is empty. */
+  /** Null while the members are one run from {@link #runFirst}. No chunk is empty. */
   private @Nullable TreeMap<Long, RoaringBitmap> chunks;
 
+  private long runFirst;
   private long size;
 
   long size() {
@@ -30,7 +31,8 @@ final class SequenceSet {
   }
 
   boolean contains(long sequence) {
-    var chunk = chunks == null ? null : chunks.get(sequence >>> CHUNK_BITS);
+    if (chunks == null) return sequence >= runFirst && sequence < runFirst + size;
+    var chunk = chunks.get(sequence >>> CHUNK_BITS);
     return chunk != null && chunk.contains(offset(sequence));
   }
 
@@ -40,7 +42,7 @@ final class SequenceSet {
 
   /** The lowest member that is not below {@code from}. */
   long next(long from) {
-    if (chunks == null) return NONE;
+    if (chunks == null) return size > 0 && from < runFirst + size ? Math.max(from, runFirst) : NONE;
     long index = from >>> CHUNK_BITS;
     var chunk = chunks.get(index);
     long offset = chunk == null ? -1 : chunk.nextValue(offset(from));
@@ -50,11 +52,50 @@ final class SequenceSet {
   }
 
   void add(long sequence) {
-    if (chunkFor(sequence).checkedAdd(offset(sequence))) size++;
+    if (!extendRun(sequence, sequence) && chunkFor(sequence).checkedAdd(offset(sequence))) size++;
   }
 
   /** Both ends are included. */
   void addRange(long first, long last) {
+    if (first <= last && !extendRun(first, last)) addToChunks(first, last);
+  }
+
+  void remove(long sequence) {
+    if (!contains(sequence)) return;
+    if (chunks == null && (sequence == runFirst || sequence == runFirst + size - 1)) {
+      if (sequence == runFirst) runFirst++;
+      size--;
+      return;
+    }
+    var chunk = chunkFor(sequence);
+    chunk.remove(offset(sequence));
+    size--;
+    if (chunk.isEmpty()) dropChunkOf(sequence);
+  }
+
+  void removeThrough(long last) {
+    if (chunks == null) {
+      long count = Math.clamp(last - runFirst + 1, 0, size);
+      runFirst += count;
+      size -= count;
+    }
+    for (long first = first(); first <= last; first = first()) {
+      long end = Math.min(last - (first - offset(first)) + 1, CHUNK_SIZE);
+      var chunk = chunkFor(first);
+      size -= chunk.rangeCardinality(0, end);
+      chunk.remove(0L, end);
+      if (chunk.isEmpty()) dropChunkOf(first);
+    }
+  }
+
+  private boolean extendRun(long first, long last) {
+    if (size == 0) runFirst = first;
+    if (chunks != null || first != runFirst + size) return false;
+    size += last - first + 1;
+    return true;
+  }
+
+  private void addToChunks(long first, long last) {
     for (long from = first; from <= last; ) {
       long count = Math.min(last - from + 1, CHUNK_SIZE - offset(from));
       long start = offset(from);
@@ -65,25 +106,13 @@ final class SequenceSet {
     }
   }
 
-  void remove(long sequence) {
-    var chunk = chunks == null ? null : chunks.get(sequence >>> CHUNK_BITS);
-    if (chunk == null || !chunk.checkedRemove(offset(sequence))) return;
-    size--;
-    if (chunk.isEmpty()) dropChunkOf(sequence);
-  }
-
-  void removeThrough(long last) {
-    for (long first = first(); first <= last; first = first()) {
-      long end = Math.min(last - (first - offset(first)) + 1, CHUNK_SIZE);
-      var chunk = chunkFor(first);
-      size -= chunk.rangeCardinality(0, end);
-      chunk.remove(0L, end);
-      if (chunk.isEmpty()) dropChunkOf(first);
-    }
-  }
-
   private RoaringBitmap chunkFor(long sequence) {
-    if (chunks == null) chunks = new TreeMap<>();
+    if (chunks == null) {
+      chunks = new TreeMap<>();
+      long runLast = runFirst + size - 1;
+      size = 0;
+      addToChunks(runFirst, runLast);
+    }
     return chunks.computeIfAbsent(sequence >>> CHUNK_BITS, _ -> new RoaringBitmap());
   }
 

@@ -17,7 +17,15 @@ class SequenceSetTest {
     var set = new SequenceSet();
     var model = new TreeSet<Long>();
     for (int step = 0; step < 20_000; step++) {
-      long sequence = base + random.nextInt(100);
+      if (step % 30 == 0) {
+        // Starts over as one run, which is held in another way.
+        set.removeThrough(base + 1000);
+        model.clear();
+      }
+      long sequence =
+          model.isEmpty() || random.nextBoolean()
+              ? base + random.nextInt(100)
+              : random.nextBoolean() ? model.first() : model.last() + random.nextInt(2);
       switch (random.nextInt(20)) {
         case 0 -> {
           set.removeThrough(sequence);

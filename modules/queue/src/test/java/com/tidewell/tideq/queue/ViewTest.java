@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -71,6 +72,47 @@ class ViewTest {
       assertThat(queue.heldBytes()).isZero();
       assertThat(queue.recordKeys()).isEmpty();
     }
+  }
+
+  @Test
+  void viewLoadedWhileItsStreamIsMinutesBehindLeavesRetiredMessagesOut() {
+    shards = new SimulatedShards(1);
+    var queue = shards.queue(STANDARD);
+    shards.steer(STATE, 1);
+    shards.steer(STREAM, 2);
+    queue.send("stuck", "deleted", "deleted", "held");
+    var messages = queue.receiveAll(3600);
+    shards.nodes.network().cut(2, 3);
+    queue.deleteAll(messages.subList(1, 3));
+    shards.simulation.runFor(400_000);
+    assertThat(queue.recordKeys()).containsExactly(1L, 4L);
+    shards.nodes.restart(3);
+    shards.simulation.runFor(10_000);
+    shards.nodes.heal();
+    shards.steer(STATE, 3);
+
+    assertThat(queue.tally()).isEqualTo(new Tally(0, 2, 0));
+  }
+
+  @Test
+  void leaderThatWasPausedPastALeaseDoesNotEndItEarlyWhenItLeadsAgain() {
+    shards = new SimulatedShards(1);
+    var queue = shards.queue(STANDARD);
+    queue.send("job");
+    queue.receiveOne(60);
+    int old = shards.leader(0);
+    shards.nodes.ids().stream().filter(node -> node != old).forEach(shards.nodes::powerCut);
+    shards.nodes.pause(old);
+    shards.simulation.runFor(120_000);
+    shards.attempt(old, queue.part, queue.version, queue.receiveCall(1, 30, 0), _ -> {});
+    shards.nodes.isolate(old);
+    shards.nodes.resume(old);
+    shards.nodes.ids().stream().filter(node -> node != old).forEach(shards.nodes::restart);
+    shards.simulation.runFor(10_000);
+    shards.nodes.heal();
+    shards.steer(STATE, old);
+
+    assertThat(queue.tally()).isEqualTo(new Tally(0, 1, 0));
   }
 
   private TestQueue queue(boolean fifo, boolean hasDeadLetters) {
