@@ -20,7 +20,10 @@ import java.util.TreeSet;
 final class Manifest {
   private static final class Segment extends RowCache.Row {
     final long number;
-    final List<PageId> unsaved = new ArrayList<>();
+
+    /** Replaced and never cleared, since a cleared list keeps its array. */
+    List<PageId> unsaved = new ArrayList<>();
+
     long bodies;
 
     /** The rows that the table has for it. */
@@ -64,7 +67,7 @@ final class Manifest {
     if (--segment.bodies == 0) {
       for (int row = 0; row < segment.rows; row++) table.delete(key(segment, row));
       segment.rows = 0;
-      segment.unsaved.clear();
+      segment.unsaved = new ArrayList<>();
     }
     segments.changed(segment);
   }
@@ -104,7 +107,7 @@ final class Manifest {
     if (!segment.unsaved.isEmpty()) {
       var listed = new Encoder(8 * segment.unsaved.size()).list(segment.unsaved);
       table.put(key(segment, segment.rows++), listed.toBytes());
-      segment.unsaved.clear();
+      segment.unsaved = new ArrayList<>();
     }
     table.put(
         key(segment, 0), new Encoder(24).number(segment.bodies).number(segment.rows).toBytes());

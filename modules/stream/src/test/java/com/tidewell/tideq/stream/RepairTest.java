@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.stream.Stream.Range;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,27 @@ class RepairTest {
     cluster.assertHoldsIntact(away, ORDERS, 1_100);
     assertThat(cluster.faults(away).copies).isEqualTo(500);
     assertThat(cluster.locations(away)).hasSize(1_100);
+  }
+
+  @Test
+  void pruningAfterASnapshotGoesOnAfterAPowerCut() {
+    var everything = new ArrayList<Range>();
+    for (long subject = 1; subject <= 5_000; subject++) {
+      cluster.appendAll(subject, 1, 1);
+      everything.add(new Range(subject, 1, 1));
+    }
+    int away = leave(cluster.follower());
+    cluster.appendAll(0, 1, 1_000);
+    cluster.release(everything);
+    cluster.nodes.restart(away);
+    cluster.simulation.runUntil(() -> cluster.on(away).last(0) == 1_000);
+    assertThat(cluster.localRows(away, RowKind.PRUNING_OWED)).hasSize(1);
+
+    cluster.nodes.powerCut(away);
+    cluster.nodes.restart(away);
+    cluster.simulation.runFor(1_000);
+
+    assertThat(cluster.locations(away)).hasSize(1_000);
   }
 
   @Test
