@@ -39,6 +39,9 @@ public sealed interface Call<R extends Reply> {
   /** Reads a message without claiming it. The reply is empty if it is gone. */
   record Get(long sequence) implements Call<Reply.Messages> {}
 
+  /** Like {@link Get}, for a dead letter by its ID. It searches the queue's index. */
+  record FindDeadLetter(long idSubject, long idSequence) implements Call<Reply.Messages> {}
+
   record Purge(DedupKey key) implements Call<Reply.Done> {}
 
   /** Confirms with a quorum that the route is current. */

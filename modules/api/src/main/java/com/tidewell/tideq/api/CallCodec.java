@@ -20,7 +20,8 @@ final class CallCodec {
     START_REDRIVE,
     CANCEL_REDRIVE,
     LIST_REDRIVES,
-    ADMIT
+    ADMIT,
+    FIND_DEAD_LETTER
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -41,6 +42,8 @@ final class CallCodec {
       case Call.ListMessages list ->
           out.choice(Kind.LIST_MESSAGES).number(list.afterSequence()).number(list.max());
       case Call.Get get -> out.choice(Kind.GET).number(get.sequence());
+      case Call.FindDeadLetter find ->
+          out.choice(Kind.FIND_DEAD_LETTER).number(find.idSubject()).number(find.idSequence());
       case Call.Purge purge -> out.choice(Kind.PURGE).value(purge.key());
       case Call.Check _ -> out.choice(Kind.CHECK);
       case Call.Configure configure -> out.choice(Kind.CONFIGURE).value(configure.rules());
@@ -70,6 +73,7 @@ final class CallCodec {
       case COUNT -> new Call.Count();
       case LIST_MESSAGES -> new Call.ListMessages(in.number(), in.smallNumber());
       case GET -> new Call.Get(in.number());
+      case FIND_DEAD_LETTER -> new Call.FindDeadLetter(in.number(), in.number());
       case PURGE -> new Call.Purge(DedupKey.decode(in));
       case CHECK -> new Call.Check();
       case CONFIGURE -> new Call.Configure(Rules.decode(in));

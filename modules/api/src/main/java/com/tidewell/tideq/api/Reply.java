@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's answer to a {@link Call}. */
 public sealed interface Reply extends Encodable {
@@ -38,7 +39,12 @@ public sealed interface Reply extends Encodable {
    */
   record Listing(List<Listed> messages, long resumeAfter) implements Reply {}
 
-  record Listed(long sequence, Message.State state, int receiveCount, int payloadBytes) {}
+  record Listed(
+      long sequence,
+      Message.State state,
+      int receiveCount,
+      int payloadBytes,
+      Message.@Nullable Origin origin) {}
 
   /** The queue's last ten tasks, the newest first. */
   record Redrives(List<Redrive> tasks) implements Reply {}

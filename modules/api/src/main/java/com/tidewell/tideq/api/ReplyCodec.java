@@ -62,10 +62,17 @@ final class ReplyCodec {
   private static void listed(Encoder out, Reply.Listed message) {
     out.number(message.sequence()).choice(message.state());
     out.number(message.receiveCount()).number(message.payloadBytes());
+    var origin = message.origin();
+    out.bool(origin != null);
+    if (origin != null) out.value(origin);
   }
 
   private static Reply.Listed listed(Decoder in) {
     return new Reply.Listed(
-        in.number(), in.choice(Message.State.values()), in.smallNumber(), in.smallNumber());
+        in.number(),
+        in.choice(Message.State.values()),
+        in.smallNumber(),
+        in.smallNumber(),
+        in.bool() ? Message.Origin.decode(in) : null);
   }
 }

@@ -28,6 +28,7 @@ class CodecTest {
             new Call.Count(),
             new Call.ListMessages(3, 1000),
             new Call.Get(4),
+            new Call.FindDeadLetter(5, 6),
             new Call.Purge(KEY),
             new Call.Check(),
             new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
@@ -59,7 +60,7 @@ class CodecTest {
                     new Message(1, BODY, Message.State.DELAYED, 0, 0, 0, null, 0))),
             new Reply.Verdicts(List.of(Reply.Verdict.values())),
             new Reply.Counts(1, 2, 3, 4),
-            new Reply.Listing(List.of(new Reply.Listed(1, Message.State.VISIBLE, 2, 3)), 4),
+            new Reply.Listing(List.of(new Reply.Listed(1, Message.State.VISIBLE, 2, 3, origin)), 4),
             new Reply.Redrives(
                 List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 5))),
             new Reply.Admitted(3),

@@ -76,7 +76,7 @@ final class FakeShards implements Queues {
             messages.stream()
                 .skip(list.afterSequence())
                 .limit(list.max())
-                .map(each -> new Reply.Listed(each.sequence(), each.state(), 0, 1))
+                .map(each -> new Reply.Listed(each.sequence(), each.state(), 0, 1, null))
                 .toList();
         long end = list.afterSequence() + page.size();
         yield new Reply.Listing(page, end < messages.size() ? end : 0);
@@ -85,6 +85,7 @@ final class FakeShards implements Queues {
           new Reply.Verdicts(Collections.nCopies(delete.receipts().size(), Reply.Verdict.OK));
       case Call.ChangeVisibility change ->
           new Reply.Verdicts(Collections.nCopies(change.changes().size(), Reply.Verdict.OK));
+      case Call.FindDeadLetter _ -> new Reply.Messages(List.of());
       case Call.Count _ -> new Reply.Counts(messages.size(), 0, 0, 0);
       case Call.StartRedrive _, Call.CancelRedrive _, Call.ListRedrives _ ->
           new Reply.Redrives(List.of());

@@ -1,12 +1,15 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.queue.MessageState.History;
 import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.queue.MessageState.Moving;
 import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class Inspection {
   private static final int MAX_LISTED = 10_000;
 
-  /** How many messages one page may step over. A page can be short and still not the last. */
-  private static final int MAX_LISTING_STEPS = 50_000;
+  /** How many messages one turn may step over. So a page can be short and still not the last. */
+  private static final int MAX_STEPS = 50_000;
+
+  /** How much a page may read of dead letters' bodies, which hold their IDs. */
+  private static final int MAX_LISTING_BYTES = 4 << 20;
 
   private final Stores stores;
 
@@ -48,7 +54,8 @@ final class Inspection {
           long after =
               Math.min(Math.max(call.afterSequence(), view.oldest() - 1), view.lastSequence());
           stores.stream().scan(view.subject(), after, page);
-          exchange.answer(new Reply.Listing(page.listed, page.resumeAfter));
+          stores.readBodies(
+              view.subject(), page.deadLetters, bodies -> page.answer(exchange, bodies));
         });
   }
 
@@ -57,33 +64,87 @@ final class Inspection {
         exchange,
         view -> {
           long sequence = call.sequence();
-          var entry =
-              sequence < 1 || sequence > view.lastSequence()
-                  ? null
-                  : stores.entry(view.subject(), sequence);
-          var state = entry == null ? null : view.stateOf(sequence, entry.tag());
-          if (entry == null || state == null) {
-            exchange.answer(new Reply.Messages(List.of()));
-            return;
-          }
-          var record = state(view, sequence);
-          long claim = record instanceof Leased lease ? lease.claim() : 0;
-          var history = history(record, entry.tag());
-          stores.stream()
-              .read(
-                  view.subject(),
-                  sequence,
-                  body -> {
-                    if (body == null) {
-                      exchange.retry();
-                    } else {
-                      var message =
-                          Envelope.open(entry.tag(), body)
-                              .toMessage(sequence, state, claim, history);
-                      exchange.answer(new Reply.Messages(List.of(message)));
-                    }
-                  });
+          boolean sent = sequence >= 1 && sequence <= view.lastSequence();
+          var entry = sent ? stores.entry(view.subject(), sequence) : null;
+          read(exchange, view, entry, found -> exchange.answer(new Reply.Messages(found)));
         });
+  }
+
+  void findDeadLetter(Exchange exchange, Call.FindDeadLetter call) {
+    confirmed(
+        exchange,
+        view -> {
+          long from = view.profile().arrivalsFrom();
+          search(
+              exchange,
+              call,
+              view,
+              from == 0 ? view.lastSequence() : Math.max(from, view.oldest()) - 1);
+        });
+  }
+
+  /** Goes through the tags, and reads only the bodies whose hash of the ID is right. */
+  private void search(Exchange exchange, Call.FindDeadLetter call, QueueView view, long after) {
+    long[] reached = {0};
+    stores.stream()
+        .scan(
+            view.subject(),
+            after,
+            (sequence, _, tag, _) -> {
+              boolean stop =
+                  sequence - after >= MAX_STEPS
+                      || Tag.mayHaveId(tag, call.idSubject(), call.idSequence());
+              if (stop) reached[0] = sequence;
+              return !stop;
+            });
+    if (reached[0] == 0) {
+      exchange.answer(new Reply.Messages(List.of()));
+      return;
+    }
+    read(
+        exchange,
+        view,
+        stores.entry(view.subject(), reached[0]),
+        found -> {
+          var origin = found.isEmpty() ? null : found.getFirst().origin();
+          if (origin != null
+              && origin.idSubject() == call.idSubject()
+              && origin.idSequence() == call.idSequence()) {
+            exchange.answer(new Reply.Messages(found));
+          } else {
+            exchange.confirmBoth(current -> search(exchange, call, current, reached[0]));
+          }
+        });
+  }
+
+  /** Gives the message, or nothing if it is gone. A body that is not to be had ends the call. */
+  private void read(
+      Exchange exchange,
+      QueueView view,
+      Stores.@Nullable Entry entry,
+      Consumer<List<Message>> done) {
+    var state = entry == null ? null : view.stateOf(entry.sequence(), entry.tag());
+    if (entry == null || state == null) {
+      done.accept(List.of());
+      return;
+    }
+    var record = state(view, entry.sequence());
+    long claim = record instanceof Leased lease ? lease.claim() : 0;
+    var history = history(record, entry.tag());
+    stores.stream()
+        .read(
+            view.subject(),
+            entry.sequence(),
+            body -> {
+              if (body == null) {
+                exchange.retry();
+              } else {
+                done.accept(
+                    List.of(
+                        Envelope.open(entry.tag(), body)
+                            .toMessage(entry.sequence(), state, claim, history)));
+              }
+            });
   }
 
   private static void confirmed(Exchange exchange, Consumer<QueueView> next) {
@@ -108,6 +169,8 @@ final class Inspection {
     private final QueueView view;
     private final int max;
     private final List<Reply.Listed> listed = new ArrayList<>();
+    private final List<Stores.Entry> deadLetters = new ArrayList<>();
+    private long deadLetterBytes;
     private int steps;
     private long resumeAfter;
 
@@ -119,16 +182,42 @@ final class Inspection {
     @Override
     public boolean visit(long sequence, long timeMillis, long tag, int bodyBytes) {
       var state = view.stateOf(sequence, tag);
-      if (++steps > MAX_LISTING_STEPS || (state != null && listed.size() == max)) {
+      boolean full = listed.size() == max || deadLetterBytes >= MAX_LISTING_BYTES;
+      if (++steps > MAX_STEPS || (state != null && full)) {
         resumeAfter = sequence - 1;
         return false;
       }
-      if (state != null) {
-        int receives = history(state(view, sequence), tag).allReceives();
-        listed.add(
-            new Reply.Listed(sequence, state, receives, Envelope.payloadBytes(tag, bodyBytes)));
+      if (state == null) return true;
+      int receives = history(state(view, sequence), tag).allReceives();
+      listed.add(
+          new Reply.Listed(sequence, state, receives, Envelope.payloadBytes(tag, bodyBytes), null));
+      if (Tag.isDeadLetter(tag)) {
+        deadLetters.add(new Stores.Entry(sequence, timeMillis, tag, bodyBytes));
+        deadLetterBytes += bodyBytes;
       }
       return true;
+    }
+
+    /** Takes the bodies of the page's dead letters. */
+    void answer(Exchange exchange, List<@Nullable Bytes> bodies) {
+      var origins = new HashMap<Long, Message.@Nullable Origin>();
+      for (int i = 0; i < bodies.size(); i++) {
+        var body = bodies.get(i);
+        if (body == null) {
+          exchange.retry();
+          return;
+        }
+        var entry = deadLetters.get(i);
+        origins.put(entry.sequence(), Envelope.open(entry.tag(), body).origin());
+      }
+      listed.replaceAll(each ->
+          new Reply.Listed(
+              each.sequence(),
+              each.state(),
+              each.receiveCount(),
+              each.payloadBytes(),
+              origins.get(each.sequence())));
+      exchange.answer(new Reply.Listing(listed, resumeAfter));
     }
   }
 }

@@ -118,7 +118,11 @@ final class Mover {
         move.state.redrive()
             ? envelope.redriven(stores.loop().wallMillis())
             : envelope.deadLettered(new Part(shard, lane.subject), entry.sequence(), history);
-    long tag = Tag.ofMoved(entry.tag(), move.state.redrive() ? 0 : history.allReceives());
+    var origin = next.origin();
+    long tag =
+        origin == null
+            ? Tag.ofRedriven(entry.tag())
+            : Tag.ofDeadLetter(entry.tag(), origin, history.allReceives());
     return new Call.Moved(move.record.revision(), tag, next.toBody());
   }
 

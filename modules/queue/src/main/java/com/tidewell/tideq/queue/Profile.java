@@ -16,11 +16,18 @@ import org.jspecify.annotations.Nullable;
  * @param version of the route; 0 until the queue is configured
  * @param delaysFrom 0, or a sequence number below which no message has a delay. It spares every
  *     other queue a search for delayed messages at a restart.
+ * @param arrivalsFrom the same for messages that were moved here, and the search for a dead letter
  * @param redrives the newest first; only that one can be active
  */
-record Profile(long version, boolean dropped, Rules rules, long delaysFrom, List<Redrive> redrives)
+record Profile(
+    long version,
+    boolean dropped,
+    Rules rules,
+    long delaysFrom,
+    long arrivalsFrom,
+    List<Redrive> redrives)
     implements Encodable {
-  static final Profile NONE = new Profile(0, false, new Rules(false, 0, 0, null), 0, List.of());
+  static final Profile NONE = new Profile(0, false, new Rules(false, 0, 0, null), 0, 0, List.of());
 
   private static final int KEPT_REDRIVES = 10;
 
@@ -30,15 +37,23 @@ record Profile(long version, boolean dropped, Rules rules, long delaysFrom, List
 
   Profile configured(long newVersion, Rules newRules) {
     if (dropped || newVersion <= version) return this;
-    return new Profile(newVersion, false, newRules, delaysFrom, redrives);
+    return new Profile(newVersion, false, newRules, delaysFrom, arrivalsFrom, redrives);
   }
 
   Profile asDropped() {
-    return new Profile(version, true, rules, delaysFrom, List.of());
+    return new Profile(version, true, rules, delaysFrom, arrivalsFrom, List.of());
   }
 
   Profile withDelaysFrom(long sequence) {
-    return delaysFrom != 0 ? this : new Profile(version, dropped, rules, sequence, redrives);
+    return delaysFrom != 0
+        ? this
+        : new Profile(version, dropped, rules, sequence, arrivalsFrom, redrives);
+  }
+
+  Profile withArrivalsFrom(long sequence) {
+    return arrivalsFrom != 0
+        ? this
+        : new Profile(version, dropped, rules, delaysFrom, sequence, redrives);
   }
 
   @Nullable Redrive activeRedrive() {
@@ -52,7 +67,7 @@ record Profile(long version, boolean dropped, Rules rules, long delaysFrom, List
     if (dropped || known || activeRedrive() != null) return this;
     var tasks = new ArrayList<>(redrives.subList(0, Math.min(redrives.size(), KEPT_REDRIVES - 1)));
     tasks.addFirst(task);
-    return new Profile(version, false, rules, delaysFrom, tasks);
+    return new Profile(version, false, rules, delaysFrom, arrivalsFrom, tasks);
   }
 
   /** Changes that task if it is still active. A null status keeps the one that it has. */
@@ -70,17 +85,27 @@ record Profile(long version, boolean dropped, Rules rules, long delaysFrom, List
             Math.max(0, task.moved() + newlyMoved),
             task.toMove(),
             task.startedWallMillis()));
-    return new Profile(version, dropped, rules, delaysFrom, tasks);
+    return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, tasks);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.number(version).bool(dropped).value(rules).number(delaysFrom).list(redrives);
+    out.number(version)
+        .bool(dropped)
+        .value(rules)
+        .number(delaysFrom)
+        .number(arrivalsFrom)
+        .list(redrives);
   }
 
   static Profile of(Revisioned record) {
     var in = new Decoder(record.value());
     return new Profile(
-        in.number(), in.bool(), Rules.decode(in), in.number(), in.list(Redrive::decode));
+        in.number(),
+        in.bool(),
+        Rules.decode(in),
+        in.number(),
+        in.number(),
+        in.list(Redrive::decode));
   }
 }

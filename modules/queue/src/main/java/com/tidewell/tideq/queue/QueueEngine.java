@@ -32,7 +32,7 @@ public final class QueueEngine implements Engine {
     this.shard = new Shard(shard, stores, courier, new Quota(limits.bodyBytes()));
     receives = new Quota(limits.receives());
     otherCalls = new Quota(limits.otherCalls());
-    sends = new Sends(stores);
+    sends = new Sends(stores, this.shard.views());
     receipts = new Receipts(this.shard);
     inspection = new Inspection(stores);
     management = new Management(stores);
@@ -77,6 +77,7 @@ public final class QueueEngine implements Engine {
       case Call.Count _ -> inspection.count(exchange);
       case Call.ListMessages call -> inspection.list(exchange, call);
       case Call.Get call -> inspection.get(exchange, call);
+      case Call.FindDeadLetter call -> inspection.findDeadLetter(exchange, call);
       case Call.Check _ -> exchange.confirmState(_ -> exchange.answer(new Reply.Done()));
       case Call.Purge call -> management.purge(exchange, call);
       case Call.Configure call -> management.configure(exchange, call);

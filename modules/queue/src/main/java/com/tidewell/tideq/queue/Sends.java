@@ -8,12 +8,17 @@ import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Takes messages in. Each is one append to the stream; the state store is not involved. */
+/**
+ * Takes messages in. Each is one append to the stream. The state store is written only before a
+ * queue's first delayed message, and before its first moved one.
+ */
 final class Sends {
   private final Stores stores;
+  private final Views views;
 
-  Sends(Stores stores) {
+  Sends(Stores stores, Views views) {
     this.stores = stores;
+    this.views = views;
   }
 
   void send(Exchange exchange, Call.Send call) {
@@ -32,6 +37,19 @@ final class Sends {
 
   /** It skips the route's check: only the stream can say whether a deleted queue had them. */
   void admit(Exchange exchange, Call.Admit call) {
+    var view = views.get(exchange.subject());
+    if (view == null || view.profile().arrivalsFrom() != 0) {
+      appendOnce(exchange, call);
+      return;
+    }
+    long next = view.lastSequence() + 1;
+    stores.updateProfile(
+        view.subject(),
+        profile -> profile.withArrivalsFrom(next),
+        exchange.ifSure(() -> appendOnce(exchange, call)));
+  }
+
+  private void appendOnce(Exchange exchange, Call.Admit call) {
     var messages = new ArrayList<Stream.Numbered>(call.messages().size());
     for (var message : call.messages()) {
       messages.add(

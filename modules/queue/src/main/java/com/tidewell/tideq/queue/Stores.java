@@ -86,7 +86,7 @@ record Stores(Loop loop, Stream stream, StateStore state) {
   }
 
   void write(Write write, long deadlineMillis, Consumer<WriteOutcome> done) {
-    state.write(write, stream.replica().appliedIndex(), deadlineMillis, done);
+    state.write(write, position(stream.replica()), deadlineMillis, done);
   }
 
   /** Replaces the record that was seen, or creates one if none was. */
@@ -128,7 +128,7 @@ record Stores(Loop loop, Stream stream, StateStore state) {
   }
 
   void release(List<Stream.Range> ranges, Consumer<StreamOutcome> done) {
-    stream.release(ranges, state.replica().appliedIndex(), done);
+    stream.release(ranges, position(state.replica()), done);
   }
 
   /** Passes a barrier on both groups. */
@@ -143,8 +143,13 @@ record Stores(Loop loop, Stream stream, StateStore state) {
    * message can be sent and deleted between them.
    */
   boolean areConsistent() {
-    return stream.replica().appliedIndex() >= state.reliedOn()
-        && state.replica().appliedIndex() >= stream.reliedOn();
+    return position(stream.replica()) >= state.reliedOn()
+        && position(state.replica()) >= stream.reliedOn();
+  }
+
+  /** How far a replica has come. Its index alone would fall when an operator accepts a loss. */
+  private static long position(Replica<?> replica) {
+    return replica.lossesAccepted() << 48 | replica.appliedIndex();
   }
 
   private void writeOrRepeat(Write write, Runnable repeat, Consumer<Boolean> done) {

@@ -65,18 +65,31 @@ class MovesTest {
     source.send("poison");
     var first = source.receiveOne(0);
     var second = source.receiveOne(0);
+    var origin = new Message.Origin(source.part.subject(), first.sequence(), source.part);
 
     assertThat(source.receive(1, 0)).isEmpty();
     assertThat(source.delete(second)).isEqualTo(Verdict.STALE_RECEIPT);
     assertThat(source.tally()).isEqualTo(Tally.EMPTY);
     assertThat(dead.list())
-        .containsExactly(new Reply.Listed(1, Message.State.VISIBLE, 2, "poison".length()));
+        .containsExactly(new Reply.Listed(1, Message.State.VISIBLE, 2, "poison".length(), origin));
     var letter = dead.receiveOne(30);
     assertThat(letter.payload().asUtf8()).isEqualTo("poison");
     assertThat(letter.receiveCount()).isEqualTo(3);
     assertThat(letter.firstReceiveWallMillis()).isEqualTo(first.firstReceiveWallMillis());
-    assertThat(letter.origin())
-        .isEqualTo(new Message.Origin(source.part.subject(), first.sequence(), source.part));
+    assertThat(letter.origin()).isEqualTo(origin);
+  }
+
+  @Test
+  void eachDeadLetterIsFoundByItsIdUntilItIsDeleted() {
+    createQueues(1, STANDARD, 1);
+    deadLetter(source, numbered("m", 300));
+    dead.delete(dead.receiveOne(30));
+
+    for (int sequence = 1; sequence <= 301; sequence++) {
+      var found = dead.call(new Call.FindDeadLetter(source.part.subject(), sequence)).messages();
+      boolean live = sequence > 1 && sequence <= 300;
+      assertThat(bodies(found)).isEqualTo(live ? List.of("m" + (sequence - 1)) : List.of());
+    }
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
+import static com.tidewell.tideq.queue.TestQueue.receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
@@ -9,7 +10,7 @@ import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.simkit.Simulation;
-import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,17 +57,18 @@ class SweeperTest {
 
   @Test
   void slowWorkersOnOldMessagesDoNotHoldBackTheReleaseOfNewOnes() {
-    queue.send(numbered("slow", 100));
-    var slow = new ArrayList<>(queue.receiveAll(3600));
-    for (int round = 0; round < 30; round++) {
-      queue.send(numbered("quick", 400));
-      queue.delete(slow.removeLast());
-      queue.drain();
-      queue.delete(slow.removeLast());
-      simulation.runFor(300);
+    queue.send(numbered("slow", 5000));
+    var slow = queue.receiveAll(3600);
+    queue.send(numbered("quick", 20_000));
+    var quick = queue.receiveAll(3600);
+    for (int i = 0; i < slow.size(); i++) {
+      var delete = new Call.Delete(List.of(receipt(slow.get(i))));
+      simulation.afterMillis(2L * i, () -> queue.start(delete, _ -> {}));
     }
+    queue.deleteAll(quick);
+    simulation.runFor(5000);
 
-    assertThat(queue.heldBytes()).isLessThan(5L * 400 * "quick399".length());
+    assertThat(queue.heldBytes()).isLessThan(5000L * "slow4999".length());
   }
 
   @ParameterizedTest

@@ -75,7 +75,7 @@ final class TestQueue {
   }
 
   Call.Outgoing outgoing(String body, int delaySeconds, long group) {
-    return new Call.Outgoing(freshKey(), delaySeconds, group << 12, Bytes.utf8(body));
+    return new Call.Outgoing(freshKey(), delaySeconds, group, Bytes.utf8(body));
   }
 
   void send(String... bodies) {

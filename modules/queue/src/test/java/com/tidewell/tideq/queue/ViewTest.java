@@ -12,6 +12,10 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.state.Write;
+import com.tidewell.tideq.state.WriteOutcome;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -113,6 +117,25 @@ class ViewTest {
     shards.steer(STATE, old);
 
     assertThat(queue.tally()).isEqualTo(new Tally(0, 1, 0));
+  }
+
+  @Test
+  void nothingIsCountedWhileTheStateReliesOnMoreOfTheStreamThanIsHere() {
+    shards = new SimulatedShards(1);
+    var queue = shards.queue(STANDARD);
+    var leader = shards.local(shards.leader(0), 0);
+    long nextStreamIndex = leader.stream().replica().appliedIndex() + 1;
+    var write = new Write.RaiseFloor(Spaces.messages(404), 0, 1);
+    shards.simulation.<WriteOutcome>await(
+        done -> leader.state().write(write, nextStreamIndex, Replica.NO_DEADLINE, done));
+    var replies = new ArrayList<Reply>();
+    queue.start(new Call.Count(), replies::add);
+    shards.simulation.runFor(1000);
+    assertThat(replies).isEmpty();
+
+    queue.send("job");
+    shards.simulation.runUntil(() -> !replies.isEmpty());
+    assertThat(((Reply.Counts) replies.getFirst()).visible()).isEqualTo(1);
   }
 
   private TestQueue queue(boolean fifo, boolean hasDeadLetters) {

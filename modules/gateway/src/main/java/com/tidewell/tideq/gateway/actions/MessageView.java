@@ -30,11 +30,7 @@ record MessageView(Exchange exchange, List<String> systemNames, List<String> att
 
   /** A dead letter keeps the ID that it was sent with. */
   String id(Part part, Message message) {
-    var ids = exchange.context().ids();
-    var origin = message.origin();
-    return origin == null
-        ? ids.of(part.subject(), message.sequence())
-        : ids.of(origin.idSubject(), origin.idSequence());
+    return exchange.context().ids().of(part, message.sequence(), message.origin());
   }
 
   void write(Output out, Queue queue, Part part, Message message) {

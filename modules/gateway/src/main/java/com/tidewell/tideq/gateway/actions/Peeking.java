@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
@@ -10,6 +12,9 @@ import com.tidewell.tideq.gateway.message.MessageIds;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** ListMessages and GetMessage, our own actions, which read without consuming. */
@@ -46,17 +51,39 @@ final class Peeking {
     var ids = exchange.context().ids();
     var place = ids.locate(exchange.params().text("MessageId"));
     if (place == null) throw Params.invalid("MessageId", "It must have the form of a UUID.");
-    return queue -> {
-      var part = Routes.partOf(queue, place.subject());
-      if (part == null || place.sequence() < 1) return exchange.confirmed(queue, _ -> {});
-      return exchange
-          .call(queue, part, new Call.Get(place.sequence()))
-          .thenApply(reply ->
-              out -> {
-                for (var message : reply.messages())
-                  out.structure("Message", describe(exchange, queue, part, message));
-              });
-    };
+    return queue ->
+        sentHere(exchange, queue, place)
+            .thenCompose(found ->
+                found.isEmpty() ? deadLetter(exchange, queue, place) : completedFuture(found))
+            .thenApply(found -> out -> found.forEach(message -> out.structure("Message", message)));
+  }
+
+  /** A dead letter that lies at that place has another ID, so it does not count. */
+  private static CompletableFuture<List<Result>> sentHere(
+      Exchange exchange, Queue queue, MessageIds.Place place) {
+    var part = Routes.partOf(queue, place.subject());
+    if (part == null) return completedFuture(List.of());
+    return exchange
+        .call(queue, part, new Call.Get(place.sequence()))
+        .thenApply(reply ->
+            reply.messages().stream()
+                .filter(message -> message.origin() == null)
+                .map(message -> describe(exchange, queue, part, message))
+                .toList());
+  }
+
+  private static CompletableFuture<List<Result>> deadLetter(
+      Exchange exchange, Queue queue, MessageIds.Place place) {
+    return exchange
+        .callEveryPart(queue, new Call.FindDeadLetter(place.subject(), place.sequence()))
+        .thenApply(replies -> {
+          var found = new ArrayList<Result>();
+          for (int i = 0; i < replies.size(); i++) {
+            for (var message : replies.get(i).messages())
+              found.add(describe(exchange, queue, queue.parts().get(i), message));
+          }
+          return found;
+        });
   }
 
   private static @Nullable String nextToken(
@@ -72,7 +99,7 @@ final class Peeking {
 
   private static Result describe(Exchange exchange, Part part, Reply.Listed listed) {
     return out -> {
-      out.text("MessageId", exchange.context().ids().of(part.subject(), listed.sequence()));
+      out.text("MessageId", exchange.context().ids().of(part, listed.sequence(), listed.origin()));
       out.text("State", name(listed.state()));
       out.number("ReceiveCount", listed.receiveCount());
       out.number("Size", listed.payloadBytes());
@@ -82,8 +109,7 @@ final class Peeking {
   private static Result describe(Exchange exchange, Queue queue, Part part, Message message) {
     var view = MessageView.complete(exchange);
     return out -> {
-      out.text("MessageId", exchange.context().ids().of(part.subject(), message.sequence()));
-      if (message.origin() != null) out.text("OriginalMessageId", view.id(part, message));
+      out.text("MessageId", view.id(part, message));
       out.text("State", name(message.state()));
       view.write(out, queue, part, message);
     };

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.message;
 
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.auth.Crypto;
 import java.nio.ByteBuffer;
@@ -32,6 +34,13 @@ public final class MessageIds {
   public String of(long subject, long sequence) {
     var id = permute(encipher, subject, sequence);
     return new UUID(id.getLong(), id.getLong()).toString();
+  }
+
+  /** A dead letter keeps the ID of the place where it was first sent. */
+  public String of(Part part, long sequence, Message.@Nullable Origin origin) {
+    return origin == null
+        ? of(part.subject(), sequence)
+        : of(origin.idSubject(), origin.idSequence());
   }
 
   /** Any UUID gives some place, so the caller must check the subject. Other text gives null. */
