@@ -45,11 +45,16 @@ final class Claim {
     }
   }
 
-  /** When a delete with this receipt can first have taken effect. */
-  long mayBeDeletedFrom() {
+  /**
+   * When a delete with this receipt can first have taken effect. A delete that won is refused only
+   * if a purge has made the queue forget it.
+   */
+  long mayBeDeletedFrom(long mayBePurgedFrom) {
     long from = Call.NEVER;
     for (Call delete : deletes) {
-      from = delete.outcome() == Outcome.REFUSED ? from : Math.min(from, delete.startNanos());
+      if (delete.outcome() != Outcome.REFUSED || mayBePurgedFrom <= delete.endNanos()) {
+        from = Math.min(from, delete.startNanos());
+      }
     }
     return from;
   }
@@ -65,7 +70,7 @@ final class Claim {
 
   /** Whether a repeat was refused that would have succeeded, had an unanswered delete won. */
   boolean deleteProvedVain() {
-    long first = mayBeDeletedFrom();
+    long first = mayBeDeletedFrom(Call.NEVER);
     long lastTry = Long.MIN_VALUE;
     for (Call delete : deletes) {
       lastTry =
@@ -116,10 +121,9 @@ final class Claim {
     return Timeouts.earliestEnd(call().startNanos(), receive.visibilityMillis());
   }
 
+  /** A refused change counts too: see {@link Outcome#REFUSED}. */
   private static long expiryAfter(Event.ChangeVisibility change) {
-    return change.call().outcome() == Outcome.REFUSED
-        ? Call.NEVER
-        : Timeouts.earliestEnd(change.call().startNanos(), change.visibilityMillis());
+    return Timeouts.earliestEnd(change.call().startNanos(), change.visibilityMillis());
   }
 
   @Override

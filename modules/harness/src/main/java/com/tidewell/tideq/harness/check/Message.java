@@ -182,7 +182,9 @@ final class Message {
       return NEVER;
     }
     Claim last = claims.getLast();
-    return mayBePurgedFrom == NEVER && last.deleteProvedVain() ? NEVER : last.mayBeDeletedFrom();
+    return mayBePurgedFrom == NEVER && last.deleteProvedVain()
+        ? NEVER
+        : last.mayBeDeletedFrom(mayBePurgedFrom);
   }
 
   @Override

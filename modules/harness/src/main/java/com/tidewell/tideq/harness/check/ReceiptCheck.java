@@ -55,13 +55,13 @@ final class ReceiptCheck {
   }
 
   private void checkDelete(Call delete) {
-    if (delete.ok() && claim.mayBeDeletedFrom() > message.lifetime().purgedBy()) {
+    if (delete.ok() && mayBeDeletedFrom() > message.lifetime().purgedBy()) {
       report(Promise.STALE_RECEIPT_REFUSED, "deleted after its purge by " + delete);
     }
     if (delete.outcome() != Outcome.REFUSED || mayBePurged(delete)) {
       return;
     }
-    boolean remembered = delete.endNanos() - claim.mayBeDeletedFrom() < Timeouts.MEMORY_NANOS;
+    boolean remembered = delete.endNanos() - mayBeDeletedFrom() < Timeouts.MEMORY_NANOS;
     boolean won = claim.deletedBy() != Call.NEVER;
     if (remembered && (won || !mayBeSuperseded(delete))) {
       report(Promise.VALID_RECEIPT_ACCEPTED, "refused delete " + delete);
@@ -74,11 +74,15 @@ final class ReceiptCheck {
       report(Promise.STALE_RECEIPT_REFUSED, "accepted change " + change);
     }
     if (change.outcome() == Outcome.REFUSED
-        && claim.mayBeDeletedFrom() > change.endNanos()
+        && mayBeDeletedFrom() > change.endNanos()
         && !mayBePurged(change)
         && !mayBeSuperseded(change)) {
       report(Promise.VALID_RECEIPT_ACCEPTED, "refused change " + change);
     }
+  }
+
+  private long mayBeDeletedFrom() {
+    return claim.mayBeDeletedFrom(message.lifetime().mayBePurgedFrom());
   }
 
   private boolean mayBePurged(Call use) {

@@ -36,6 +36,8 @@ public final class Wire implements AutoCloseable {
 
   private static final int DIALS_AT_ONCE = 100;
 
+  private static final Outcome TIMED_OUT = new Outcome.Unknown("timed out");
+
   private record Pool(URI endpoint, Deque<Connection> idle) {}
 
   private final Client client =
@@ -86,7 +88,7 @@ public final class Wire implements AutoCloseable {
     Outcome outcome = connection.call(new Call(key, target, json, TIMEOUT, invocation)).join();
     pool.idle().addFirst(connection);
     if (!(outcome instanceof Outcome.Answered answer && answer.isSuccess())) {
-      failures.add(outcome instanceof Outcome.Unknown(String why) ? why : outcome.label());
+      failures.add(outcome.equals(TIMED_OUT) ? "timed out" : outcome.label());
     }
     return outcome;
   }

@@ -17,9 +17,12 @@ final class Overload {
     // One thread a node, so that the harness can outrun the cluster.
     Recording recording = run.start(run.spec(3, 3).with("threads", 1));
     List<TestQueue> queues = recording.queues().create("jobs-", 12);
-    int seconds = run.size(4, 30);
-    closedLoop(run, queues, run.size(4, 15));
-    double capacity = closedLoop(run, queues, seconds);
+    int seconds = run.size(3, 30);
+    // With too few workers a closed loop measures latency, so take the best of several sizes.
+    double capacity = 0;
+    for (int workers : List.of(128, 256, run.size(512, 1024))) {
+      capacity = Math.max(capacity, closedLoop(run, queues, workers, seconds));
+    }
     List<Long> terms = run.terms();
     Traffic.Flow flood =
         recording
@@ -46,9 +49,9 @@ final class Overload {
         terms.equals(termsAfter), "no election (terms %s, then %s)".formatted(terms, termsAfter));
   }
 
-  private static double closedLoop(Run run, List<TestQueue> queues, int seconds) {
+  private static double closedLoop(Run run, List<TestQueue> queues, int workers, int seconds) {
     Recording recording = run.recording();
-    int workers = run.size(64, 512);
+
     long start = run.report().nowNanos();
     return deletesPerSecond(
         run,

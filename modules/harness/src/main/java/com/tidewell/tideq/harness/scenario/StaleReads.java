@@ -47,7 +47,7 @@ final class StaleReads {
   }
 
   private static void measureDeletes(Run run, int goal) {
-    Wait.seconds(run.size(1, 5));
+    Wait.seconds(run.size(1, 8));
     int seconds = run.size(3, 30);
     long before = run.recording().client().deleted();
     Wait.seconds(seconds);

@@ -68,6 +68,27 @@ class ReceiptCheckTest {
   }
 
   @Test
+  void releaseMayTakeEffectAndThenBeRefusedOnTheNodesOwnRetry() {
+    story.change(refused(4, 9), 1, 1, 0).receive(ok(5, 6), 1, 2);
+
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void refusedReleaseMayNotFreeTheNextOwnersMessage() {
+    story.receive(ok(20, 21), 1, 2).change(refused(22, 23), 1, 1, 0).receive(ok(24, 25), 1, 3);
+
+    assertThat(story.broken()).containsOnly(Promise.NO_EARLY_REDELIVERY);
+  }
+
+  @Test
+  void deleteMayWinAndThenBeRefusedAfterAPurge() {
+    story.delete(refused(4, 11), 1, 1).count(ok(5, 6), 0, 0).purge(ok(8, 9));
+
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
   void answeredReleaseMayNotOvertakeALaterExtension() {
     story.change(ok(4, 5), 1, 1, 0).change(ok(6, 7), 1, 1, 30).receive(ok(8, 9), 1, 2);
 
