@@ -49,6 +49,13 @@ final class Checkpointer {
     storage.beforeCheckpoint(this::save);
   }
 
+  /** Saves for the last time, so that later checkpoints leave the machine alone. */
+  void close() {
+    save();
+    storage.beforeCheckpoint(() -> {});
+    storage.keepFrom(Long.MAX_VALUE);
+  }
+
   private void save() {
     core.machine.save();
     log.boundWindow();

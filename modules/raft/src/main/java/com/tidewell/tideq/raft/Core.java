@@ -122,6 +122,7 @@ final class Core<R> {
     boolean wasEstablished = isEstablishedLeader();
     while (log.appliedIndex() < index && !group.isClosed())
       apply(log.unapplied(log.appliedIndex() + 1));
+    if (group.isClosed()) return;
     if (isEstablishedLeader() != wasEstablished) announceLeaderNow();
     announceApplied();
   }

@@ -13,13 +13,15 @@ final class RaftReplica<R> implements Replica<R> {
 
   private final Group group;
   private final Core<R> core;
+  private final Checkpointer checkpointer;
   private final Runnable stopTicks;
   private final Runnable stopLinkReports;
 
   RaftReplica(Group group, List<Integer> founders, StateMachine<R> machine) {
     this.group = group;
     core = new Core<>(group, founders, machine);
-    new Checkpointer(core).recover();
+    checkpointer = new Checkpointer(core);
+    checkpointer.recover();
     var inbox = new Inbox(core);
     group.peers.listen(Ports.raft(group.id), inbox::receive);
     stopLinkReports = group.peers.onLinkLost(inbox::linkLost);
@@ -151,7 +153,7 @@ final class RaftReplica<R> implements Replica<R> {
     core.withdraw();
     core.puller.pause();
     core.verifier.close();
-    group.storage.keepFrom(Long.MAX_VALUE);
+    checkpointer.close();
   }
 
   private void reconfigure(Consumer<Boolean> done, Consumer<Reconfiguration> change) {

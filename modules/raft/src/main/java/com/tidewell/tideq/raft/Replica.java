@@ -88,6 +88,8 @@ public interface Replica<R> {
 
   ReplicaStatus status();
 
-  /** Stops taking part. The data stays. */
+  /**
+   * Stops taking part. It saves the machine once more, and never calls it again. The data stays.
+   */
   void close();
 }

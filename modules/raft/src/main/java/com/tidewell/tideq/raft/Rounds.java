@@ -43,7 +43,8 @@ final class Rounds {
 
   void begin() {
     long commit = core.log.appliedIndex();
-    long heldByAll = Math.min(commit, followers.heldByAll());
+    // This disk counts too: after a crash, this replica asks its successor for what it lacks.
+    long heldByAll = Math.min(core.log.syncedIndex(), followers.heldByAll());
     core.anyDiskFull = core.group.storage.isFull() || followers.isAnyDiskFull();
     var heartbeat =
         new Heartbeat(

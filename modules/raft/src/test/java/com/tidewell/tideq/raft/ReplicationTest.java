@@ -112,6 +112,37 @@ class ReplicationTest {
   }
 
   @Story
+  void leaderThatDiesBehindItsFollowersCatchesUpFromTheLog(long seed) {
+    var trio = new Trio(seed);
+    int old = trio.leader();
+    trio.nodes.disk(old).stall(1_000);
+    trio.write(1, 20);
+    trio.simulation.runFor(500);
+
+    trio.nodes.powerCut(old);
+    trio.nodes.restart(old);
+
+    assertThat(trio.read(old)).isEqualTo(numbers(1, 20));
+    assertThat(trio.nodes.get(old).snapshots).isZero();
+  }
+
+  @Story
+  void closedReplicaAnswersItsCallersAndKeepsItsData(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 20);
+    int node = trio.leader();
+    var outcomes = new ArrayList<Proposal<Integer>>();
+    trio.replica(node).propose(Ledger.command(21, 0), NO_DEADLINE, outcomes::add);
+
+    trio.replica(node).close();
+    trio.simulation.runFor(5_000);
+    trio.nodes.restart(node);
+
+    assertThat(outcomes).containsExactly(new Failed<>(Failure.UNKNOWN));
+    assertThat(trio.values(node)).isEqualTo(numbers(1, 20));
+  }
+
+  @Story
   void leaderRefusesWhatItCouldNotHoldUncommitted(long seed) {
     var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1_000, 1_000, 1_000), 0);
     int leader = trio.leader();

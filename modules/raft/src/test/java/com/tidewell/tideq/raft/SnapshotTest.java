@@ -25,6 +25,21 @@ class SnapshotTest {
   }
 
   @Story
+  void snapshotIsAcknowledgedOnlyOnceItIsDurable(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    var leader = trio.replica(trio.leader());
+    trio.nodes.disk(follower).setLatency(20_000, 30_000);
+
+    trio.simulation.runUntil(() -> !trio.values(follower).isEmpty());
+    trio.simulation.runUntil(() -> leader.status().members().get(follower - 1).lagEntries() == 0);
+    trio.nodes.powerCut(follower);
+    trio.nodes.restart(follower);
+
+    assertThat(trio.values(follower)).isEqualTo(numbers(1, 300));
+  }
+
+  @Story
   void pullGoesOnWhereItWasAfterARestart(long seed) {
     var trio = new Trio(seed, SHORT_WINDOW, 0);
     int follower = leaveBehind(trio, 600);

@@ -1,0 +1,106 @@
+package com.tidewell.tideq.raft;
+
+import static com.tidewell.tideq.raft.Puppets.REAL;
+import static com.tidewell.tideq.raft.Puppets.entry;
+import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.raft.Message.Ack;
+import com.tidewell.tideq.raft.Message.Append;
+import com.tidewell.tideq.raft.Message.Heartbeat;
+import com.tidewell.tideq.raft.Message.Vote;
+import com.tidewell.tideq.raft.Message.VoteRequest;
+import com.tidewell.tideq.raft.Message.Vouch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Orders of events that are too rare for random faults to find reliably. */
+class ScriptedPeersTest {
+  @Story
+  void voteIsGivenOnlyOnceItIsSyncedAndOnlyOnceATerm(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.nodes.disk(REAL).stall(100);
+
+    puppets.say(2, new VoteRequest(5, false, 1, 0, 0));
+    assertThat(puppets.heard(2, Vote.class)).isEmpty();
+    puppets.simulation.runUntil(() -> !puppets.heard(2, Vote.class).isEmpty());
+    puppets.powerCutAndRestart();
+    puppets.say(3, new VoteRequest(5, false, 2, 0, 0));
+    puppets.simulation.runFor(100);
+
+    assertThat(puppets.heard(3, Vote.class)).isEmpty();
+  }
+
+  @Story
+  void syncOfReplacedEntriesDoesNotAcknowledgeTheirReplacement(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.nodes.disk(REAL).setLatency(50_000, 50_000);
+    puppets.simulation.runFor(2_000);
+    puppets.say(2, new Append(1, 0, 0, 0, List.of(entry(1, 1, 10), entry(2, 1, 11))));
+    puppets.simulation.runFor(60);
+    puppets.say(3, new Append(2, 0, 0, 0, List.of(entry(1, 2, 20))));
+    puppets.say(3, new Heartbeat(2, 1, 0, 0, 0, false));
+
+    puppets.simulation.runUntil(
+        () -> puppets.heard(3, Ack.class).stream().anyMatch(ack -> ack.synced() == 1));
+    puppets.powerCutAndRestart();
+    puppets.say(3, new Append(2, 1, 2, 1, List.of()));
+
+    assertThat(puppets.ledger.values).containsExactly(20L);
+  }
+
+  /** Figure 8 of the Raft paper. */
+  @Story
+  void entryOfAnEarlierTermCommitsOnlyWithOneOfTheLeadersOwn(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.say(3, new Append(1, 0, 0, 0, List.of(entry(1, 1, 10))));
+    puppets.electReal();
+    var reads = new ArrayList<Integer>();
+    puppets.ledger.replica.barrier(_ -> reads.add(puppets.ledger.values.size()));
+
+    for (int round = 0; round < 3; round++) puppets.acknowledge(2, Trust.TRUSTED, 1);
+    assertThat(puppets.ledger.values).isEmpty();
+    puppets.acknowledge(2, Trust.TRUSTED, 2);
+
+    assertThat(puppets.ledger.values).containsExactly(10L);
+    assertThat(reads).containsExactly(1);
+  }
+
+  @Story
+  void suspectIsVouchedForOnlyWhenItHoldsTheWholeLog(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.electReal();
+    puppets.ledger.replica.propose(Ledger.command(10, 0), NO_DEADLINE, _ -> {});
+
+    for (long held = 1; held <= 2; held++) {
+      assertThat(puppets.heard(3, Vouch.class)).isEmpty();
+      for (int tick = 0; tick < 5; tick++) {
+        puppets.acknowledge(2, Trust.TRUSTED, 1);
+        puppets.acknowledge(3, Trust.LOST, held);
+        puppets.simulation.runFor(100);
+      }
+    }
+
+    assertThat(puppets.heard(3, Vouch.class)).isNotEmpty();
+  }
+
+  @Story
+  void membershipChangesWaitForTheTermsFirstCommitAndForEachOther(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.electReal();
+    var replica = puppets.ledger.replica;
+    var outcomes = new ArrayList<Boolean>();
+    puppets.acknowledge(2, Trust.TRUSTED, 0);
+
+    replica.addLearner(4, outcomes::add);
+    puppets.acknowledge(2, Trust.TRUSTED, 1);
+    replica.addLearner(5, outcomes::add);
+    replica.addLearner(6, outcomes::add);
+    puppets.acknowledge(2, Trust.TRUSTED, 2);
+
+    assertThat(outcomes).containsExactly(false, false, true);
+    assertThat(replica.status().members())
+        .extracting(ReplicaStatus.Member::node)
+        .containsExactly(1, 2, 3, 5);
+  }
+}
