@@ -170,8 +170,8 @@ final class Options {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Generator threads (a third of the cores, up to 12).")
-  int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, MAX_THREADS);
+      description = "Generator threads (3 for every 8 cores, up to 12).")
+  int threads = Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 8, 1, MAX_THREADS);
 
   @Option(
       names = "--part",
@@ -231,7 +231,7 @@ final class Options {
     within("--window", window(), batch, Integer.MAX_VALUE);
     within("--visibility", visibilitySeconds, 1, 43_200);
     within("--threads", threads, 1, 256);
-    within("--connections", connections, 2L * threads, 1_000_000);
+    within("--connections", connections, 3L * threads, 1_000_000);
     require(zipf >= 0 && zipf <= 4, "--zipf must be from 0 to 4");
     require(sizeSpread >= 0 && sizeSpread <= 2, "--size-spread must be from 0 to 2");
     require(name().matches("[a-z0-9-]{1,32}"), "--name must be 1 to 32 of a-z, 0-9 and -");

@@ -8,7 +8,8 @@ package com.tidewell.tideq.bench;
  * @param maxSends the number of sends after which all workers stop
  * @param sendsPerSecond 0 for a closed loop
  * @param window in a closed loop, the most messages under way
- * @param callsAtOnce for sends, and again for receives and deletes together
+ * @param sendsAtOnce a third of the connections, as a message takes three calls
+ * @param receivesAtOnce the rest, each of which also carries its delete
  */
 record Plan(
     Options.Mode mode,
@@ -16,10 +17,11 @@ record Plan(
     long maxSends,
     double sendsPerSecond,
     int window,
-    int callsAtOnce) {
+    int sendsAtOnce,
+    int receivesAtOnce) {
   static Plan of(Options options, Options.Mode mode, Traffic traffic) {
     int window = Math.max(options.batch, options.window() / options.threads);
-    int callsAtOnce = options.connections / 2 / options.threads;
+    int third = options.connections / 3 / options.threads;
     return new Plan(
         mode,
         System.nanoTime(),
@@ -28,7 +30,8 @@ record Plan(
             : Math.round(options.messages * traffic.share() / options.batch),
         options.rate * traffic.share() / options.batch / options.threads,
         window,
-        mode == Options.Mode.DRAIN ? Math.min(callsAtOnce, window / options.batch) : callsAtOnce);
+        third,
+        mode == Options.Mode.DRAIN ? Math.min(2 * third, window / options.batch) : 2 * third);
   }
 
   boolean isOpenLoop() {

@@ -39,7 +39,7 @@ final class Producer {
     queues = load.queues();
     tally = load.tally();
     loop = session.client.loops().get(number);
-    caller = session.caller(loop, plan.callsAtOnce());
+    caller = session.caller(loop, plan.sendsAtOnce());
     requests = new Requests(session.options, load.bodies());
     receiver = new Receiver(load, loop, requests, this::messagesFinished);
     arrivals =
@@ -70,11 +70,15 @@ final class Producer {
     return Math.round(lateSeconds * plan.sendsPerSecond()) * batch;
   }
 
+  private boolean hasRoom() {
+    return caller.hasRoom() && !receiver.isSwamped();
+  }
+
   private void tick() {
     sendWhatIsDue();
     if (!stopped) {
       long sleepNanos =
-          caller.hasRoom()
+          hasRoom()
               ? Math.max(MIN_SLEEP_NANOS, nextDueNanos - System.nanoTime())
               : BLOCKED_SLEEP_NANOS;
       var _ = loop.schedule(this::tick, sleepNanos, TimeUnit.NANOSECONDS);
@@ -85,7 +89,7 @@ final class Producer {
     // The clock is read once, or a thread that is behind would never get back to reading answers.
     long now = System.nanoTime();
     while (!stopped
-        && caller.hasRoom()
+        && hasRoom()
         && (plan.isOpenLoop()
             ? now - nextDueNanos >= 0
             : messagesUnderWay + batch <= plan.window())) {

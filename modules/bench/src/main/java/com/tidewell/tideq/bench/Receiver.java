@@ -2,8 +2,9 @@ package com.tidewell.tideq.bench;
 
 import com.tidewell.tideq.client.Call;
 import io.netty.channel.EventLoop;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Receiver {
   private static final String STALE_RECEIPT = "ReceiptHandleIsInvalid";
+  private static final int MAX_UNASKED = 100_000;
+
+  private record Expected(int queue, long messages) {}
 
   private final Session session;
   private final Plan plan;
@@ -27,12 +31,8 @@ final class Receiver {
   private final DeliveryReader reader;
   private final IntConsumer finished;
 
-  /**
-   * For each queue, the messages not yet asked for. Queues with any take turns in {@link #owing}.
-   */
-  private final long[] owed;
-
-  private final IntArrayFIFOQueue owing = new IntArrayFIFOQueue();
+  /** Oldest first. Taking queues in turn would starve the busiest, and lengthen every stall. */
+  private final Queue<Expected> unasked = new ArrayDeque<>();
 
   /** Tells {@code finished} how many messages each delete was the end of. */
   Receiver(Load load, EventLoop loop, Requests requests, IntConsumer finished) {
@@ -40,33 +40,34 @@ final class Receiver {
     plan = load.plan();
     queues = load.queues();
     tally = load.tally();
-    caller = session.caller(loop, plan.callsAtOnce());
+    caller = session.caller(loop, plan.receivesAtOnce());
     this.requests = requests;
     reader = new DeliveryReader(load.bodies());
     this.finished = finished;
-    owed = new long[queues.size()];
+  }
+
+  /** Whether sends must wait, to keep this thread's memory bounded. */
+  boolean isSwamped() {
+    return unasked.size() >= MAX_UNASKED;
   }
 
   void expect(int queue, long messages) {
-    owe(queue, messages);
-    receiveWhatIsOwed();
+    askLater(queue, messages);
+    askWhileThereIsRoom();
   }
 
-  private void owe(int queue, long messages) {
-    if (owed[queue] == 0 && messages > 0) {
-      owing.enqueue(queue);
+  private void askLater(int queue, long messages) {
+    if (messages > 0) {
+      unasked.add(new Expected(queue, messages));
     }
-    owed[queue] += messages;
   }
 
-  private void receiveWhatIsOwed() {
-    while (!owing.isEmpty() && caller.hasRoom()) {
-      int queue = owing.dequeueInt();
-      int asked = (int) Math.min(owed[queue], session.options.batch);
-      owed[queue] -= asked;
-      if (owed[queue] > 0) {
-        owing.enqueue(queue);
-      }
+  private void askWhileThereIsRoom() {
+    while (!unasked.isEmpty() && caller.hasRoom()) {
+      Expected next = unasked.remove();
+      int queue = next.queue();
+      int asked = (int) Math.min(next.messages(), session.options.batch);
+      askLater(queue, next.messages() - asked);
       long askedNanos = System.nanoTime();
       Call call = requests.receive(queues.get(queue), asked);
       caller.call(
@@ -89,7 +90,7 @@ final class Receiver {
       deliveries.forEach(delivery -> check(queue, delivery));
       delete(queue, deliveries, askedNanos);
     }
-    expect(queue, Math.max(0, asked - deliveries.size()));
+    expect(queue, (long) asked - deliveries.size());
   }
 
   private void check(int queue, Delivery delivery) {

@@ -124,7 +124,7 @@ class BenchCommandTest {
         action -> LockSupport.parkNanos(action.equals("SendMessage") ? 50_000_000 : 0);
 
     // One connection a thread manages 40 sends a second in all, so the schedule runs away.
-    var result = bench("--json --rate 400 --connections 4 --warmup 0 --duration 1500ms");
+    var result = bench("--json --rate 400 --connections 6 --warmup 0 --duration 1500ms");
 
     assertThat(result.number("/sendMillis/max")).isGreaterThan(500);
     assertThat(result.number("/backlogGrowthPerSecond")).isGreaterThan(200);
