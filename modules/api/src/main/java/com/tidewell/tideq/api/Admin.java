@@ -1,9 +1,14 @@
 package com.tidewell.tideq.api;
 
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What operators can ask, from one loop. Futures behave as those of {@link Directory}. */
 public interface Admin {
+  /** Stands for the catalog where a shard is asked for. */
+  int CATALOG = -1;
+
   /** Creates a tenant with its first key, which names the account. The caller makes the secrets. */
   CompletableFuture<AccessKey> createTenant(String name, AccessKey firstKey);
 
@@ -17,4 +22,58 @@ public interface Admin {
 
   /** Whether this node has its copy of the catalog, and its replicas have caught up. */
   boolean isReady();
+
+  /**
+   * A node, and what is placed on it.
+   *
+   * @param replicas of shards and of the catalog, with those on their way in or out
+   * @param leads the shards that it is meant to lead
+   */
+  record NodeLoad(Member member, int replicas, int leads) {}
+
+  /**
+   * How a group's replicas compared with its leader's.
+   *
+   * @param group {@code stream}, {@code state} or {@code catalog}
+   * @param index the entry at which they were compared, or 0 if they could not be
+   */
+  record Comparison(
+      String group,
+      long index,
+      List<Integer> equal,
+      List<Integer> different,
+      List<Integer> unchecked) {}
+
+  /** Every node that has not been removed, from this node's copy. Safe for any thread. */
+  List<NodeLoad> nodes();
+
+  /**
+   * Lets a node join, under an ID that was never used. Start it afterwards, on a newly formatted
+   * directory and with the same founders as every other node. Replicas then move to it unaided.
+   * This and the following calls may also fail with {@link RejectedException}.
+   */
+  CompletableFuture<Member> addNode(Member node);
+
+  /**
+   * Starts or stops moving every replica off a node, alive or dead. {@link #nodes} shows progress.
+   */
+  CompletableFuture<Member> setDraining(int node, boolean draining);
+
+  /** Forgets a node that has been drained. */
+  CompletableFuture<Member> removeNode(int node);
+
+  /** Why the node cannot be stopped now, a sentence for each group at risk. Empty if it can. */
+  CompletableFuture<List<String>> obstaclesToStop(int node);
+
+  /** Has the replicas of a shard, or of {@link #CATALOG}, hash their state. It may take minutes. */
+  CompletableFuture<List<Comparison>> verify(int shard);
+
+  /**
+   * The last resort for a shard, or the {@link #CATALOG}, whose majority has lost its data: goes on
+   * from the best replica that is left. Acknowledged work may be undone. Safe to repeat.
+   *
+   * @param goneNodes nodes whose data will never return; every replica out of reach must be named
+   * @return the nodes whose replicas were kept
+   */
+  CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes);
 }

@@ -1,6 +1,6 @@
 package com.tidewell.tideq.cluster;
 
-import com.tidewell.tideq.cluster.placement.Member;
+import com.tidewell.tideq.api.Member;
 
 /**
  * A node that the cluster was created with. Every node lists the same founders, for ever.

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.control.Control;
 import com.tidewell.tideq.cluster.control.LaneAdmin;
+import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.hosting.Hosting;
@@ -59,16 +60,17 @@ public final class Node {
     for (var post : posts) {
       var router = new Router(post, catalog.topology(), heldBytes);
       post.loop().execute(router::start);
-      hosts.add(new LaneHost(post, router, raft, catalog, cacheBytes));
+      hosts.add(new LaneHost(post, router, raft, catalog, index, cacheBytes));
       directories.add(new LaneDirectory(post.loop(), catalog, index, router));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
-    var control = new Control(home.loop(), home.peers(), hosting, spec.cpuMillis());
+    var control = new Control(home.loop(), home.peers(), catalog, hosting, spec.cpuMillis());
     home.loop()
         .execute(() -> {
           catalog.start(storage);
           hosting.start(storage);
           control.start();
+          new Steward(catalog, control, spec.replaceAfterMillis()).start();
           directories.getFirst().startReconciler();
         });
 

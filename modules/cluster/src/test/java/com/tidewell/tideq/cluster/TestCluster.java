@@ -114,7 +114,13 @@ final class TestCluster {
     machines.get(id).disk.wipe();
   }
 
-  /** A node that has never run starts with an empty disk. */
+  /** Registers a node through node {@code via}, and starts it. */
+  void join(int via, int id, String zone) {
+    on(via, node -> node.admin().addNode(founder(id, zone).asMember()));
+    boot(id, true);
+    simulation.runUntil(() -> node(id) != null);
+  }
+
   void start(int... ids) {
     for (int id : ids) boot(id, false);
     simulation.runUntil(() -> Arrays.stream(ids).allMatch(id -> node(id) != null));

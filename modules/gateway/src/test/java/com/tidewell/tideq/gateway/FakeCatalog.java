@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -138,6 +140,41 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  @Override
+  public List<NodeLoad> nodes() {
+    return List.of();
+  }
+
+  @Override
+  public CompletableFuture<Member> addNode(Member node) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<Member> setDraining(int node, boolean draining) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<Member> removeNode(int node) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> obstaclesToStop(int node) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<List<Comparison>> verify(int shard) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
+    return found(null, Refusal.UNAVAILABLE);
   }
 
   private static <T> CompletableFuture<T> found(@Nullable T value, Refusal ifAbsent) {

@@ -1,10 +1,10 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
-import com.tidewell.tideq.cluster.placement.Member;
 import java.util.List;
 
 /** What a node hears back from the catalog. */

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.placement.Member;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.GroupHost;
@@ -112,12 +112,12 @@ public final class Catalog {
    * which an earlier attempt at this very write may have done.
    */
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
-    home.execute(() -> submit(job, new Question.Write(asOf, edits), next));
+    home.execute(() -> submit(job, new Question.Write(new Command.Write(asOf, edits)), next));
   }
 
   /** Whether this node has a copy to serve from, however old. Call it on the home loop. */
   public boolean hasCopy() {
-    return isInTouch() || !Invariant.present(copy, "the copy").isEmpty();
+    return isInTouch() || !copy().isEmpty();
   }
 
   /** Whether a catalog replica has brought the copy level with itself since this node started. */
@@ -130,7 +130,7 @@ public final class Catalog {
    * loop.
    */
   public void whenDurable(Runnable task) {
-    Invariant.present(copy, "the copy").whenDurable(task);
+    copy().whenDurable(task);
   }
 
   /** Runs a replica of the catalog here. Call it on the home loop. */
@@ -149,8 +149,25 @@ public final class Catalog {
     return server != null && server.replica().isLeader();
   }
 
+  /**
+   * The revision that the catalog could be restored to from this node, or 0. Call it on the home
+   * loop.
+   */
+  public long restorableRevision() {
+    return copy().wholeRevision();
+  }
+
+  /** Not null if this node leads a catalog whose loss was accepted. Call it on the home loop. */
+  public @Nullable Restoration restoration() {
+    return server != null && server.replica().isLeader() && server.awaitsRestoration()
+        ? new Restoration(exchange, server)
+        : null;
+  }
+
   private void handle(int from, Question question, Consumer<Answer> answer) {
-    if (server == null) {
+    if (question instanceof Question.Dump(var afterKey)) {
+      answer.accept(copy().dump(afterKey));
+    } else if (server == null) {
       answer.accept(elsewhere());
     } else {
       server.handle(from, question, answer);
@@ -216,6 +233,10 @@ public final class Catalog {
       waiter.job.resume(() -> waiter.next.accept(current));
       return true;
     });
+  }
+
+  private CatalogCopy copy() {
+    return Invariant.present(copy, "the copy");
   }
 
   private Feed feed() {

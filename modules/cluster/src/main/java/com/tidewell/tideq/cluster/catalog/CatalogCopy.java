@@ -10,6 +10,7 @@ import com.tidewell.tideq.storage.Storage;
 import java.util.ArrayList;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps this node's copy of the catalog in its tables and on its disk, where it outlasts a restart
@@ -29,6 +30,9 @@ final class CatalogCopy {
   /** Every change up to this revision is on disk. A reload moves it only when it ends. */
   private long saved;
 
+  /** Whether the copy is exactly the catalog as of {@link #saved}, and not between two pages. */
+  private boolean whole;
+
   /** Where the next page starts. */
   private long cursor;
 
@@ -46,7 +50,11 @@ final class CatalogCopy {
 
   void load() {
     var stored = position.get(POSITION_KEY);
-    saved = stored == null ? 0 : new Decoder(stored).number();
+    if (stored != null) {
+      var in = new Decoder(stored);
+      saved = in.number();
+      whole = in.bool();
+    }
     entries.scanFrom(
         Bytes.EMPTY,
         (_, value) -> {
@@ -63,6 +71,24 @@ final class CatalogCopy {
 
   boolean isEmpty() {
     return saved == 0;
+  }
+
+  /** The revision that the catalog could be restored to from this copy, or 0. */
+  long wholeRevision() {
+    return whole ? saved : 0;
+  }
+
+  /** A page of entries in the order of their keys. It is empty after the last. */
+  Answer.Changes dump(Bytes afterKey) {
+    var page = new ArrayList<Entry>();
+    var bytes = new AtomicLong();
+    entries.scanFrom(
+        afterKey,
+        (key, value) -> {
+          if (!key.equals(afterKey)) page.add(Entry.decode(new Decoder(value)));
+          return page.isEmpty() || bytes.addAndGet(value.length()) < CatalogMachine.PAGE_BYTES;
+        });
+    return new Answer.Changes(0, 0, wholeRevision(), page.isEmpty(), page);
   }
 
   Question.Poll nextPoll(boolean park) {
@@ -112,6 +138,7 @@ final class CatalogCopy {
       tables.show(entry);
     }
     saved = changes.through();
-    position.put(POSITION_KEY, new Encoder(10).number(saved).toBytes());
+    whole = changes.complete();
+    position.put(POSITION_KEY, new Encoder(10).number(saved).bool(whole).toBytes());
   }
 }

@@ -9,8 +9,9 @@ import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   static final int KEPT_REMOVALS = 10_000;
-  private static final int PAGE_BYTES = 256 << 10;
+  static final int PAGE_BYTES = 256 << 10;
+
+  /** More than the writes that a loss can have taken, so that no revision is used twice. */
+  private static final long LEAP = 1L << 32;
 
   /** Below every key, since tables are numbered from 1. */
   private static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
@@ -30,7 +34,7 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   private static final Comparator<Entry> BY_REVISION =
       Comparator.comparingLong(Entry::revision).thenComparing(Entry::key);
 
-  private final Map<Bytes, Entry> byKey = new HashMap<>();
+  private final NavigableMap<Bytes, Entry> byKey = new TreeMap<>();
   private final TreeSet<Entry> byRevision = new TreeSet<>(BY_REVISION);
   private final TreeSet<Entry> removals = new TreeSet<>(BY_REVISION);
   private @Nullable Pages pages;
@@ -38,6 +42,13 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
 
   /** No removal after this revision has been forgotten. */
   private long horizon;
+
+  /** How many accepted losses the catalog has been restored after. */
+  private long losses;
+
+  long losses() {
+    return losses;
+  }
 
   long revision() {
     return revision;
@@ -51,6 +62,7 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
     removals.clear();
     revision = 0;
     horizon = 0;
+    losses = 0;
     from.scanFrom(
         Bytes.EMPTY,
         (key, value) -> {
@@ -58,6 +70,7 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
           if (key.equals(POSITION_KEY)) {
             revision = in.number();
             horizon = in.number();
+            losses = in.number();
           } else {
             remember(Entry.decode(in));
           }
@@ -67,23 +80,57 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
 
   @Override
   public Answer.Confirmed apply(long index, long timeMillis, Bytes command, Location location) {
-    var write = (Question.Write) Question.decode(new Decoder(command));
-    if (write.edits().stream().anyMatch(edit -> changedAt(edit.key()) > write.asOf())) {
-      return new Answer.Confirmed(revision, false);
+    boolean written =
+        switch (Command.decode(new Decoder(command))) {
+          case Command.Write write -> write(write);
+          case Command.Restore restore -> restore(restore);
+          case Command.Reopen reopen -> reopen(reopen);
+        };
+    return new Answer.Confirmed(revision, written);
+  }
+
+  private boolean write(Command.Write write) {
+    // A writer that knows a later revision than the catalog has seen writes that were lost.
+    if (write.asOf() > revision
+        || write.edits().stream().anyMatch(edit -> changedAt(edit.key()) > write.asOf())) {
+      return false;
     }
     revision++;
-    for (var edit : write.edits()) {
-      var entry = new Entry(edit.key(), revision, edit.value());
-      remember(entry);
-      pages().put(entry.key(), entry.toBytes());
-    }
-    while (removals.size() > KEPT_REMOVALS) forget(removals.removeFirst());
-    return new Answer.Confirmed(revision, true);
+    for (var edit : write.edits()) store(new Entry(edit.key(), revision, edit.value()));
+    while (removals.size() > KEPT_REMOVALS) forget(removals.first());
+    return true;
+  }
+
+  private boolean restore(Command.Restore restore) {
+    if (restore.losses() <= losses) return false;
+    var replaced = byKey.tailMap(restore.afterKey(), false);
+    if (!restore.entries().isEmpty())
+      replaced = replaced.headMap(restore.entries().getLast().key(), true);
+    List.copyOf(replaced.values()).forEach(this::forget);
+    restore.entries().forEach(this::store);
+    return true;
+  }
+
+  private boolean reopen(Command.Reopen reopen) {
+    if (reopen.losses() <= losses) return false;
+    losses = reopen.losses();
+    long newest = Math.max(revision, reopen.newestKnown());
+    revision = Math.max(newest, byRevision.isEmpty() ? 0 : byRevision.last().revision()) + LEAP;
+    horizon = revision;
+    return true;
+  }
+
+  private void store(Entry entry) {
+    remember(entry);
+    pages().put(entry.key(), entry.toBytes());
   }
 
   @Override
   public void save() {
-    pages().put(POSITION_KEY, new Encoder(20).number(revision).number(horizon).toBytes());
+    pages()
+        .put(
+            POSITION_KEY,
+            new Encoder(20).number(revision).number(horizon).number(losses).toBytes());
   }
 
   /**
@@ -121,11 +168,11 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
     if (entry.isRemoval()) removals.add(entry);
   }
 
-  private void forget(Entry removal) {
-    byKey.remove(removal.key());
-    byRevision.remove(removal);
-    pages().delete(removal.key());
-    horizon = Math.max(horizon, removal.revision());
+  private void forget(Entry entry) {
+    byKey.remove(entry.key());
+    byRevision.remove(entry);
+    pages().delete(entry.key());
+    if (removals.remove(entry)) horizon = Math.max(horizon, entry.revision());
   }
 
   private Pages pages() {

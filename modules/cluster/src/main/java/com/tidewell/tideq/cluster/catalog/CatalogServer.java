@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Proposal;
@@ -37,19 +38,34 @@ final class CatalogServer {
     replica.onApplied(this::announce);
   }
 
-  Replica<?> replica() {
+  Replica<Answer.Confirmed> replica() {
     return replica;
   }
 
+  long revision() {
+    return machine.revision();
+  }
+
+  /** From an accepted loss until the catalog has been restored, it answers nobody. */
+  boolean awaitsRestoration() {
+    return replica.lossesAccepted() > machine.losses();
+  }
+
   void handle(int from, Question question, Consumer<Answer> answer) {
+    if (awaitsRestoration()) {
+      answer.accept(elsewhere.get());
+      return;
+    }
     switch (question) {
       case Question.Barrier _ ->
           replica.barrier(passed ->
               answer.accept(
-                  passed ? new Answer.Confirmed(machine.revision(), false) : elsewhere.get()));
+                  passed && !awaitsRestoration()
+                      ? new Answer.Confirmed(machine.revision(), false)
+                      : elsewhere.get()));
       case Question.Write write ->
           replica.submit(
-              List.of(write.toBytes()),
+              List.of(write.command().toBytes()),
               Replica.NO_DEADLINE,
               outcomes ->
                   answer.accept(
@@ -58,6 +74,7 @@ final class CatalogServer {
                           ? confirmed
                           : elsewhere.get()));
       case Question.Poll poll -> poll(from, new Parked(poll, answer));
+      case Question.Dump _ -> throw Invariant.broken("a dump is the copy's to answer");
     }
   }
 
@@ -94,6 +111,7 @@ final class CatalogServer {
     boolean level =
         machine.revision() == asked.poll.since() && machine.revision() >= asked.poll.reloadAt();
     boolean useful = hasNews(asked.poll) || (level && replica.leader() != 0);
-    asked.answer.accept(useful ? machine.changes(asked.poll) : elsewhere.get());
+    asked.answer.accept(
+        useful && !awaitsRestoration() ? machine.changes(asked.poll) : elsewhere.get());
   }
 }

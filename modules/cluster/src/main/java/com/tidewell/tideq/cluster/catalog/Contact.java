@@ -1,8 +1,8 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.placement.Member;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,21 +1,17 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
-import java.util.List;
 
 /** What a node asks of a catalog replica. */
 sealed interface Question extends Encodable {
   /** Asks for a revision that covers every write acknowledged so far. */
   record Barrier() implements Question {}
 
-  /**
-   * Makes all the edits at one revision, if none of their keys has changed since {@code asOf}. That
-   * makes it safe to repeat, however late: even a key that came and went in between has changed.
-   */
-  record Write(long asOf, List<Edit> edits) implements Question {}
+  record Write(Command.Write command) implements Question {}
 
   /**
    * Asks for what has changed after revision {@code since}.
@@ -25,20 +21,25 @@ sealed interface Question extends Encodable {
    */
   record Poll(long since, long reloadAt, boolean park) implements Question {}
 
+  /** Asks any node for a page of its copy, from the first key after this one. */
+  record Dump(Bytes afterKey) implements Question {}
+
   @Override
   default void encode(Encoder out) {
     switch (this) {
       case Barrier _ -> out.u8(1);
-      case Write write -> out.u8(2).number(write.asOf).list(write.edits);
+      case Write write -> out.u8(2).number(write.command.asOf()).list(write.command.edits());
       case Poll poll -> out.u8(3).number(poll.since).number(poll.reloadAt).bool(poll.park);
+      case Dump dump -> out.u8(4).bytes(dump.afterKey);
     }
   }
 
   static Question decode(Decoder in) {
     return switch (in.u8()) {
       case 1 -> new Barrier();
-      case 2 -> new Write(in.number(), in.list(Edit::decode));
+      case 2 -> new Write(new Command.Write(in.number(), in.list(Edit::decode)));
       case 3 -> new Poll(in.number(), in.number(), in.bool());
+      case 4 -> new Dump(in.bytes());
       default -> throw new MalformedException("unknown catalog question");
     };
   }

@@ -31,6 +31,11 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
     return new QueueEntry(phase, with(queue, THIS_REVISION, queue.parts()));
   }
 
+  /** The entry that begins a change of a queue's parts. */
+  public static QueueEntry begin(Queue queue, List<Part> parts) {
+    return new QueueEntry(Phase.CONFIGURING, with(queue, THIS_REVISION, parts));
+  }
+
   @Override
   public void encode(Encoder out) {
     out.choice(phase).value(queue);

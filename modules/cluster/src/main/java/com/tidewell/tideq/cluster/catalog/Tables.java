@@ -1,10 +1,10 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.catalog.Table.Codec;
-import com.tidewell.tideq.cluster.placement.Member;
 import com.tidewell.tideq.cluster.placement.Placement;
 import java.util.List;
 
@@ -38,8 +38,18 @@ public final class Tables {
   public final Table<Integer, Placement> placements =
       new Table<>(6, ID, new Codec<>(Encoder::value, Placement::decode));
 
+  /**
+   * For a shard whose loss was accepted, the revision of that write. The value written is unused.
+   */
+  public final Table<Integer, Long> losses =
+      new Table<>(7, ID, Encoder::number, (_, revision) -> revision);
+
+  /** By the subject that is being salvaged. */
+  public final Table<Long, Salvage> salvages =
+      new Table<>(8, NUMBER, Encoder::value, Salvage::decode);
+
   private final List<Table<?, ?>> all =
-      List.of(tenants, accounts, keys, queues, members, placements);
+      List.of(tenants, accounts, keys, queues, members, placements, losses, salvages);
 
   /** An entry of a table that only a newer build knows is skipped. */
   void show(Entry entry) {

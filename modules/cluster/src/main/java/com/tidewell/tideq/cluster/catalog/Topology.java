@@ -1,12 +1,12 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.cluster.placement.FirstPlacement;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.placement.Member;
 import com.tidewell.tideq.cluster.placement.Placement;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * changes. Any thread may read it.
  */
 public final class Topology {
-  private final SortedMap<Integer, Member> founders = new TreeMap<>();
+  private final NavigableMap<Integer, Member> founders = new TreeMap<>();
   private final List<Placement> first;
   private final Tables tables;
 
@@ -37,17 +37,36 @@ public final class Topology {
   }
 
   /** Every shard's number, after that which stands for the catalog. */
-  public IntStream catalogAndShards() {
+  private IntStream catalogAndShards() {
     return IntStream.range(Groups.CATALOG_SHARD, shards());
+  }
+
+  /** The shards that a node holds a replica of, the catalog among them. */
+  public List<Integer> shardsOn(int node) {
+    return catalogAndShards()
+        .filter(shard -> placement(shard).hosts().contains(node))
+        .boxed()
+        .toList();
+  }
+
+  public NavigableMap<Integer, Placement> placements() {
+    var placements = new TreeMap<Integer, Placement>();
+    catalogAndShards().forEach(shard -> placements.put(shard, placement(shard)));
+    return placements;
   }
 
   public Placement placement(int shard) {
     var changed = tables.placements.get(shard);
-    return changed != null ? changed : firstPlacement(shard);
+    return changed != null ? changed : first.get(shard == Groups.CATALOG_SHARD ? 0 : shard);
   }
 
-  public Placement firstPlacement(int shard) {
-    return first.get(shard == Groups.CATALOG_SHARD ? 0 : shard);
+  /**
+   * Whether the subject is older than a loss on its shard. Such a subject takes no more calls,
+   * since it could give out sequence numbers and revisions that it has given out before.
+   */
+  public boolean isClosed(int shard, long subject) {
+    var lostAt = tables.losses.get(shard);
+    return lostAt != null && subject < lostAt;
   }
 
   /** Removed nodes too. */

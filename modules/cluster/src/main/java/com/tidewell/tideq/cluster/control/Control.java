@@ -1,40 +1,61 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.hosting.Hosting;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Gather;
+import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other's replicas, from both sides. It belongs to the home loop. */
+/** Gives {@link Orders} to other nodes, from any loop, and carries out theirs on the home loop. */
 public final class Control {
+  static final long VERIFY_MILLIS = 3_600_000;
   private static final long REPORT_MILLIS = 1_500;
-  private static final Encodable NOTHING = _ -> {};
-  private static final Exchange.Method<Encodable, Report> REPORT =
-      new Exchange.Method<>(1, _ -> NOTHING, Report::decode);
 
   private final int self;
   private final Loop home;
   private final Exchange exchange;
+  private final Catalog catalog;
   private final Hosting hosting;
   private final LongSupplier cpuMillis;
 
-  public Control(Loop home, Peers peers, Hosting hosting, LongSupplier cpuMillis) {
+  public Control(Loop home, Peers peers, Catalog catalog, Hosting hosting, LongSupplier cpuMillis) {
     this.self = peers.self();
     this.home = home;
     this.exchange = new Exchange(home, peers, Ports.CONTROL);
+    this.catalog = catalog;
     this.hosting = hosting;
     this.cpuMillis = cpuMillis;
   }
 
   public void start() {
-    exchange.serve(REPORT, (_, _, answer) -> report(answer));
+    exchange.serve(Orders.REPORT, (_, _, answer) -> report(answer));
+    exchange.serve(
+        Orders.ALIGN,
+        (_, order, answer) -> align(order, aligned -> answer.accept(new Orders.Flag(aligned))));
+    exchange.serve(
+        Orders.VERIFY,
+        (_, order, answer) ->
+            hosting.withReplica(
+                order.group(),
+                Orders.Compared.NOT_AT_ALL,
+                (replica, done) ->
+                    replica.verify(verdict -> done.accept(new Orders.Compared(verdict))),
+                answer));
+    exchange.serve(
+        Orders.ACCEPT_LOSS,
+        (_, order, answer) ->
+            acceptLoss(order.group(), accepted -> answer.accept(new Orders.Flag(accepted))));
     exchange.start();
   }
 
@@ -46,7 +67,6 @@ public final class Control {
     return home;
   }
 
-  /** Safe for any thread, as is {@link #isReady}. */
   long cpuMillis() {
     return cpuMillis.getAsLong();
   }
@@ -55,17 +75,35 @@ public final class Control {
     return hosting.isReady();
   }
 
-  void survey(Collection<Integer> nodes, Consumer<Survey> done) {
+  /** Goes on with the job once the node has answered, or with null if it has not in time. */
+  <Q extends Encodable, A extends Encodable> void order(
+      Job<?> job,
+      int node,
+      Exchange.Method<Q, A> method,
+      Q order,
+      long timeoutMillis,
+      Consumer<@Nullable A> next) {
+    home.execute(() ->
+        exchange.ask(
+            node, method, order, timeoutMillis, answer -> job.resume(() -> next.accept(answer))));
+  }
+
+  void surveyAll(Job<?> job, Consumer<Survey> next) {
+    survey(job, catalog.topology().members().stream().map(Member::id).toList(), next);
+  }
+
+  void survey(Job<?> job, Collection<Integer> nodes, Consumer<Survey> next) {
     Gather.<Integer, Optional<Report>>all(
         nodes,
         (node, result) ->
-            exchange.ask(
+            order(
+                job,
                 node,
-                REPORT,
-                NOTHING,
+                Orders.REPORT,
+                Orders.NOTHING,
                 REPORT_MILLIS,
                 report -> result.accept(Optional.ofNullable(report))),
-        reports -> done.accept(new Survey(reports.stream().flatMap(Optional::stream).toList())));
+        reports -> next.accept(new Survey(reports.stream().flatMap(Optional::stream).toList())));
   }
 
   private void report(Consumer<Report> done) {
@@ -80,6 +118,46 @@ public final class Control {
                 result),
         groups ->
             done.accept(
-                new Report(self, cpuMillis(), groups.stream().flatMap(Optional::stream).toList())));
+                new Report(
+                    self,
+                    cpuMillis(),
+                    catalog.restorableRevision(),
+                    groups.stream().flatMap(Optional::stream).toList())));
+  }
+
+  private void align(Orders.Align order, Consumer<Boolean> done) {
+    hosting.withReplica(
+        order.group(),
+        false,
+        (replica, aligned) -> {
+          if (catalog
+              .topology()
+              .placement(Groups.shardOf(order.group()))
+              .equals(order.placement())) {
+            new Aligner(replica, order.placement(), aligned).step();
+          } else {
+            aligned.accept(false);
+          }
+        },
+        done);
+  }
+
+  /** A shard must know for good that its old subjects are closed before it serves again. */
+  private void acceptLoss(int group, Consumer<Boolean> done) {
+    Runnable accept =
+        () ->
+            hosting.withReplica(
+                group, false, (replica, accepted) -> accepted.accept(replica.acceptLoss()), done);
+    if (group == Groups.CATALOG) {
+      accept.run();
+      return;
+    }
+    Job<Boolean> job = Job.detached(home);
+    catalog.sync(
+        job,
+        () -> {
+          job.succeed(true);
+          catalog.whenDurable(accept);
+        });
   }
 }

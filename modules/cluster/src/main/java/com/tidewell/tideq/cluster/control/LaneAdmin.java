@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.control;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Loop;
@@ -10,9 +11,9 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
-import com.tidewell.tideq.cluster.placement.Member;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -23,6 +24,8 @@ public final class LaneAdmin implements Admin {
   private final Tables tables;
   private final Topology topology;
   private final Control control;
+  private final Roster roster;
+  private final Repairs repairs;
 
   public LaneAdmin(Loop loop, Catalog catalog, Control control) {
     this.loop = loop;
@@ -30,6 +33,8 @@ public final class LaneAdmin implements Admin {
     this.tables = catalog.tables();
     this.topology = catalog.topology();
     this.control = control;
+    roster = new Roster(catalog);
+    repairs = new Repairs(catalog, control);
   }
 
   @Override
@@ -96,7 +101,8 @@ public final class LaneAdmin implements Admin {
 
   @Override
   public CompletableFuture<ClusterStatus> status() {
-    return Job.start(loop, job -> survey(job, survey -> job.succeed(survey.status(topology))));
+    return Job.start(
+        loop, job -> control.surveyAll(job, survey -> job.succeed(survey.status(topology))));
   }
 
   @Override
@@ -111,10 +117,68 @@ public final class LaneAdmin implements Admin {
     return control.isReady();
   }
 
-  private void survey(Job<?> job, Consumer<Survey> next) {
-    var nodes = topology.members().stream().map(Member::id).toList();
-    control
-        .home()
-        .execute(() -> control.survey(nodes, survey -> job.resume(() -> next.accept(survey))));
+  @Override
+  public List<NodeLoad> nodes() {
+    return roster.loads();
+  }
+
+  @Override
+  public CompletableFuture<Member> addNode(Member node) {
+    return Job.start(loop, job -> catalog.sync(job, () -> roster.add(job, node)));
+  }
+
+  @Override
+  public CompletableFuture<Member> setDraining(int node, boolean draining) {
+    var role = draining ? Member.Role.DRAINING : Member.Role.ACTIVE;
+    return Job.start(loop, job -> catalog.sync(job, () -> roster.assign(job, node, role)));
+  }
+
+  @Override
+  public CompletableFuture<Member> removeNode(int node) {
+    return Job.start(
+        loop, job -> catalog.sync(job, () -> roster.assign(job, node, Member.Role.REMOVED)));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> obstaclesToStop(int node) {
+    return Job.start(
+        loop,
+        job -> {
+          if (topology.member(node) == null) {
+            job.reject("There is no node %d.", node);
+            return;
+          }
+          var peers =
+              topology.shardsOn(node).stream()
+                  .flatMap(shard -> topology.placement(shard).hosts().stream())
+                  .distinct()
+                  .toList();
+          control.survey(job, peers, survey -> job.succeed(survey.obstaclesToStop(node, topology)));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Comparison>> verify(int shard) {
+    return Job.start(
+        loop,
+        Control.VERIFY_MILLIS + Job.PATIENCE_MILLIS,
+        job -> surveyShard(job, shard, survey -> repairs.verify(job, shard, survey)));
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
+    return Job.start(
+        loop,
+        job ->
+            surveyShard(job, shard, survey -> repairs.acceptLoss(job, shard, goneNodes, survey)));
+  }
+
+  private void surveyShard(Job<?> job, int shard, Consumer<Survey> next) {
+    if (shard < CATALOG || shard >= topology.shards()) {
+      job.reject(
+          "There is no shard %d. They are numbered from 0 to %d.", shard, topology.shards() - 1);
+    } else {
+      control.survey(job, topology.placement(shard).hosts(), next);
+    }
   }
 }

@@ -6,8 +6,13 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.List;
 
-/** What one node says of itself and of each of its replicas. */
-record Report(int node, long cpuMillis, List<Seen> groups) implements Encodable {
+/**
+ * What one node says of itself and of each of its replicas.
+ *
+ * @param restorableRevision how new its copy of the catalog is, or 0 if that is not whole
+ */
+record Report(int node, long cpuMillis, long restorableRevision, List<Seen> groups)
+    implements Encodable {
   /** One replica's view of its group. */
   record Seen(int node, int group, ReplicaStatus status) implements Encodable {
     boolean leads() {
@@ -46,10 +51,10 @@ record Report(int node, long cpuMillis, List<Seen> groups) implements Encodable 
 
   @Override
   public void encode(Encoder out) {
-    out.number(node).number(cpuMillis).list(groups);
+    out.number(node).number(cpuMillis).number(restorableRevision).list(groups);
   }
 
   static Report decode(Decoder in) {
-    return new Report(in.smallNumber(), in.number(), in.list(Seen::decode));
+    return new Report(in.smallNumber(), in.number(), in.number(), in.list(Seen::decode));
   }
 }

@@ -2,12 +2,17 @@ package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.hosting.Steering;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +30,60 @@ final class Survey {
     }
   }
 
+  Set<Integer> up() {
+    return byNode.keySet();
+  }
+
   boolean isUp(int node) {
     return byNode.containsKey(node);
+  }
+
+  /** The report of the node whose copy of the catalog is newest. */
+  Optional<Report> newestCopy() {
+    return byNode.values().stream().max(Comparator.comparingLong(Report::restorableRevision));
+  }
+
+  /** Whether each of the shard's groups has a leader. */
+  boolean isLed(int shard) {
+    return Groups.of(shard).stream().allMatch(group -> leader(group) != null);
+  }
+
+  /** The members of the shard's groups, as their leaders see them. */
+  List<ReplicaStatus.Member> members(int shard) {
+    return Groups.of(shard).stream()
+        .map(this::leader)
+        .filter(Objects::nonNull)
+        .flatMap(leader -> leader.status().members().stream())
+        .toList();
+  }
+
+  /** The groups on that node which would have no working majority without it. */
+  List<String> obstaclesToStop(int node, Topology topology) {
+    var obstacles = new ArrayList<String>();
+    for (int shard : topology.shardsOn(node)) {
+      for (int group : Groups.of(shard)) {
+        var name =
+            group == Groups.CATALOG
+                ? "The catalog"
+                : "The %s of shard %d".formatted(Groups.kind(group), shard);
+        var leader = leader(group);
+        if (leader == null) {
+          obstacles.add(name + " has no leader.");
+          continue;
+        }
+        var voters = leader.status().members().stream().filter(member -> member.voter()).toList();
+        long left =
+            voters.stream()
+                .filter(member ->
+                    member.node() != node && isUp(member.node()) && Steering.keepsUp(member))
+                .count();
+        if (2 * left <= voters.size())
+          obstacles.add(
+              "%s would have %d of its %d replicas up to date."
+                  .formatted(name, left, voters.size()));
+      }
+    }
+    return obstacles;
   }
 
   List<Report.Seen> replicas(int group) {

@@ -28,7 +28,7 @@ public final class QueueIndex {
     return index;
   }
 
-  @Nullable Queue withSubject(long subject) {
+  public @Nullable Queue withSubject(long subject) {
     return bySubject.get(subject);
   }
 

@@ -110,20 +110,22 @@ final class Routes {
         stale,
         next,
         () -> {
-          // Only an accepted loss of data leaves a shard and the catalog at odds. A new version
-          // ends that.
+          var topology = catalog.topology();
+          if (stale.parts().stream()
+              .anyMatch(part -> topology.isClosed(part.shard(), part.subject()))) {
+            job.refuse(Refusal.UNAVAILABLE);
+            return;
+          }
+          // The catalog has lost a change that the shard kept. A new version overrides it.
           LOG.warn(
               "A shard refuses the current route to queue {}; configuring it again", stale.name());
-          var name = QueueName.of(stale);
+          var entry = QueueEntry.begin(QueueEntry.Phase.CONFIGURING, stale);
           long asOf = catalog.revision();
           if (isNewer(stale)) {
             next.run();
           } else {
             catalog.write(
-                job,
-                asOf,
-                List.of(queues.put(name, QueueEntry.begin(QueueEntry.Phase.CONFIGURING, stale))),
-                _ -> next.run());
+                job, asOf, List.of(queues.put(QueueName.of(stale), entry)), _ -> next.run());
           }
         });
   }

@@ -143,16 +143,22 @@ public final class Hosting {
   }
 
   private void review() {
-    for (int shard : topology.catalogAndShards().filter(this::belongsHere).toArray()) {
+    for (int shard : topology.shardsOn(self)) {
       if (!running.add(shard)) continue;
       present.add(shard);
-      var founders =
-          catalog.tables().placements.get(shard) == null
-              ? topology.firstPlacement(shard).replicas()
-              : List.<Integer>of();
+      var founders = founders(shard);
       onLaneWhenDurable(shard, lane -> lane.start(shard, founders));
     }
     if (!dropping && !present.stream().allMatch(this::belongsHere)) dropStrays();
+  }
+
+  /** The preferred leader comes first, which gives it a head start. */
+  private List<Integer> founders(int shard) {
+    if (catalog.tables().placements.get(shard) != null) return List.of();
+    var first = topology.placement(shard);
+    return first.replicas().stream()
+        .sorted(Comparator.comparing(node -> node != first.preferred()))
+        .toList();
   }
 
   /**

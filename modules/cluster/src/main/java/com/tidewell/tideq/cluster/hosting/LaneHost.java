@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.routing.Post;
 import com.tidewell.tideq.cluster.routing.Router;
@@ -26,6 +27,7 @@ public final class LaneHost {
   private final Router router;
   private final RaftNode raft;
   private final Catalog catalog;
+  private final QueueIndex index;
   private final long cacheBytesPerShard;
 
   /** By shard. Other threads may look at what is here. */
@@ -34,7 +36,13 @@ public final class LaneHost {
   private boolean leaving;
 
   public LaneHost(
-      Post post, Router router, RaftNode raft, Catalog catalog, long cacheBytesPerShard) {
+      Post post,
+      Router router,
+      RaftNode raft,
+      Catalog catalog,
+      QueueIndex index,
+      long cacheBytesPerShard) {
+    this.index = index;
     this.loop = post.loop();
     this.post = post;
     this.router = router;
@@ -99,10 +107,14 @@ public final class LaneHost {
     var stream = new ReplicatedStream(streamHost, StreamSettings.ofHeap(cacheBytesPerShard));
     var state = new ReplicatedStateStore(stateHost);
     var engine = new QueueEngine(shard, loop, stream, state, router.courier());
-    var door = new ShardHost(shard, post, engine, state.replica());
+    var door = new ShardHost(shard, post, engine, state.replica(), catalog.topology());
     door.start();
+    var local = new LocalShard(shard, loop, stream, state, engine);
+    var salvager = new Salvager(local, catalog, index);
+    salvager.start();
     Runnable stopAndDrop =
         () -> {
+          salvager.close();
           door.close();
           engine.close();
           state.close();
@@ -114,7 +126,7 @@ public final class LaneHost {
         post.peers().self(),
         ImmutableSortedMap.of(
             streamHost.group(), stream.replica(), stateHost.group(), state.replica()),
-        new LocalShard(shard, loop, stream, state, engine),
+        local,
         stopAndDrop,
         loop.nowMillis());
   }

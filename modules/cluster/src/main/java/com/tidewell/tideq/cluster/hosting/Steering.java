@@ -8,7 +8,7 @@ import java.util.Comparator;
  * Brings the leaders of one shard's groups together, on its preferred node if that is fit to lead.
  * This is for speed and balance alone. It runs on every replica, and only leaders act.
  */
-final class Steering {
+public final class Steering {
   /** The most that a replica may lag and still take over without a noticeable pause. */
   private static final long CLOSE_ENTRIES = 1_000;
 
@@ -97,9 +97,11 @@ final class Steering {
   }
 
   private static boolean isFit(ReplicaStatus.Member member) {
-    return member.voter()
-        && member.active()
-        && !member.suspect()
-        && member.lagEntries() <= CLOSE_ENTRIES;
+    return member.voter() && keepsUp(member);
+  }
+
+  /** Whether, as its leader sees it, the member is sound and close behind. */
+  public static boolean keepsUp(ReplicaStatus.Member member) {
+    return member.active() && !member.suspect() && member.lagEntries() <= CLOSE_ENTRIES;
   }
 }

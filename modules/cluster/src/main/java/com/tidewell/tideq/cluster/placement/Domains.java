@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.placement;
 
+import com.tidewell.tideq.api.Member;
 import java.util.Collection;
 import java.util.List;
 

@@ -1,11 +1,12 @@
 package com.tidewell.tideq.cluster.placement;
 
+import com.tidewell.tideq.api.Admin;
 import java.util.List;
 
 /** How Raft groups are numbered. For placement, the catalog counts as a shard with one group. */
 public final class Groups {
   public static final int CATALOG = 0;
-  public static final int CATALOG_SHARD = -1;
+  public static final int CATALOG_SHARD = Admin.CATALOG;
 
   private Groups() {}
 
@@ -23,6 +24,11 @@ public final class Groups {
 
   public static int shardOf(int group) {
     return Math.floorDiv(group - 1, 2);
+  }
+
+  public static String kind(int group) {
+    if (group == CATALOG) return "catalog";
+    return group == stream(shardOf(group)) ? "stream" : "state";
   }
 
   public static String describe(int shard) {

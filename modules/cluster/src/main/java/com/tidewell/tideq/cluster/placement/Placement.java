@@ -5,11 +5,12 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * Where one shard is meant to be. A replica moves in three steps: the new node is {@code joining}
- * until it votes in both groups, then the old one is {@code leaving} until it is in neither, and
- * then the placement is settled.
+ * until it has caught up as a learner in both groups, then the old one is {@code leaving} until it
+ * is in neither, and then the placement is settled.
  *
  * @param preferred the replica that should lead both groups
  * @param joining 0, or the node that is to take the place of {@code leaving}
@@ -25,6 +26,33 @@ public record Placement(List<Integer> replicas, int preferred, int joining, int 
 
   public boolean isMoving() {
     return joining != 0 || leaving != 0;
+  }
+
+  /** Begins a move. {@code from} is 0 if the shard is to gain a replica. */
+  public Placement moving(int from, int to) {
+    return new Placement(replicas, preferred, to, from);
+  }
+
+  /** The next step of the move. */
+  public Placement advanced() {
+    return joining == 0 ? settled(replicas, preferred) : swapping(leaving, joining);
+  }
+
+  /** Sends the node that was to join away again. */
+  public Placement abandoned() {
+    return new Placement(replicas, preferred, 0, joining);
+  }
+
+  /** Gives one replica's place to a node that has the data already. */
+  public Placement swapping(int out, int in) {
+    var next = new TreeSet<>(replicas);
+    next.remove(out);
+    next.add(in);
+    return new Placement(List.copyOf(next), preferred == out ? in : preferred, 0, out);
+  }
+
+  public Placement preferring(int node) {
+    return new Placement(replicas, node, joining, leaving);
   }
 
   /** Every node that runs a replica. */

@@ -1,7 +1,10 @@
 package com.tidewell.tideq.cluster.routing;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
 import java.util.LinkedHashMap;
@@ -28,6 +31,7 @@ public final class ShardHost {
   private final Post post;
   private final Engine engine;
   private final Replica<?> state;
+  private final Topology topology;
   private final Map<CallId, Waiting> receives = new LinkedHashMap<>();
 
   /** When each router last probed, the oldest first. */
@@ -36,7 +40,8 @@ public final class ShardHost {
   private Runnable stopWatchingLinks = () -> {};
   private long term;
 
-  public ShardHost(int shard, Post post, Engine engine, Replica<?> state) {
+  public ShardHost(int shard, Post post, Engine engine, Replica<?> state, Topology topology) {
+    this.topology = topology;
     this.shard = shard;
     this.post = post;
     this.engine = engine;
@@ -70,11 +75,17 @@ public final class ShardHost {
   private void ask(ToShard.Ask ask) {
     if (!state.isLeader() || !Deadlines.isPlausible(ask.request(), engine.time())) {
       answer(ask, new Reply.Retry(state.leader()));
+    } else if (isClosed(ask.request())) {
+      answer(ask, new Reply.Refused(Refusal.STALE_ROUTE));
     } else if (ask.request().call() instanceof Call.Receive) {
       receiveOnce(ask);
     } else {
       engine.handle(ask.request(), reply -> answer(ask, reply));
     }
+  }
+
+  private boolean isClosed(Request request) {
+    return topology.isClosed(shard, request.subject()) && !(request.call() instanceof Call.Drop);
   }
 
   /** A second attempt joins one that is still under way, or both could claim messages. */

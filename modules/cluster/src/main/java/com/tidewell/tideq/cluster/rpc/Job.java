@@ -1,7 +1,9 @@
 package com.tidewell.tideq.cluster.rpc;
 
+import com.google.errorprone.annotations.FormatMethod;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.base.Loop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,12 +21,12 @@ public final class Job<T> {
   private final Loop.Timer timer;
   private Runnable epilogue = () -> {};
 
-  private Job(Loop loop, CompletableFuture<T> future) {
+  private Job(Loop loop, CompletableFuture<T> future, long patienceMillis) {
     this.future = future;
     this.loop = loop;
     timer =
         loop.schedule(
-            PATIENCE_MILLIS,
+            patienceMillis,
             () -> {
               future.completeExceptionally(new RefusedException(Refusal.UNAVAILABLE));
               epilogue.run();
@@ -33,7 +35,12 @@ public final class Job<T> {
 
   /** Runs the first step at once. Call it on the loop. */
   public static <T> CompletableFuture<T> start(Loop loop, Consumer<Job<T>> firstStep) {
-    Job<T> job = detached(loop);
+    return start(loop, PATIENCE_MILLIS, firstStep);
+  }
+
+  public static <T> CompletableFuture<T> start(
+      Loop loop, long patienceMillis, Consumer<Job<T>> firstStep) {
+    var job = new Job<T>(loop, new CompletableFuture<>(), patienceMillis);
     firstStep.accept(job);
     return job.future;
   }
@@ -45,7 +52,7 @@ public final class Job<T> {
 
   /** For a caller that holds its future already. */
   public static <T> Job<T> completing(Loop loop, CompletableFuture<T> future) {
-    return new Job<>(loop, future);
+    return new Job<>(loop, future, PATIENCE_MILLIS);
   }
 
   /** Runs a step on the job's loop, unless the job is over by then. Safe for any thread. */
@@ -72,6 +79,12 @@ public final class Job<T> {
 
   public void refuse(Refusal refusal) {
     fail(new RefusedException(refusal));
+  }
+
+  /** Fails the job for a reason that an operator must read. */
+  @FormatMethod
+  public void reject(String format, Object... values) {
+    fail(new RejectedException(String.format(format, values)));
   }
 
   public void fail(RuntimeException cause) {

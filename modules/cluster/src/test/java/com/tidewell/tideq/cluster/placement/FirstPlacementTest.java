@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Member;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package com.tidewell.tideq.cluster.placement;
+package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;

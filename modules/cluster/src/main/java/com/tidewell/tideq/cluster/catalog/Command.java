@@ -1,0 +1,46 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+import java.util.List;
+
+/** An entry in the catalog's log. */
+sealed interface Command extends Encodable {
+  /**
+   * Makes all the edits at one revision, if none of their keys has changed since {@code asOf}. That
+   * makes it safe to repeat, however late: even a key that came and went in between has changed.
+   */
+  record Write(long asOf, List<Edit> edits) implements Command {}
+
+  /**
+   * Replaces the keys after one, up to the last of the entries, or to the end if there are none.
+   *
+   * @param losses which accepted loss it mends; it does nothing once that one has been mended
+   */
+  record Restore(long losses, Bytes afterKey, List<Entry> entries) implements Command {}
+
+  /** Ends a restoration, far beyond any revision that was lost. Every copy then reloads. */
+  record Reopen(long losses, long newestKnown) implements Command {}
+
+  @Override
+  default void encode(Encoder out) {
+    switch (this) {
+      case Write write -> out.u8(1).number(write.asOf).list(write.edits);
+      case Restore restore ->
+          out.u8(2).number(restore.losses).bytes(restore.afterKey).list(restore.entries);
+      case Reopen reopen -> out.u8(3).number(reopen.losses).number(reopen.newestKnown);
+    }
+  }
+
+  static Command decode(Decoder in) {
+    return switch (in.u8()) {
+      case 1 -> new Write(in.number(), in.list(Edit::decode));
+      case 2 -> new Restore(in.number(), in.bytes(), in.list(Entry::decode));
+      case 3 -> new Reopen(in.number(), in.number());
+      default -> throw new MalformedException("unknown catalog command");
+    };
+  }
+}

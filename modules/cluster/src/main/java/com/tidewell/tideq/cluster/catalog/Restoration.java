@@ -1,0 +1,69 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.raft.Replica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a catalog whose loss was accepted up to the newest copy that any node has, and reopens it.
+ * Nodes have acted on what their copies show: going back would make them drop replicas in use.
+ */
+public final class Restoration {
+  private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
+  private static final long PAGE_MILLIS = 3_000;
+
+  private final Exchange exchange;
+  private final CatalogServer server;
+  private final long losses;
+
+  Restoration(Exchange exchange, CatalogServer server) {
+    this.exchange = exchange;
+    this.server = server;
+    losses = server.replica().lossesAccepted();
+  }
+
+  /** Runs {@code done} whether or not it succeeds. A broken restoration can be begun again. */
+  public void run(int donor, long donorRevision, Runnable done) {
+    LOG.warn(
+        "Restoring the catalog, which is at revision {}; node {} has {}",
+        server.revision(),
+        donor,
+        donorRevision);
+    if (donorRevision > server.revision()) {
+      copyAfter(Bytes.EMPTY, donor, donorRevision, done);
+    } else {
+      propose(new Command.Reopen(losses, donorRevision), done, done);
+    }
+  }
+
+  private void copyAfter(Bytes key, int donor, long revision, Runnable done) {
+    exchange.ask(
+        donor,
+        Contact.METHOD,
+        new Question.Dump(key),
+        PAGE_MILLIS,
+        answer -> {
+          if (!(answer instanceof Answer.Changes page) || page.through() != revision) {
+            done.run();
+            return;
+          }
+          Runnable next =
+              page.complete()
+                  ? () -> propose(new Command.Reopen(losses, revision), done, done)
+                  : () -> copyAfter(page.entries().getLast().key(), donor, revision, done);
+          propose(new Command.Restore(losses, key, page.entries()), next, done);
+        });
+  }
+
+  private void propose(Command command, Runnable next, Runnable failed) {
+    server
+        .replica()
+        .propose(
+            command.toBytes(),
+            Replica.NO_DEADLINE,
+            outcome -> (outcome instanceof Proposal.Applied<?> ? next : failed).run());
+  }
+}

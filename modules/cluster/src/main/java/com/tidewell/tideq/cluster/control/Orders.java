@@ -1,0 +1,76 @@
+package com.tidewell.tideq.cluster.control;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.raft.Verdict;
+import java.util.List;
+
+/** What one node can ask of another's replicas, and the answers. */
+final class Orders {
+  static final Encodable NOTHING = _ -> {};
+  static final Exchange.Method<Encodable, Report> REPORT =
+      new Exchange.Method<>(1, _ -> NOTHING, Report::decode);
+  static final Exchange.Method<Align, Flag> ALIGN =
+      new Exchange.Method<>(
+          2, in -> new Align(in.smallNumber(), Placement.decode(in)), Flag::decode);
+  static final Exchange.Method<ForGroup, Compared> VERIFY =
+      new Exchange.Method<>(3, ForGroup::decode, Compared::decode);
+  static final Exchange.Method<ForGroup, Flag> ACCEPT_LOSS =
+      new Exchange.Method<>(4, ForGroup::decode, Flag::decode);
+
+  private Orders() {}
+
+  /** Ignored by a node whose own copy shows another placement, so a late one does no harm. */
+  record Align(int group, Placement placement) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(group).value(placement);
+    }
+  }
+
+  record ForGroup(int group) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(group);
+    }
+
+    static ForGroup decode(Decoder in) {
+      return new ForGroup(in.smallNumber());
+    }
+  }
+
+  record Flag(boolean set) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.bool(set);
+    }
+
+    static Flag decode(Decoder in) {
+      return new Flag(in.bool());
+    }
+  }
+
+  record Compared(Verdict verdict) implements Encodable {
+    static final Compared NOT_AT_ALL =
+        new Compared(new Verdict(0, List.of(), List.of(), List.of()));
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(verdict.index());
+      for (var nodes : List.of(verdict.equal(), verdict.different(), verdict.unchecked()))
+        out.list(nodes, (to, node) -> to.number(node));
+    }
+
+    static Compared decode(Decoder in) {
+      return new Compared(
+          new Verdict(
+              in.number(),
+              in.list(Decoder::smallNumber),
+              in.list(Decoder::smallNumber),
+              in.list(Decoder::smallNumber)));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package com.tidewell.tideq.cluster.control;
+
+import com.google.common.collect.HashMultiset;
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.List;
+
+/** Changes to the set of nodes. Each expects a copy of the catalog that has just been synced. */
+final class Roster {
+  /** Raft keeps a node's ID in the low bits of a term. */
+  private static final int MAX_ID = 65_535;
+
+  private final Catalog catalog;
+  private final Topology topology;
+
+  Roster(Catalog catalog) {
+    this.catalog = catalog;
+    this.topology = catalog.topology();
+  }
+
+  List<Admin.NodeLoad> loads() {
+    var replicas = HashMultiset.<Integer>create();
+    var leads = HashMultiset.<Integer>create();
+    topology
+        .placements()
+        .forEach((shard, placement) -> {
+          replicas.addAll(placement.hosts());
+          if (shard != Groups.CATALOG_SHARD) leads.add(placement.preferred());
+        });
+    return topology.members().stream()
+        .map(member ->
+            new Admin.NodeLoad(member, replicas.count(member.id()), leads.count(member.id())))
+        .toList();
+  }
+
+  void add(Job<Member> job, Member node) {
+    long asOf = catalog.revision();
+    var known = topology.member(node.id());
+    if (node.equals(known)) {
+      job.succeed(node);
+    } else if (known != null) {
+      job.reject("The ID %d has been used. Give the new node one that never was.", node.id());
+    } else if (node.id() < 1 || node.id() > MAX_ID) {
+      job.reject("A node's ID must be from 1 to %d.", MAX_ID);
+    } else if (topology.members().stream().anyMatch(member -> member.peer().equals(node.peer()))) {
+      job.reject("Another node has the address %s. Remove that one first.", node.peer());
+    } else {
+      catalog.write(
+          job, asOf, List.of(catalog.tables().members.put(node.id(), node)), _ -> add(job, node));
+    }
+  }
+
+  void assign(Job<Member> job, int id, Member.Role role) {
+    long asOf = catalog.revision();
+    var member = topology.member(id);
+    int held = topology.shardsOn(id).size();
+    long others =
+        topology.members().stream()
+            .filter(other -> other.id() != id && other.role() == Member.Role.ACTIVE)
+            .count();
+    if (member != null && member.role() == role) {
+      job.succeed(member);
+    } else if (member == null || member.role() == Member.Role.REMOVED) {
+      job.reject("There is no node %d.", id);
+    } else if (role == Member.Role.REMOVED && held > 0) {
+      job.reject(
+          "Node %d still holds %d replicas. Drain it, and wait until it holds none.", id, held);
+    } else if (role == Member.Role.DRAINING
+        && held > 0
+        && others < topology.placement(Groups.CATALOG_SHARD).replicas().size()) {
+      job.reject(
+          "Only %d other nodes could take the replicas of node %d. Add a node first.", others, id);
+    } else {
+      catalog.write(
+          job,
+          asOf,
+          List.of(catalog.tables().members.put(id, member.withRole(role))),
+          _ -> assign(job, id, role));
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package com.tidewell.tideq.cluster.control;
+
+import com.google.common.collect.Maps;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Health;
+import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.placement.Planner;
+import com.tidewell.tideq.cluster.rpc.Gather;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the catalog's leader, watches the nodes, plans moves and sees them through. All that a move
+ * needs is in its placement, so the next leader carries on where this one stopped.
+ */
+public final class Steward {
+  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+  private static final long TICK_MILLIS = 200;
+  private static final long ALIGN_MILLIS = 2_000;
+  private static final long LEAST_SURVEY_MILLIS = 2_000;
+  private static final long SURVEY_MILLIS_PER_NODE = 10;
+
+  private final Catalog catalog;
+  private final Topology topology;
+  private final Control control;
+  private final Loop home;
+  private final Watch watch;
+  private @Nullable Health health;
+  private long surveyDueMillis;
+
+  public Steward(Catalog catalog, Control control, long replaceAfterMillis) {
+    this.catalog = catalog;
+    this.topology = catalog.topology();
+    this.control = control;
+    this.home = control.home();
+    watch = new Watch(replaceAfterMillis);
+  }
+
+  public void start() {
+    home.schedule(TICK_MILLIS, this::tick);
+  }
+
+  private void tick() {
+    if (!catalog.isLeader()) {
+      watch.forget();
+      health = null;
+      start();
+      return;
+    }
+    boolean surveyDue = health == null || home.nowMillis() >= surveyDueMillis;
+    if (!surveyDue && moving().isEmpty()) {
+      start();
+      return;
+    }
+    Job<Boolean> round = Job.detached(home);
+    round.whenOver(this::start);
+    var restoration = catalog.restoration();
+    if (restoration != null) {
+      control.surveyAll(
+          round,
+          survey ->
+              survey
+                  .newestCopy()
+                  .ifPresent(donor ->
+                      restoration.run(
+                          donor.node(), donor.restorableRevision(), () -> round.succeed(true))));
+    } else if (surveyDue) {
+      catalog.sync(
+          round,
+          () ->
+              control.surveyAll(
+                  round,
+                  survey -> {
+                    long now = home.nowMillis();
+                    health = watch.assess(survey, topology, now);
+                    surveyDueMillis =
+                        now
+                            + Math.max(
+                                LEAST_SURVEY_MILLIS,
+                                SURVEY_MILLIS_PER_NODE * topology.members().size());
+                    advance(round, misaligned(survey));
+                  }));
+    } else {
+      advance(round, moving());
+    }
+  }
+
+  /** Takes these shards a step further, and then plans anew. */
+  private void advance(Job<Boolean> round, NavigableMap<Integer, Placement> shards) {
+    long asOf = catalog.revision();
+    var advanced = new TreeMap<Integer, Placement>();
+    Gather.<Map.Entry<Integer, Placement>, Boolean>all(
+        shards.entrySet(),
+        (shard, done) ->
+            align(
+                round,
+                shard.getKey(),
+                shard.getValue(),
+                aligned -> {
+                  if (aligned) advanced.put(shard.getKey(), shard.getValue().advanced());
+                  done.accept(aligned);
+                }),
+        _ -> write(round, asOf, advanced, () -> plan(round)));
+  }
+
+  private void plan(Job<Boolean> round) {
+    long asOf = catalog.revision();
+    var changes = Planner.plan(topology.members(), topology.placements(), health());
+    write(round, asOf, changes, () -> round.succeed(true));
+  }
+
+  /** Asks every replica that is up, since only they know which of them leads. */
+  private void align(Job<?> round, int shard, Placement placement, Consumer<Boolean> done) {
+
+    var hosts = placement.hosts().stream().filter(health().up()::contains).toList();
+    Gather.<Integer, Boolean>all(
+        Groups.of(shard),
+        (group, groupDone) ->
+            Gather.<Integer, Boolean>all(
+                hosts,
+                (node, answered) ->
+                    control.order(
+                        round,
+                        node,
+                        Orders.ALIGN,
+                        new Orders.Align(group, placement),
+                        ALIGN_MILLIS,
+                        answer -> answered.accept(answer != null && answer.set())),
+                answers -> groupDone.accept(answers.contains(true))),
+        groups -> done.accept(!groups.contains(false)));
+  }
+
+  private void write(
+      Job<?> round, long asOf, NavigableMap<Integer, Placement> changes, Runnable next) {
+    if (changes.isEmpty()) {
+      next.run();
+      return;
+    }
+    var edits =
+        changes.entrySet().stream()
+            .map(change -> catalog.tables().placements.put(change.getKey(), change.getValue()))
+            .toList();
+    catalog.write(
+        round,
+        asOf,
+        edits,
+        revision -> {
+          if (revision != 0)
+            changes.forEach((shard, placement) ->
+                LOG.info("New placement of {}: {}", Groups.describe(shard), placement));
+          next.run();
+        });
+  }
+
+  private Health health() {
+    return Invariant.present(health, "the nodes' health");
+  }
+
+  private NavigableMap<Integer, Placement> moving() {
+    return new TreeMap<>(
+        Maps.filterValues(catalog.tables().placements.sorted(), Placement::isMoving));
+  }
+
+  /** Those that are moving, and those whose voters are not their replicas. */
+  private NavigableMap<Integer, Placement> misaligned(Survey survey) {
+    var shards = topology.placements();
+    shards
+        .entrySet()
+        .removeIf(shard -> {
+          var replicas = shard.getValue().replicas();
+          var members = survey.members(shard.getKey());
+          return !shard.getValue().isMoving()
+              && members.size() == replicas.size() * Groups.of(shard.getKey()).size()
+              && members.stream()
+                  .allMatch(member -> member.voter() && replicas.contains(member.node()));
+        });
+    return shards;
+  }
+}

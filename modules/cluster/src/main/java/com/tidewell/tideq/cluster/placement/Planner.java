@@ -1,0 +1,224 @@
+package com.tidewell.tideq.cluster.placement;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.base.Invariant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which replicas and leads should move next. It counts replicas, and begins only a few
+ * moves per node, so it is run again as they finish. Every balancing move lowers the sum of the
+ * squares of the counts, so balancing always ends.
+ */
+public final class Planner {
+  static final int MOVES_PER_NODE = 2;
+
+  private final NavigableMap<Integer, Member> members = new TreeMap<>();
+  private final NavigableMap<Integer, Placement> placements;
+  private final Health health;
+  private final Domains domains;
+  private final boolean mayReplaceDead;
+  private final NavigableMap<Integer, Placement> changes = new TreeMap<>();
+
+  /** Per node: what it will hold and lead once the moves under way have ended, and those moves. */
+  private final Multiset<Integer> replicas = HashMultiset.create();
+
+  private final Multiset<Integer> leads = HashMultiset.create();
+  private final Multiset<Integer> moves = HashMultiset.create();
+  private final Multiset<List<Integer>> replicaSets = HashMultiset.create();
+
+  /** The nodes that can take a replica now, the emptiest first. */
+  private List<Member> targets = List.of();
+
+  private Planner(
+      List<Member> current, NavigableMap<Integer, Placement> placements, Health health) {
+    current.forEach(member -> members.put(member.id(), member));
+    this.placements = placements;
+    this.health = health;
+    domains =
+        Domains.among(
+            current.stream().filter(member -> member.role() == Member.Role.ACTIVE).toList());
+    mayReplaceDead = !isMassOutage();
+    placements.forEach((shard, placement) -> count(shard, placement, 1));
+    rankTargets();
+  }
+
+  /**
+   * The placements that should change, by shard.
+   *
+   * @param members without those that have been removed
+   */
+  public static NavigableMap<Integer, Placement> plan(
+      List<Member> members, NavigableMap<Integer, Placement> placements, Health health) {
+    var planner = new Planner(members, placements, health);
+    placements.forEach(planner::rescue);
+    planner.forEachSettled(planner::repair);
+    if (members.stream()
+        .map(Member::id)
+        .filter(health::isDown)
+        .noneMatch(planner::isActiveAndNeeded)) {
+      planner.forEachSettled(planner::balanceReplicas);
+    }
+    planner.balanceLeads();
+    return planner.changes;
+  }
+
+  private void forEachSettled(BiConsumer<Integer, Placement> step) {
+    placements.forEach((shard, placement) -> {
+      if (!placement.isMoving()
+          && !changes.containsKey(shard)
+          && !health.leaderless().contains(shard)) step.accept(shard, placement);
+    });
+  }
+
+  /** Turns a move round if the node that it was for has gone. */
+  private void rescue(int shard, Placement placement) {
+    if (placement.joining() != 0) {
+      if (!isActive(placement.joining()) || health.dead().contains(placement.joining()))
+        change(shard, placement.abandoned());
+    } else if (placement.leaving() != 0 && !health.isDown(placement.leaving())) {
+      placement.replicas().stream()
+          .filter(health.dead()::contains)
+          .findFirst()
+          .ifPresent(dead -> change(shard, placement.swapping(dead, placement.leaving())));
+    }
+  }
+
+  /** Replaces a replica that must go, one that is down first, or adds one that is missing. */
+  private void repair(int shard, Placement placement) {
+    int from =
+        placement.replicas().stream()
+            .filter(node -> !isActive(node) || (mayReplaceDead && health.dead().contains(node)))
+            .min(Comparator.comparing(node -> !health.isDown(node)))
+            .orElse(0);
+    if (from == 0 && placement.replicas().size() >= Placement.REPLICAS) return;
+    // A node that is down sends nothing, so its shards are rebuilt side by side.
+    if (from == 0 || health.isDown(from) || moves.count(from) < MOVES_PER_NODE) {
+      move(shard, placement, from, Integer.MAX_VALUE);
+    }
+  }
+
+  private void balanceReplicas(int shard, Placement placement) {
+    if (shard == Groups.CATALOG_SHARD || !placement.replicas().stream().allMatch(this::isServing))
+      return;
+    var fullestFirst = Comparator.<Integer>comparingInt(replicas::count).reversed();
+    for (int from : placement.replicas().stream().sorted(fullestFirst).toList()) {
+      if (moves.count(from) < MOVES_PER_NODE
+          && move(shard, placement, from, replicas.count(from) - 2)) return;
+    }
+  }
+
+  /** A node that is merely down keeps its leads, since steering passes it over anyway. */
+  private void balanceLeads() {
+    var movable = new TreeMap<Integer, Placement>();
+    forEachSettled(movable::put);
+    movable.remove(Groups.CATALOG_SHARD);
+    var balancer = new LeadBalancer(movable, leads, this::isServing);
+    balancer.relieve(node -> !isActive(node));
+    // While replicas move, the counts are not final, and a lead could be passed to and fro.
+    if (moves.isEmpty()) balancer.balance();
+    movable.forEach((shard, placement) -> {
+      if (!placement.equals(placements.get(shard))) changes.put(shard, placement);
+    });
+  }
+
+  /** Moves a replica to the emptiest node that may have it, and holds at most so many. */
+  @CanIgnoreReturnValue
+  private boolean move(int shard, Placement placement, int from, int mostReplicas) {
+    var taken =
+        placement.replicas().stream()
+            .filter(node -> node != from)
+            .map(members::get)
+            .filter(Objects::nonNull)
+            .map(domains::of)
+            .toList();
+    Placement best = null;
+    for (var target : targets) {
+      int load = replicas.count(target.id());
+      if (load > (best == null ? mostReplicas : replicas.count(best.joining()))) break;
+      if (placement.replicas().contains(target.id()) || taken.contains(domains.of(target)))
+        continue;
+      var candidate = placement.moving(from, target.id());
+      // Among equals, a set of nodes that already shares a shard adds no new way to lose a
+      // majority.
+      if (best == null || sharers(candidate) > sharers(best)) best = candidate;
+    }
+    if (best != null) change(shard, best);
+    return best != null;
+  }
+
+  private int sharers(Placement move) {
+    return replicaSets.count(move.advanced().replicas());
+  }
+
+  private void change(int shard, Placement next) {
+    count(shard, Invariant.present(placements.get(shard), "the placement"), -1);
+    count(shard, next, 1);
+    changes.put(shard, next);
+    rankTargets();
+  }
+
+  private void count(int shard, Placement placement, int sign) {
+    for (int node : List.of(placement.joining(), placement.leaving())) {
+      if (node != 0) add(moves, node, sign);
+    }
+    if (shard == Groups.CATALOG_SHARD) return;
+    var goal = placement.advanced();
+    goal.replicas().forEach(node -> add(replicas, node, sign));
+    add(leads, goal.preferred(), sign);
+    add(replicaSets, goal.replicas(), sign);
+  }
+
+  private static <T> void add(Multiset<T> counts, T key, int sign) {
+    counts.setCount(key, counts.count(key) + sign);
+  }
+
+  private void rankTargets() {
+    targets =
+        members.values().stream()
+            .filter(member -> isServing(member.id()) && moves.count(member.id()) < MOVES_PER_NODE)
+            .sorted(Comparator.comparingInt(member -> replicas.count(member.id())))
+            .toList();
+  }
+
+  /** Many nodes at once, or a whole zone, are likelier to come back than to be gone. */
+  private boolean isMassOutage() {
+    var needed =
+        members.values().stream().filter(member -> isActiveAndNeeded(member.id())).toList();
+    var zones =
+        needed.stream()
+            .filter(member -> !member.zone().isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    Member::zone, Collectors.mapping(Member::id, Collectors.toList())));
+    long down = needed.stream().filter(member -> health.isDown(member.id())).count();
+    return down > Math.max(1, members.size() / 10)
+        || zones.values().stream()
+            .anyMatch(zone -> zone.size() > 1 && zone.stream().allMatch(health::isDown));
+  }
+
+  /** A dead node that has been replaced, or a new one that has not started, holds nothing up. */
+  private boolean isActiveAndNeeded(int node) {
+    return isActive(node)
+        && (!health.isDown(node)
+            || placements.values().stream()
+                .anyMatch(placement -> placement.replicas().contains(node)));
+  }
+
+  private boolean isServing(int node) {
+    return isActive(node) && !health.isDown(node);
+  }
+
+  private boolean isActive(int node) {
+    var member = members.get(node);
+    return member != null && member.role() == Member.Role.ACTIVE;
+  }
+}

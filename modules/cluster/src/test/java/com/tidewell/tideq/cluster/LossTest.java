@@ -1,0 +1,216 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static com.tidewell.tideq.cluster.TestCluster.shardOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Five nodes. The catalog is on 1, 2 and 3, and shard 1 is on 1, 4 and 5. */
+class LossTest {
+  private static final int SHARD = 1;
+
+  private TestCluster cluster = new TestCluster(51, 5, 2);
+
+  private List<Integer> acceptLoss(int shard, Integer... gone) {
+    return cluster.on(
+        cluster.running().getLast(), node -> node.admin().acceptLoss(shard, Set.of(gone)));
+  }
+
+  private void wipeAndStart(int... ids) {
+    for (int id : ids) cluster.wipe(id);
+    cluster.start(ids);
+    cluster.simulation.runFor(3_000);
+  }
+
+  private Queue awaitFreshSubject(Queue old) {
+    var directory = cluster.node(2).backend(0).directory();
+    cluster.eventually(60_000, () -> directory.queueOf(old.parts().getFirst().subject()) == null);
+    return cluster.lookUp(2, old.name());
+  }
+
+  private static List<String> jobs(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> "job " + i).toList();
+  }
+
+  @Test
+  void replicasOfAHealthyShardAreEqual() {
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    jobs(0, 20).forEach(job -> cluster.send(2, queue, job));
+    cluster.finish(cluster.poll(2, queue, 0));
+
+    List<Admin.Comparison> shard = cluster.on(2, node -> node.admin().verify(SHARD));
+    List<Admin.Comparison> catalog = cluster.on(5, node -> node.admin().verify(Admin.CATALOG));
+
+    assertThat(shard)
+        .hasSize(2)
+        .allSatisfy(group -> assertThat(group.equal()).containsExactlyInAnyOrder(1, 4, 5));
+    assertThat(catalog.getFirst().equal()).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void lossIsNotAcceptedWhileTheDataMayStillExist() {
+    assertThatThrownBy(() -> acceptLoss(SHARD)).hasMessageContaining("no loss to accept");
+    assertThatThrownBy(() -> acceptLoss(2)).hasMessageContaining("no shard 2");
+
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(3_000);
+
+    assertThatThrownBy(() -> acceptLoss(SHARD, 4)).hasMessageContaining("Nodes [5] do not answer");
+  }
+
+  @Test
+  void survivorsMoveToAFreshSubjectAndDeletedMessagesStayBehind() {
+    var old = cluster.queueOnEachShard(1).get(SHARD);
+    jobs(0, 600).forEach(job -> cluster.send(2, old, job));
+    var receipts =
+        cluster.finish(cluster.poll(2, old, 0)).messages().stream()
+            .map(message -> new Receipt(message.sequence(), message.claim()))
+            .toList();
+    cluster.finish(cluster.call(2, old, new Call.Delete(receipts)));
+    cluster.simulation.runFor(500);
+    cluster.network.isolate(1);
+    cluster.send(5, old, "lost");
+    wipeAndStart(4, 5);
+    cluster.network.heal();
+    assertThat(cluster.refusal(cluster.poll(2, old, 0))).isEqualTo(Refusal.UNAVAILABLE);
+
+    assertThat(acceptLoss(SHARD)).containsExactly(1);
+
+    var fresh = awaitFreshSubject(old);
+    assertThat(cluster.refusal(cluster.call(3, old, cluster.sendOf("stale"))))
+        .isEqualTo(Refusal.STALE_ROUTE);
+    cluster.send(3, fresh, "job 600");
+    assertThat(cluster.drain(2, fresh)).isEqualTo(jobs(10, 601));
+  }
+
+  @Test
+  void deadLetterTargetFollowsItsQueueToTheFreshSubject() {
+    var queues = cluster.queueOnEachShard(1);
+    var dead = queues.get(SHARD);
+    var rules = new Rules(false, 600, 100, new Rules.DeadLetter(dead.parts().getFirst(), 1));
+    var source = queues.getFirst().name();
+    cluster.on(
+        1,
+        node ->
+            node.directory()
+                .update(
+                    ACCOUNT,
+                    source,
+                    _ ->
+                        new QueueSettings(rules, 1, 0, 0, 1024, new TreeMap<>(), new TreeMap<>())));
+    wipeAndStart(4, 5);
+
+    acceptLoss(SHARD);
+
+    var fresh = awaitFreshSubject(dead);
+    cluster.eventually(
+        10_000,
+        () ->
+            cluster
+                .lookUp(2, source)
+                .settings()
+                .rules()
+                .deadLetter()
+                .target()
+                .equals(fresh.parts().getFirst()));
+  }
+
+  @Test
+  void shardWhoseNodesAreGoneIsRebuiltElsewhere() {
+    var old = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.send(2, old, "job");
+    cluster.simulation.runFor(500);
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(3_000);
+
+    acceptLoss(SHARD, 4, 5);
+    for (int gone : List.of(4, 5)) cluster.on(1, node -> node.admin().setDraining(gone, true));
+
+    var fresh = awaitFreshSubject(old);
+    cluster.eventually(30_000, () -> cluster.hosts(SHARD).equals(List.of(1, 2, 3)));
+    cluster.simulation.runFor(5_000);
+    cluster.kill(1);
+    assertThat(cluster.drain(2, fresh)).containsExactly("job");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void salvageInterruptedByPowerCutsCopiesEachMessageOnce(long seed) {
+    cluster = new TestCluster(seed, 5, 2);
+    var old = cluster.queueOnEachShard(1).get(SHARD);
+    jobs(0, 600).forEach(job -> cluster.send(2, old, job));
+    cluster.simulation.runFor(500);
+    wipeAndStart(4, 5);
+    acceptLoss(SHARD);
+
+    for (int cuts = 0; cuts < 3; cuts++) {
+      int leader = cluster.leader(SHARD);
+      long applied = cluster.node(leader).replicas().get(Groups.stream(SHARD)).appliedIndex();
+      long enough = applied + cluster.simulation.random().nextInt(1, 400);
+      long limit = cluster.simulation.nowMillis() + 3_000;
+      cluster.simulation.runUntil(() ->
+          cluster.simulation.nowMillis() > limit
+              || cluster.node(leader).replicas().get(Groups.stream(SHARD)).appliedIndex()
+                  >= enough);
+      cluster.cutPower(leader);
+      cluster.start(leader);
+    }
+
+    assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(0, 600));
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 6));
+  }
+
+  @Test
+  void catalogIsRestoredFromTheNewestCopyAndReusesNoSubject() {
+    var deleted = cluster.create(1, "deleted");
+    cluster.simulation.runFor(500);
+    cluster.network.isolate(3);
+    cluster.on(4, node -> node.directory().delete(ACCOUNT, "deleted"));
+    var recent = cluster.create(4, "recent");
+    cluster.kill(1, 2);
+    cluster.network.heal();
+    cluster.simulation.runFor(3_000);
+
+    assertThat(acceptLoss(Admin.CATALOG, 1, 2)).containsExactly(3);
+
+    assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 10)))
+        .containsExactly(recent);
+    var next = cluster.<Queue>on(5, node -> node.directory().create(ACCOUNT, "next", SETTINGS));
+    assertThat(next.parts().getFirst().subject())
+        .isGreaterThan(Math.max(recent.version(), deleted.version()));
+    assertThat(shardOf(next)).isEqualTo(SHARD);
+  }
+
+  @Test
+  void catalogWhoseReplicasWereAllWipedIsRestoredFromACopy() {
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.send(4, queue, "job");
+    cluster.simulation.runFor(500);
+    wipeAndStart(1, 2, 3);
+
+    acceptLoss(Admin.CATALOG);
+
+    assertThat(cluster.drain(2, cluster.lookUp(2, queue.name()))).containsExactly("job");
+  }
+}

@@ -1,0 +1,121 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.simkit.SimDisk;
+import com.tidewell.tideq.simkit.SimProcess;
+import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.StorageSettings;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A machine and a copy joined directly, to reach pages and horizons that need many writes. */
+class CatalogCopyTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimDisk disk = new SimDisk(simulation);
+  private final CatalogMachine machine = new CatalogMachine();
+  private Tables tables;
+  private CatalogCopy copy;
+
+  CatalogCopyTest() {
+    var process = new SimProcess(simulation);
+    var own = new SimDisk(simulation).mount(process);
+    NodeStorage.format(own);
+    machine.load(
+        NodeStorage.open(own, StorageSettings.tiny()).attach(0, process.newLoop()).pages(16));
+    boot(true);
+  }
+
+  private void boot(boolean format) {
+    var process = new SimProcess(simulation);
+    var mounted = disk.mount(process);
+    if (format) NodeStorage.format(mounted);
+    tables = new Tables();
+    copy =
+        new CatalogCopy(
+            NodeStorage.open(mounted, StorageSettings.tiny()), process.newLoop(), tables);
+    copy.load();
+  }
+
+  @CanIgnoreReturnValue
+  private boolean write(long asOf, Edit edit) {
+    return machine
+        .apply(0, 0, new Command.Write(asOf, List.of(edit)).toBytes(), new Location(0, 0))
+        .written();
+  }
+
+  private void put(long account, String name) {
+    write(machine.revision(), tables.accounts.put(account, name));
+  }
+
+  private void remove(long account) {
+    write(machine.revision(), tables.accounts.remove(account));
+  }
+
+  private void churnPastTheHorizon() {
+    for (long account = 1_000; account <= 1_001 + CatalogMachine.KEPT_REMOVALS; account++)
+      remove(account);
+  }
+
+  @CanIgnoreReturnValue
+  private boolean takePage() {
+    var page = machine.changes(copy.nextPoll(false));
+    copy.take(page);
+    simulation.<Boolean>await(done -> copy.whenDurable(() -> done.accept(true)));
+    return page.complete();
+  }
+
+  private void catchUp() {
+    while (!takePage()) {}
+  }
+
+  @Test
+  void lateWriteCannotBringBackAKeyThatCameAndWent() {
+    var creation = tables.accounts.put(1L, "acme");
+    assertThat(write(0, creation)).isTrue();
+    remove(1);
+    assertThat(write(0, creation)).isFalse();
+
+    churnPastTheHorizon();
+
+    assertThat(write(0, creation)).isFalse();
+    assertThat(write(machine.revision(), creation)).isTrue();
+  }
+
+  @Test
+  void copyBehindTheHorizonReloadsAndLosesWhatWasRemoved() {
+    put(1, "kept");
+    put(2, "removed");
+    catchUp();
+    remove(2);
+    churnPastTheHorizon();
+    put(3, "new");
+
+    catchUp();
+
+    assertThat(tables.accounts.sorted()).isEqualTo(Map.of(1L, "kept", 3L, "new"));
+  }
+
+  @Test
+  void reloadCutShortByAPowerCutKeepsOldKeysReadableAndIsDoneAgain() {
+    put(0, "removed");
+    catchUp();
+    remove(0);
+    churnPastTheHorizon();
+    for (long account = 1; account <= 300; account++) put(account, "x".repeat(2_000));
+    assertThat(takePage()).isFalse();
+
+    disk.cutPower();
+    boot(false);
+    assertThat(tables.accounts.get(0L)).isEqualTo("removed");
+    assertThat(copy.wholeRevision()).isZero();
+    catchUp();
+
+    assertThat(tables.accounts.sorted()).hasSize(300).doesNotContainKey(0L);
+    assertThat(copy.wholeRevision()).isEqualTo(machine.revision());
+  }
+}

@@ -1,0 +1,138 @@
+package com.tidewell.tideq.cluster.placement;
+
+import static com.tidewell.tideq.cluster.placement.FirstPlacementTest.members;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlannerTest {
+  private static final Health ALL_WELL = withDead(Set.of(), Set.of());
+
+  private static Health withDead(Set<Integer> dead, Set<Integer> leaderless) {
+    var up =
+        IntStream.rangeClosed(1, 1000)
+            .filter(node -> !dead.contains(node))
+            .boxed()
+            .collect(Collectors.toSet());
+    return new Health(up, dead, leaderless);
+  }
+
+  private static NavigableMap<Integer, Placement> first(List<Member> founders, int shards) {
+    var placements = new TreeMap<Integer, Placement>();
+    FirstPlacement.of(founders, shards)
+        .forEach(placement -> placements.put(placements.size(), placement));
+    return placements;
+  }
+
+  /**
+   * Plans, and lets each move take a step, until there is nothing to do. Returns the replicas
+   * moved.
+   */
+  @CanIgnoreReturnValue
+  private static long settle(
+      List<Member> members, NavigableMap<Integer, Placement> placements, Health health) {
+    long moved = 0;
+    for (int round = 0; round < 500; round++) {
+      var changes = Planner.plan(members, placements, health);
+      placements.putAll(changes);
+      if (changes.isEmpty() && placements.values().stream().noneMatch(Placement::isMoving))
+        return moved;
+      moved += changes.values().stream().filter(Placement::isMoving).count();
+      assertThat(
+              counts(
+                      placements,
+                      placement ->
+                          placement.joining() == 0 ? List.of() : List.of(placement.joining()))
+                  .values())
+          .allMatch(arriving -> arriving <= Planner.MOVES_PER_NODE);
+      placements.replaceAll((_, placement) -> placement.advanced());
+    }
+    throw new AssertionError("still moving");
+  }
+
+  private static Map<Integer, Long> counts(
+      Map<Integer, Placement> placements, Function<Placement, List<Integer>> nodes) {
+    return placements.values().stream()
+        .flatMap(placement -> nodes.apply(placement).stream())
+        .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,0,32", "5,0,32", "27,3,108", "100,5,400", "999,3,3996", "1000,0,4000"})
+  void newClusterMovesNoReplica(int nodes, int zones, int shards) {
+    var members = members(nodes, zones, nodes);
+
+    assertThat(settle(members, first(members, shards), ALL_WELL)).isZero();
+  }
+
+  @Test
+  void growingFromNineToTwentySevenEvensOutWithinZonesAndKeepsReplicaSetsFew() {
+    var members = members(27, 3, 27);
+    var placements = first(members.subList(0, 9), 108);
+
+    long moved = settle(members, placements, ALL_WELL);
+
+    assertThat(counts(placements, Placement::replicas).values()).hasSize(27).containsOnly(12L);
+    assertThat(counts(placements, placement -> List.of(placement.preferred())).values())
+        .hasSize(27)
+        .containsOnly(4L);
+    assertThat(placements.values())
+        .allMatch(placement ->
+            placement.replicas().stream().map(node -> node % 3).distinct().count() == 3);
+    assertThat(moved).isLessThanOrEqualTo(18 * 12 + 10);
+    assertThat(placements.values().stream().map(Placement::replicas).distinct().count())
+        .isLessThanOrEqualTo(54);
+  }
+
+  @Test
+  void zonesOfUnequalSizeAreEvenedOutByAFewMoves() {
+    var members = members(1000, 3, 1000);
+    var placements = first(members, 4000);
+
+    assertThat(settle(members, placements, ALL_WELL)).isLessThan(20);
+
+    assertThat(counts(placements, Placement::replicas).values())
+        .allMatch(replicas -> replicas >= 11 && replicas <= 13);
+  }
+
+  @Test
+  void deadNodeIsReplacedWithinItsZone() {
+    var members = members(27, 3, 27);
+    var placements = first(members, 108);
+
+    assertThat(settle(members, placements, withDead(Set.of(4), Set.of()))).isEqualTo(12);
+
+    assertThat(counts(placements, Placement::replicas)).doesNotContainKey(4);
+    assertThat(placements.values())
+        .allMatch(placement ->
+            placement.replicas().stream().map(node -> node % 3).distinct().count() == 3);
+  }
+
+  @Test
+  void manyDeadNodesAreNotReplaced() {
+    var members = members(27, 3, 27);
+    var dead = Set.of(1, 5, 9);
+
+    assertThat(settle(members, first(members, 108), withDead(dead, Set.of()))).isZero();
+  }
+
+  @Test
+  void shardWithoutALeaderIsLeftAlone() {
+    var members = members(6, 0, 6);
+
+    assertThat(Planner.plan(members, first(members, 4), withDead(Set.of(1), Set.of(0))))
+        .containsOnlyKeys(2);
+  }
+}
