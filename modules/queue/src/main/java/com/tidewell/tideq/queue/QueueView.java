@@ -35,7 +35,6 @@ final class QueueView {
 
   private Profile profile;
   private long floor;
-  private long lapsedThroughMillis;
 
   QueueView(Stores stores, long subject, Profile profile) {
     this.stores = stores;
@@ -124,17 +123,12 @@ final class QueueView {
     return Math.min(lapse, millisUntil(delayed.nextDueMillis(), stores.streamMillis()));
   }
 
-  /** Whether it has ended a lease by a clock that has since been set back by a change of leader. */
-  boolean isAheadOfClock() {
-    return lapsedThroughMillis > stores.stateMillis();
-  }
-
   /** Lets leases lapse and delays end. Only a leader may go by more than the applied time. */
   void catchUpWithTime() {
     boolean leads = stores.isLeader();
     long stateMillis = leads ? stores.stateMillis() : stores.state().replica().appliedTimeMillis();
     if (inFlight.nextLapseMillis() <= stateMillis) {
-      lapsedThroughMillis = Math.max(lapsedThroughMillis, stateMillis);
+
       inFlight.lapse(
           stateMillis,
           (sequence, tag) -> {

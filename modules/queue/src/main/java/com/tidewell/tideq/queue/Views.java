@@ -6,7 +6,6 @@ import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,14 +69,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   /** Reports every queue to the observer, which now has a leader's work to do for it. */
   void promoted() {
-    for (var view : List.copyOf(loaded.values())) {
-      if (view.isAheadOfClock()) {
-        forget(view);
-        loadSoon(view.subject());
-      } else {
-        observer.changed(view);
-      }
-    }
+    loaded.values().forEach(observer::changed);
   }
 
   void close() {
@@ -117,8 +109,9 @@ final class Views implements Stream.Listener, StateStore.Listener {
     stores
         .state()
         .spaces(space -> {
-          if (Spaces.isProfile(space)) loadSoon(Spaces.subject(space));
+          if (Spaces.isProfile(space)) unloaded.enqueue(Spaces.subject(space));
         });
+    if (!loading) loadLater();
   }
 
   /** A view that is loaded only now has seen the change already, so it is not returned. */
@@ -144,15 +137,13 @@ final class Views implements Stream.Listener, StateStore.Listener {
     unloaded.clear();
   }
 
-  private void loadSoon(long subject) {
-    unloaded.enqueue(subject);
-    if (!loading) stores.loop().schedule(1, this::loadSome);
-    loading = true;
+  private void loadLater() {
+    loading = !unloaded.isEmpty();
+    if (loading) stores.loop().schedule(1, this::loadSome);
   }
 
   private void loadSome() {
     for (int i = 0; i < LOADS_PER_TURN && !unloaded.isEmpty(); i++) get(unloaded.dequeueLong());
-    loading = !unloaded.isEmpty();
-    if (loading) stores.loop().schedule(1, this::loadSome);
+    loadLater();
   }
 }

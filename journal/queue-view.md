@@ -1,0 +1,59 @@
+# The queue view
+
+## The problem
+
+A receive must find the next visible message, and a count must be exact, without a scan. A node holds
+hundreds of millions of messages and, at full load, some 30 million finished records that wait out
+their five minutes. Neither a failover nor a restart may read them.
+
+## What we chose
+
+Every replica keeps an index over the two stores, fed by their listeners. It changes only after a
+commit. The leader adds reservations, so that its own writes do not race.
+
+**Sets, not counters.** Counters were the first idea, and were dropped on paper. A view can be loaded
+while the stream is ahead, so that a message is already released while its record still says leased.
+The later "finished" event would then lower a counter that never counted it. Adding to and removing
+from sets is idempotent, so events can come in any order and counts are set sizes.
+
+**The backlog is implicit.** Visible messages are everything past a cursor, plus stragglers before it.
+The cursor moves on state events alone, so a claim may arrive before its append. A bitmap of every
+waiting message would have cost a bit each and an operation per send.
+
+**Loading leaps between the stores.** A released message is finished or under the floor, so its record
+need not be read. The stream skips runs of released messages, and the state store skips runs without
+records. With 100,000 finished records, 99,000 waiting messages and 1,000 in flight, a load took 0.8 ms
+(3.3 ms the first time), and a scan of all records 3.2 ms (8.3 ms). That was on simulated disks with
+warm caches, on a busy machine. The load costs far more for each record that it reads, so it wins only
+because it reads few. Saving the view at checkpoints was the other option. It would have been a third
+piece of state to keep consistent with two groups.
+
+**Delays have no timers.** Messages with the same delay fall due in order, so each distinct delay has a
+set and one deadline. Finding them again after a restart means reading 15 minutes of tags. A queue
+records in its profile where its first delay was, so that all other queues are spared.
+
+**Lease deadlines are a heap with lazy removal,** checked against the record when they come up. Time
+buckets of bitmaps would be smaller for dense deadlines, but far larger for 2 million leases spread
+over 12 hours. Only reasoned about.
+
+## Numbers
+
+The memory figures are in [the manual](../docs/queue-engine.md#the-view). The structures are primitive
+arrays on the heap, not off it. Two million in flight take 150 MB, so a small node needs a lower quota.
+
+One profile of a node (Flight Recorder, 1,928 samples, 20,000 messages a second offered over 6,000
+queues, on an overloaded machine) put 13% of Java samples in the engine's own code, and another 6% in
+the stores' reads and writes made for it. Making and dropping a bitmap for a queue's only message
+stood out, so a set that is one unbroken run now has no bitmap. We did not time that change. The table
+of attempt IDs was the largest single entry and is the next thing to try.
+
+## Checks
+
+`ViewTest` keeps the two leaders apart, delays or cuts their links in turn and restarts nodes under
+mixed traffic. Then each replica leads in turn and must agree with a full scan of the stores. It
+passed 100 seeds (`-Dtideq.seeds=100`); eight run by default.
+
+## Limits
+
+Loading a FIFO queue whose blocked backlog alternates with released messages takes a step for each
+alternation, in one turn. So does loading each message in flight.

@@ -1,0 +1,48 @@
+# The sweeper
+
+## The problem
+
+At full load a node finishes 100,000 messages a second over tens of thousands of queues. Their bodies
+should go soon, their records must stay five minutes for repeated deletes, and a purge may close 50
+million at once. None of it may hurt a neighbour, and a crash may come between any two steps.
+
+## What we chose
+
+The sweeper has no durable state. What to release and retire follows from the stores, so a new leader
+just looks. One agenda orders the queues that have something coming, and an idle queue is not on it.
+
+**Retiring a prefix by the floor.** The plain design retires each record at the revision seen: one
+more replicated write for every message, half as many again as the claim and the delete. But finished
+records never change, and the oldest usually finish first. So we raise the floor over a released,
+finished prefix and retire it with one write. Only records behind a live message go one by one. We
+reasoned about this and did not time the plain way.
+
+**Age comes from the records.** We first meant to sample each queue's released position and wait five
+minutes. That reads no records, but the wait would start again at each failover, and frequent
+failovers would stop retirement. The sweeper reads each record about once, on the leader.
+
+**Where a search stops.** At the first young record would do for a queue that finishes in order. But
+a slow FIFO group keeps young records at low keys for ever. So a search goes at least as far as the
+cursor stood five minutes ago.
+
+**Retention is the floor too.** A call that finds the oldest message too old raises the floor before
+it goes on. Merely hiding old messages would bring them back if retention were then made longer. The
+call does this once and does not look again: on a backlog that expires all the time, the new head is
+too old by the time that the write commits. Cut-offs are whole seconds, so that concurrent calls ask
+for the same floor and do not keep beating each other's swaps.
+
+## Bugs found by reading, before the first run
+
+- Finished messages were forgotten only from the lowest up, on the theory that releases go in that
+  order. Slow workers on old messages keep an unreleased one at the bottom, and then each round spent
+  its budget on releasing the same messages again. The first test for this passed with the bug put
+  back, because a gap of 10 ms between slow deletes heals it. It now deletes every 2 ms.
+- The agenda is ordered by time and subject. A discarded view could sit there under the same key as
+  its replacement, which would then never be visited. Discarding now takes it off.
+- A failed retirement was noted for later, but no visit was planned. Any visit that writes now plans
+  another.
+
+## Not measured
+
+The pace (4,096 messages a round, 10 ms between rounds when behind) was chosen by arithmetic: it is
+above one shard's greatest rate of deletes, and keeps a round short.
