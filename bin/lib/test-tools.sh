@@ -13,10 +13,10 @@ need() {
   }
 }
 
-# A current boto3, which speaks JSON: .tools/boto3/bin/python
+# A current boto3, which speaks JSON, and Celery: .tools/boto3/bin/python
 install_boto3() {
   need micromamba "boto3 from conda-forge"
-  micromamba create -q -y -p "$1" --override-channels -c conda-forge python=3.13 'boto3>=1.43'
+  micromamba create -q -y -p "$1" --override-channels -c conda-forge python=3.13 'boto3>=1.43' 'celery>=5.6' pycurl
 }
 
 # Debian's boto3 and awscli, which speak Query in Debian 12: .tools/debian/{python,aws}
@@ -60,9 +60,10 @@ for tool; do
     echo "test-tools: unknown tool $tool" >&2
     exit 2
   }
-  [[ -e $tools/$tool/installed ]] && continue
+  recipe=$(declare -f "install_$tool")
+  [[ -e $tools/$tool/installed && $(<"$tools/$tool/installed") == "$recipe" ]] && continue
   echo "test-tools: installing $tool" >&2
   rm -rf "${tools:?}/$tool"
   "install_$tool" "$tools/$tool" >&2
-  touch "$tools/$tool/installed"
+  echo "$recipe" >"$tools/$tool/installed"
 done

@@ -3,6 +3,7 @@ package com.tidewell.tideq.acceptance;
 import static com.tidewell.tideq.acceptance.Tenant.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,26 @@ class DeadLetterTest {
         .singleElement()
         .asString()
         .endsWith("/jobs");
+  }
+
+  @Test
+  void aDeadLetterIsListedAndReadByTheIdThatItWasSentWith() {
+    String id = tenant.send(jobs, "poison");
+    failTwice(jobs);
+    tenant.take(dead);
+
+    assertThat(
+            tenant
+                .call("ListMessages", Map.of("QueueUrl", dead))
+                .at("/Messages/0/MessageId")
+                .asString())
+        .isEqualTo(id);
+    assertThat(
+            tenant
+                .call("GetMessage", Map.of("QueueUrl", dead, "MessageId", id))
+                .at("/Message/Body")
+                .asString())
+        .isEqualTo("poison");
   }
 
   @Test

@@ -40,6 +40,13 @@ class StockClientsTest {
   }
 
   @Test
+  void aCeleryWorkerRunsEachJobOnce() throws Exception {
+    install("boto3");
+    assertThat(run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("celery_jobs.py")))
+        .endsWith("ran 20 jobs once each");
+  }
+
+  @Test
   void debiansBoto3UsesEveryOperationInQuery() throws Exception {
     install("debian");
     assertThat(run(TOOLS.resolve("debian/python"), SCRIPTS.resolve("tour.py")))

@@ -17,6 +17,8 @@ class BadInputTest {
         Arguments.of("{'QueueUrl':'jobs','MessageBody':'a", "MalformedInput"),
         Arguments.of("{'QueueUrl':'jobs','MessageBody':'a'} {}", "MalformedInput"),
         Arguments.of("{'QueueUrl':'jobs','MessageBody':'\\u12'}", "MalformedInput"),
+        Arguments.of("{'QueueUrl':'jobs','MessageBody':'\\n and then \\x'}", "MalformedInput"),
+        Arguments.of("{'QueueUrl':'jobs','MessageBody':'\\n and a bare \n'}", "MalformedInput"),
         Arguments.of("[]", "MalformedInput"),
         Arguments.of("{'a':" + "[".repeat(100_000), "MalformedInput"),
         Arguments.of("{'a':[" + "1,".repeat(100_000) + "1]}", "MalformedInput"),

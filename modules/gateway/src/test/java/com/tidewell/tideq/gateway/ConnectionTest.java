@@ -51,6 +51,13 @@ class ConnectionTest {
   }
 
   @Test
+  void aFloodOfPipelinedRequestsClosesItsConnection() {
+    node.shards.holding = true;
+    var socket = node.connect().write(node.request("SendMessage", SEND) + HEALTH.repeat(1_000));
+    assertThat(socket.channel().isOpen()).isFalse();
+  }
+
+  @Test
   void closingAConnectionCancelsItsWaitingReceive() {
     node.shards.holding = true;
     node.connect()

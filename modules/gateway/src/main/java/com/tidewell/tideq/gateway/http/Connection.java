@@ -30,6 +30,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The largest message, with every byte written as a six-byte JSON escape, and room to spare. */
   private static final int MAX_BODY_BYTES = 7 << 20;
 
+  /** One read can hold thousands of tiny requests, each far larger once it has been decoded. */
+  private static final int MAX_PIPELINED_PIECES = 256;
+
   private static final HttpDecoderConfig DECODING =
       new HttpDecoderConfig()
           .setMaxInitialLineLength(16 << 10)
@@ -95,6 +98,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (isBusy()) {
       pipelined.add(piece);
       channel.config().setAutoRead(false);
+      if (pipelined.size() > MAX_PIPELINED_PIECES) close();
     } else {
       take(piece);
     }

@@ -16,8 +16,8 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
- * Parses a JSON body. Jackson checks the syntax, and skips each string without decoding it. The
- * string is then unescaped where it lies, so a message's body is never turned into characters.
+ * Parses a JSON body. Jackson reads its structure and {@link JsonStrings} its strings, so a
+ * message's body is never turned into characters.
  */
 final class JsonReader {
   static final JsonFactory FACTORY =
@@ -29,11 +29,13 @@ final class JsonReader {
 
   private final JsonParser parser;
   private final Bytes body;
+  private final JsonStrings strings;
   private int count;
 
   private JsonReader(JsonParser parser, Bytes body) {
     this.parser = parser;
     this.body = body;
+    strings = new JsonStrings(body);
   }
 
   /** Overwrites the body. */
@@ -88,8 +90,7 @@ final class JsonReader {
 
   private Bytes string() {
     int quote = body.offset() + (int) parser.currentTokenLocation().getByteOffset();
-    parser.nextToken();
-    return JsonStrings.unescapeInPlace(body.array(), quote + 1);
+    return strings.read(quote + 1, parser::nextToken);
   }
 
   private @Nullable Bytes literal() {
@@ -99,7 +100,7 @@ final class JsonReader {
     return text;
   }
 
-  private static SqsException malformed() {
+  static SqsException malformed() {
     return SqsError.MALFORMED_REQUEST.because("The request's body is not a valid JSON object.");
   }
 }

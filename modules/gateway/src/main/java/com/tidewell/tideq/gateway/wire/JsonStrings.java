@@ -5,72 +5,127 @@ import static com.tidewell.tideq.gateway.wire.Characters.EIGHT_BYTES;
 import static com.tidewell.tideq.gateway.wire.Characters.HIGH_BITS;
 
 import com.tidewell.tideq.base.Bytes;
+import java.util.Arrays;
+import java.util.HexFormat;
 
-/** Turns a JSON string into UTF-8 where it lies. No escape is shorter than what it stands for. */
+/**
+ * Turns the JSON strings of one body into UTF-8 where they lie, eight bytes at a time. No escape is
+ * shorter than what it stands for.
+ *
+ * <p>The parser has to pass over each string too, and escapes would slow it as much as they do us.
+ * So a string with escapes is decoded aside, blanked until the parser has passed, and put back.
+ */
 final class JsonStrings {
-  private JsonStrings() {}
+  private final byte[] array;
+  private final int end;
+  private byte[] aside = {};
+  private int from;
 
-  /** The string must have valid syntax. It starts after its opening quote. */
-  static Bytes unescapeInPlace(byte[] array, int start) {
-    int from = start;
-    int to = start;
+  JsonStrings(Bytes body) {
+    array = body.array();
+    end = body.offset() + body.length();
+  }
+
+  /** Reads the string that starts here, after its quote, and has the parser pass over it. */
+  Bytes read(int start, Runnable passOver) {
+    from = start;
+    while (from + 8 <= end && plainBytes((long) EIGHT_BYTES.get(array, from)) == 8) from += 8;
+    while (isPlain(peek(0))) from++;
+    int escapesAt = from;
+    int decoded = peek(0) == '"' ? 0 : decodeAside();
+    Arrays.fill(array, escapesAt, from, (byte) ' ');
+    passOver.run();
+    System.arraycopy(aside, 0, array, escapesAt, decoded);
+    return Bytes.wrap(array, start, escapesAt - start + decoded);
+  }
+
+  /** Goes on to the closing quote, and gives the length decoded. */
+  private int decodeAside() {
+    if (aside.length < end - from) aside = new byte[end - from];
+    int to = 0;
     while (true) {
-      while (from + 8 <= array.length) {
+      if (from + 8 <= end) {
         long word = (long) EIGHT_BYTES.get(array, from);
-        if ((matches(word, '"') | matches(word, '\\')) != 0) break;
-        EIGHT_BYTES.set(array, to, word);
-        from += 8;
-        to += 8;
+        int plain = plainBytes(word);
+        EIGHT_BYTES.set(aside, to, word);
+        from += plain;
+        to += plain;
+        if (plain == 8) continue;
       }
-      while (array[from] != '"' && array[from] != '\\') array[to++] = array[from++];
-      if (array[from] == '"') return Bytes.wrap(array, start, to - start);
-      if (array[from + 1] == 'u') {
-        int c = codePoint(array, from);
-        from += 6 * Character.charCount(c);
-        to = putUtf8(array, to, c);
+      byte next = peek(0);
+      if (next == '"') return to;
+      if (next != '\\') {
+        if (!isPlain(next)) throw JsonReader.malformed();
+        aside[to++] = array[from++];
+      } else if (peek(1) == 'u') {
+        to = putUtf8(to, codePoint());
       } else {
-        array[to++] = escaped(array[from + 1]);
+        aside[to++] = escaped(peek(1));
         from += 2;
       }
     }
   }
 
-  /** Not 0 if any of the word's bytes is that character. */
-  private static long matches(long word, char c) {
-    long zeroWhereEqual = word ^ (c * EACH_BYTE);
-    return (zeroWhereEqual - EACH_BYTE) & ~zeroWhereEqual & HIGH_BITS;
+  private byte peek(int ahead) {
+    if (from + ahead >= end) throw JsonReader.malformed();
+    return array[from + ahead];
+  }
+
+  private static boolean isPlain(byte b) {
+    return b != '"' && b != '\\' && (b < 0 || b >= 0x20);
+  }
+
+  /** How many bytes at the start of the word are {@link #isPlain plain}. */
+  private static int plainBytes(long word) {
+    long special =
+        below(word ^ ('"' * EACH_BYTE), 1)
+            | below(word ^ ('\\' * EACH_BYTE), 1)
+            | below(word, 0x20);
+    return Long.numberOfTrailingZeros(special) / 8;
+  }
+
+  /** The lowest bit set is in the word's first byte that is below the limit. */
+  private static long below(long word, int limit) {
+    return (word - limit * EACH_BYTE) & ~word & HIGH_BITS;
   }
 
   private static byte escaped(byte letter) {
+    if (letter == '"') return letter;
     return switch (letter) {
+      case '\\', '/' -> letter;
       case 'b' -> '\b';
       case 'f' -> '\f';
       case 'n' -> '\n';
       case 'r' -> '\r';
       case 't' -> '\t';
-      default -> letter;
+      default -> throw JsonReader.malformed();
     };
   }
 
   /** A lone surrogate is kept, and later refused like any other forbidden character. */
-  private static int codePoint(byte[] array, int escape) {
-    char first = unit(array, escape);
-    if (!Character.isHighSurrogate(first) || array[escape + 6] != '\\' || array[escape + 7] != 'u')
-      return first;
-    char second = unit(array, escape + 6);
-    return Character.isLowSurrogate(second) ? Character.toCodePoint(first, second) : first;
+  private int codePoint() {
+    char first = unit();
+    from += 6;
+    if (!Character.isHighSurrogate(first) || peek(0) != '\\' || peek(1) != 'u') return first;
+    char second = unit();
+    if (!Character.isLowSurrogate(second)) return first;
+    from += 6;
+    return Character.toCodePoint(first, second);
   }
 
-  private static char unit(byte[] array, int escape) {
+  private char unit() {
     int unit = 0;
-    for (int i = 2; i < 6; i++) unit = unit << 4 | Character.digit(array[escape + i], 16);
+    for (int i = 2; i < 6; i++) {
+      if (!HexFormat.isHexDigit(peek(i))) throw JsonReader.malformed();
+      unit = unit << 4 | HexFormat.fromHexDigit(peek(i));
+    }
     return (char) unit;
   }
 
-  private static int putUtf8(byte[] array, int at, int c) {
+  private int putUtf8(int at, int c) {
     int more = c < 0x80 ? 0 : c < 0x800 ? 1 : c < 0x10000 ? 2 : 3;
-    array[at++] = (byte) (more == 0 ? c : (0xFF80 >> more) | (c >> (6 * more)));
-    while (more-- > 0) array[at++] = (byte) (0x80 | ((c >> (6 * more)) & 0x3F));
+    aside[at++] = (byte) (more == 0 ? c : (0xFF80 >> more) | (c >> (6 * more)));
+    while (more-- > 0) aside[at++] = (byte) (0x80 | ((c >> (6 * more)) & 0x3F));
     return at;
   }
 }
