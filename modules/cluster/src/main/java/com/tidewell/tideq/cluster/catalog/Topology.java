@@ -64,10 +64,9 @@ public final class Topology {
    * Whether the subject is older than a loss on its shard. Such a subject takes no more calls,
    * since it could give out sequence numbers and revisions that it has given out before.
    */
-  public boolean isClosed(int shard, long subject) {
-    var lostAt = tables.losses.get(shard);
-    return lostAt != null && subject < lostAt;
-  }
+  public boolean isClosed(int shard, long subject) { var lostAt = tables.losses.get(shard); return lostAt != null && subject < lostAt; }
+
+public boolean isClosed(Part part) { return isClosed(part.shard(), part.subject()); }
 
   /** Removed nodes too. */
   public @Nullable Member member(int node) {

@@ -138,13 +138,19 @@ final class QueueChanges {
   private void delete(Job<Queue> job, Queue target) {
     long asOf = catalog.revision();
     var entry = queues.get(QueueName.of(target));
-    if (entry == null || Collections.disjoint(entry.queue().parts(), target.parts())) {
+    if (entry == null || !isSameQueue(target, entry.queue())) {
       job.succeed(target);
     } else if (entry.phase() == QueueEntry.Phase.DELETING) {
       finish(job, entry, () -> delete(job, target));
     } else {
       begin(job, asOf, QueueEntry.Phase.DELETING, entry.queue(), _ -> delete(job, target));
     }
+  }
+
+  /** A queue keeps its subjects for life, unless a loss has closed them. */
+  private boolean isSameQueue(Queue earlier, Queue later) {
+    return earlier.createdSeconds() == later.createdSeconds()
+        && earlier.parts().stream().anyMatch(part -> later.parts().contains(part) || catalog.topology().isClosed(part));
   }
 
   /** Goes on once the entry's change, or one that has overwritten it, has been carried through. */

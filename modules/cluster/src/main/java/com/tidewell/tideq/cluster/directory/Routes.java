@@ -110,9 +110,9 @@ final class Routes {
         stale,
         next,
         () -> {
-          var topology = catalog.topology();
+          
           if (stale.parts().stream()
-              .anyMatch(part -> topology.isClosed(part.shard(), part.subject()))) {
+              .anyMatch(catalog.topology()::isClosed)) {
             job.refuse(Refusal.UNAVAILABLE);
             return;
           }

@@ -108,7 +108,7 @@ final class Salvager {
     long asOf = catalog.revision();
     var old = new Part(local.shard(), subject);
     var salvage = tables.salvages.get(subject);
-    var queue = liveQueue(subject);
+    var queue = index.withSubject(subject);
     Consumer<List<Edit>> write = edits -> catalog.write(job, asOf, edits, _ -> done.run());
     if (salvage == null) {
       write.accept(List.of(tables.salvages.put(subject, Salvage.on(local.shard()))));
@@ -116,36 +116,28 @@ final class Salvager {
     }
     var fresh = salvage.fresh();
     if (queue == null) {
-      Runnable finish =
-          () -> survivors.drop(job, subject, () -> write.accept(lastEdits(old, fresh)));
+      Runnable finish = () -> survivors.drop(job, subject, () -> write.accept(lastEdits(old, fresh)));
+      // The index gains the fresh subject before it loses the old, so this means a deleted queue.
       if (index.withSubject(fresh.subject()) == null) {
         survivors.drop(job, fresh.subject(), finish);
       } else {
         finish.run();
       }
+    } else if (isBeingDeleted(queue)) {
+      done.run();
     } else if (isClosed(fresh)) {
-      // A second loss came before the switch.
-      survivors.drop(
-          job, fresh.subject(), () -> write.accept(List.of(tables.salvages.remove(subject))));
+      // A second loss came first. The copy is left to retention, as a late switch may yet use it.
+      write.accept(List.of(tables.salvages.remove(subject)));
     } else {
       var parts = queue.parts().stream().map(part -> part.equals(old) ? fresh : part).toList();
-      survivors.copy(
-          job,
-          queue,
-          subject,
-          fresh.subject(),
-          () ->
-              write.accept(
-                  List.of(tables.queues.put(QueueName.of(queue), QueueEntry.begin(queue, parts)))));
+      survivors.copy(job, queue, subject, fresh.subject(),
+          () -> write.accept(List.of(tables.queues.put(QueueName.of(queue), QueueEntry.begin(queue, parts)))));
     }
   }
 
-  /** Read from the table and not the index, which a reader may find a moment behind it. */
-  private @Nullable Queue liveQueue(long subject) {
-    var indexed = index.withSubject(subject);
-    var entry = indexed == null ? null : tables.queues.get(QueueName.of(indexed));
-    if (entry == null || entry.phase() == QueueEntry.Phase.DELETING) return null;
-    return entry.queue().parts().contains(new Part(local.shard(), subject)) ? entry.queue() : null;
+  private boolean isBeingDeleted(Queue queue) {
+    var entry = tables.queues.get(QueueName.of(queue));
+    return entry == null || entry.phase() == QueueEntry.Phase.DELETING;
   }
 
   private List<Edit> lastEdits(Part old, Part fresh) {
@@ -196,6 +188,6 @@ final class Salvager {
   }
 
   private boolean isClosed(Part part) {
-    return catalog.topology().isClosed(part.shard(), part.subject());
+    return catalog.topology().isClosed(part);
   }
 }

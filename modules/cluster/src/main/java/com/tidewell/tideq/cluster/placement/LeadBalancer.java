@@ -16,7 +16,10 @@ import java.util.function.IntPredicate;
  * its shard, so it is passed along a chain of shards, from a busy node to one with two fewer.
  */
 final class LeadBalancer {
-  /** How a search reached a node: by taking that shard from that node. */
+  /** Each search takes time on the home loop, and each lead that moves pauses its shard. */
+private static final int CHAINS_AT_ONCE = 32;
+
+/** How a search reached a node: by taking that shard from that node. */
   private record Link(int shard, int from) {}
 
   private final Map<Integer, Placement> movable;
@@ -31,7 +34,7 @@ final class LeadBalancer {
   }
 
   void balance() {
-    while (passOneLead()) {}
+    for (int chains = 0; chains < CHAINS_AT_ONCE && passOneLead(); chains++) {}
   }
 
   /** Takes the leads of these nodes away, whatever the counts. */
