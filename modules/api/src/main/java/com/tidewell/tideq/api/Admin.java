@@ -48,9 +48,10 @@ public interface Admin {
   List<NodeLoad> nodes();
 
   /**
-   * Lets a node join, under an ID that was never used. Start it afterwards, on a newly formatted
-   * directory and with the same founders as every other node. Replicas then move to it unaided.
-   * This and the following calls may also fail with {@link RejectedException}.
+   * Lets a node join, under an ID that was never used, or the next such if it is 0. Start it
+   * afterwards, on a newly formatted directory and with the same founders as every other node.
+   * Replicas then move to it unaided. This and the following calls may also fail with {@link
+   * RejectedException}.
    */
   CompletableFuture<Member> addNode(Member node);
 

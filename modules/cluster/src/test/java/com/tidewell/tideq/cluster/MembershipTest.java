@@ -230,7 +230,8 @@ class MembershipTest {
 
     assertRejected(
         cluster, admin -> admin.addNode(founder(2, "elsewhere").asMember()), "has been used");
-    assertRejected(cluster, admin -> admin.addNode(founder(0, "").asMember()), "must be from 1");
+    assertRejected(
+        cluster, admin -> admin.addNode(founder(70_000, "").asMember()), "must be from 1");
     assertRejected(
         cluster,
         admin -> admin.addNode(new Member(4, "peer1", "", "", "", Member.Role.ACTIVE)),

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.gateway.actions.Actions;
 import com.tidewell.tideq.gateway.actions.Context;
 import com.tidewell.tideq.gateway.actions.Exchange;
@@ -108,6 +109,7 @@ final class Dispatcher implements HttpService {
         switch (Refusals.unwrap(failure)) {
           case SqsException known -> known;
           case RefusedException refused -> Refusals.explain(refused.refusal());
+          case RejectedException rejected -> SqsError.REJECTED.because(rejected.reason());
           case CancellationException _ -> Refusals.explain(Refusal.UNAVAILABLE);
           case Throwable bug -> report(bug);
         };

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.Founder;
+import com.tidewell.tideq.cluster.NodeSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public record NodeConfig(
     @Nullable Integer memoryMb,
     @Nullable Integer threads,
     @Nullable Long maxDiskMb,
+    @Nullable Integer replaceAfterSeconds,
     List<Member> founders) {
 
   private static final int SECRET_BYTES = 32;
@@ -67,6 +69,9 @@ public record NodeConfig(
     UserException.require(
         threads == null || (threads > 0 && threads <= 256), "threads must be from 1 to 256");
     UserException.require(maxDiskMb == null || maxDiskMb > 0, "maxDiskMb must be 1 or more");
+    UserException.require(
+        replaceAfterSeconds == null || replaceAfterSeconds > 0,
+        "replaceAfterSeconds must be 1 or more");
     var _ = address("clientListen", clientListen);
     var _ = address("peerListen", peerListen);
   }
@@ -102,6 +107,28 @@ public record NodeConfig(
     }
     throw new UserException(
         setting + " must be host:port, such as 127.0.0.1:9324, not '" + value + "'");
+  }
+
+  /** The same settings, for a node that joins the cluster. */
+  public NodeConfig forAnother(int newId, String newClientListen, String newPeerListen) {
+    return new NodeConfig(
+        newId,
+        secret,
+        shards,
+        newClientListen,
+        newPeerListen,
+        publicUrl,
+        memoryMb,
+        threads,
+        maxDiskMb,
+        replaceAfterSeconds,
+        founders);
+  }
+
+  long replaceAfterMillis() {
+    return replaceAfterSeconds == null
+        ? NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS
+        : 1000L * replaceAfterSeconds;
   }
 
   public Bytes secretBytes() {

@@ -56,7 +56,13 @@ public final class NodeProcess {
 
     var founders = config.founders().stream().map(NodeConfig.Member::toFounder).toList();
     var spec =
-        new NodeSpec(config.id(), config.shards(), founders, NodeProcess::cpuMillis, memoryBytes);
+        new NodeSpec(
+            config.id(),
+            config.shards(),
+            founders,
+            NodeProcess::cpuMillis,
+            memoryBytes,
+            config.replaceAfterMillis());
     var raftSettings = RaftSettings.defaults().withHeap(memoryBytes / 8, 2 * spec.shardsPerNode());
     var raft =
         on(
@@ -73,7 +79,7 @@ public final class NodeProcess {
     mesh.listen(socketAddress("peerListen", config.peerListen()));
   }
 
-  /** Makes the directory of a node that founds a new cluster. */
+  /** Makes the directory of a node that has never run. */
   public static void create(Path nodeDir, NodeConfig config) throws IOException {
     UserException.require(
         !Files.exists(NodeConfig.file(nodeDir)), nodeDir + " already holds a node");

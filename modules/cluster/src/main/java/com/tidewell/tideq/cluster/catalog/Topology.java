@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.cluster.placement.FirstPlacement;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -64,14 +65,25 @@ public final class Topology {
    * Whether the subject is older than a loss on its shard. Such a subject takes no more calls,
    * since it could give out sequence numbers and revisions that it has given out before.
    */
-  public boolean isClosed(int shard, long subject) { var lostAt = tables.losses.get(shard); return lostAt != null && subject < lostAt; }
+  public boolean isClosed(int shard, long subject) {
+    var lostAt = tables.losses.get(shard);
+    return lostAt != null && subject < lostAt;
+  }
 
-public boolean isClosed(Part part) { return isClosed(part.shard(), part.subject()); }
+  public boolean isClosed(Part part) {
+    return isClosed(part.shard(), part.subject());
+  }
 
   /** Removed nodes too. */
   public @Nullable Member member(int node) {
     var changed = tables.members.get(node);
     return changed != null ? changed : founders.get(node);
+  }
+
+  /** Removed nodes count. */
+  public int highestId() {
+    var changed = tables.members.sorted().lastEntry();
+    return Math.max(founders.lastKey(), changed == null ? 0 : changed.getKey());
   }
 
   /** By ID, without those that have been removed. */

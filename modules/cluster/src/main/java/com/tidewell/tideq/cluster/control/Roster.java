@@ -40,7 +40,17 @@ final class Roster {
   void add(Job<Member> job, Member node) {
     long asOf = catalog.revision();
     var known = topology.member(node.id());
-    if (node.equals(known)) {
+    if (node.id() == 0) {
+      add(
+          job,
+          new Member(
+              topology.highestId() + 1,
+              node.peer(),
+              node.endpoint(),
+              node.zone(),
+              node.machine(),
+              node.role()));
+    } else if (node.equals(known)) {
       job.succeed(node);
     } else if (known != null) {
       job.reject("The ID %d has been used. Give the new node one that never was.", node.id());

@@ -10,7 +10,6 @@ import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.rpc.Job;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -150,7 +149,8 @@ final class QueueChanges {
   /** A queue keeps its subjects for life, unless a loss has closed them. */
   private boolean isSameQueue(Queue earlier, Queue later) {
     return earlier.createdSeconds() == later.createdSeconds()
-        && earlier.parts().stream().anyMatch(part -> later.parts().contains(part) || catalog.topology().isClosed(part));
+        && earlier.parts().stream()
+            .anyMatch(part -> later.parts().contains(part) || catalog.topology().isClosed(part));
   }
 
   /** Goes on once the entry's change, or one that has overwritten it, has been carried through. */

@@ -110,9 +110,7 @@ final class Routes {
         stale,
         next,
         () -> {
-          
-          if (stale.parts().stream()
-              .anyMatch(catalog.topology()::isClosed)) {
+          if (stale.parts().stream().anyMatch(catalog.topology()::isClosed)) {
             job.refuse(Refusal.UNAVAILABLE);
             return;
           }

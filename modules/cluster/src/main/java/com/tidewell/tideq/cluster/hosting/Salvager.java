@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,7 +115,8 @@ final class Salvager {
     }
     var fresh = salvage.fresh();
     if (queue == null) {
-      Runnable finish = () -> survivors.drop(job, subject, () -> write.accept(lastEdits(old, fresh)));
+      Runnable finish =
+          () -> survivors.drop(job, subject, () -> write.accept(lastEdits(old, fresh)));
       // The index gains the fresh subject before it loses the old, so this means a deleted queue.
       if (index.withSubject(fresh.subject()) == null) {
         survivors.drop(job, fresh.subject(), finish);
@@ -130,8 +130,14 @@ final class Salvager {
       write.accept(List.of(tables.salvages.remove(subject)));
     } else {
       var parts = queue.parts().stream().map(part -> part.equals(old) ? fresh : part).toList();
-      survivors.copy(job, queue, subject, fresh.subject(),
-          () -> write.accept(List.of(tables.queues.put(QueueName.of(queue), QueueEntry.begin(queue, parts)))));
+      survivors.copy(
+          job,
+          queue,
+          subject,
+          fresh.subject(),
+          () ->
+              write.accept(
+                  List.of(tables.queues.put(QueueName.of(queue), QueueEntry.begin(queue, parts)))));
     }
   }
 

@@ -17,9 +17,9 @@ import java.util.function.IntPredicate;
  */
 final class LeadBalancer {
   /** Each search takes time on the home loop, and each lead that moves pauses its shard. */
-private static final int CHAINS_AT_ONCE = 32;
+  private static final int CHAINS_AT_ONCE = 32;
 
-/** How a search reached a node: by taking that shard from that node. */
+  /** How a search reached a node: by taking that shard from that node. */
   private record Link(int shard, int from) {}
 
   private final Map<Integer, Placement> movable;

@@ -93,7 +93,8 @@ final class Route {
       lead.claimed(beacon, now);
     } else {
       lead.disclaimed(beacon, now, direct.node());
-      if (!calls.isEmpty() && !lead.isUsable(now) && beacon.leader() != 0) probeGuess(beacon.leader(), now);
+      if (!calls.isEmpty() && !lead.isUsable(now) && beacon.leader() != 0)
+        probeGuess(beacon.leader(), now);
     }
     if (message instanceof FromShard.Answered answered) answered(answered, now);
     if (lead.isUsable(now) && (lead.epoch != epoch || !wasUsable)) {

@@ -49,7 +49,15 @@ public final class Actions {
           named("CreateTenant", AdminActions::createTenant),
           named("Status", AdminActions::status),
           named("QueueInfo", AdminActions::queueInfo),
-          named("NodeInfo", AdminActions::nodeInfo));
+          named("NodeInfo", AdminActions::nodeInfo),
+          named("ListNodes", NodeActions::list),
+          named("AddNode", NodeActions::add),
+          named("DrainNode", NodeActions::drain),
+          named("UndrainNode", NodeActions::undrain),
+          named("RemoveNode", NodeActions::remove),
+          named("CanStopNode", NodeActions::canStop),
+          named("VerifyShard", NodeActions::verify),
+          named("AcceptLoss", NodeActions::acceptLoss));
 
   private Actions() {}
 

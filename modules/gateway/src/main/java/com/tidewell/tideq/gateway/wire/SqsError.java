@@ -20,6 +20,7 @@ public enum SqsError {
   INVALID_ADDRESS(404, "InvalidAddress"),
   TENANT_EXISTS(400, "TenantExists"),
   NO_SUCH_TENANT(400, "NoSuchTenant"),
+  REJECTED(400, "Rejected"),
 
   INVALID_PARAMETER(
       400, "com.amazon.coral.service#InvalidParameterValueException", "InvalidParameterValue"),

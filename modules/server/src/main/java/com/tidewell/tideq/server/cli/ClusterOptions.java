@@ -95,6 +95,7 @@ final class ClusterOptions {
                   host.memoryMb(),
                   host.threads(),
                   null,
+                  null,
                   founders);
             })
             .toList();

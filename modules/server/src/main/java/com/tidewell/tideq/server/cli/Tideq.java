@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.cli;
 import com.tidewell.tideq.bench.BenchCommand;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.ClusterSource;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,6 +34,8 @@ import tools.jackson.databind.JsonNode;
       StatusCommand.class,
       TenantCommand.class,
       QueueCommand.class,
+      NodesCommand.class,
+      ShardCommand.class,
       BenchCommand.class
     })
 public final class Tideq implements ClusterSource {
@@ -69,9 +73,17 @@ public final class Tideq implements ClusterSource {
     }
   }
 
+  void save(ClusterFile cluster) throws IOException {
+    cluster.write(clusterFile);
+  }
+
   JsonNode admin(String action, Object request) {
+    return admin(action, request, Call.DEFAULT_TIMEOUT);
+  }
+
+  JsonNode admin(String action, Object request, Duration timeout) {
     var cluster = cluster();
-    try (var client = new BlockingClient(cluster.endpoints())) {
+    try (var client = new BlockingClient(cluster.endpoints(), timeout)) {
       return client.call(cluster.admin(), Actions.admin(action), request);
     }
   }

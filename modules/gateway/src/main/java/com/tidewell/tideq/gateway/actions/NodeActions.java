@@ -1,0 +1,136 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The admin actions that change the set of nodes, and those that check and repair shards. */
+final class NodeActions {
+  private NodeActions() {}
+
+  static CompletableFuture<Result> list(Exchange exchange) {
+    var nodes = admin(exchange).nodes().stream().map(NodeActions::load).toList();
+    return completedFuture(out -> out.structures("nodes", "node", nodes));
+  }
+
+  static CompletableFuture<Result> add(Exchange exchange) {
+    var params = exchange.params();
+    String peer = params.text("peer");
+    if (!isAddress(peer)) throw Params.invalid("peer", "It must be host:port.");
+    var node =
+        new Member(
+            params.integer("id", 1, Integer.MAX_VALUE, 0),
+            peer,
+            params.text("endpoint"),
+            Objects.requireNonNullElse(params.optionalText("zone"), ""),
+            Objects.requireNonNullElse(params.optionalText("machine"), ""),
+            Member.Role.ACTIVE);
+    return admin(exchange).addNode(node).thenApply(NodeActions::member);
+  }
+
+  static CompletableFuture<Result> drain(Exchange exchange) {
+    return admin(exchange).setDraining(id(exchange), true).thenApply(NodeActions::member);
+  }
+
+  static CompletableFuture<Result> undrain(Exchange exchange) {
+    return admin(exchange).setDraining(id(exchange), false).thenApply(NodeActions::member);
+  }
+
+  static CompletableFuture<Result> remove(Exchange exchange) {
+    return admin(exchange).removeNode(id(exchange)).thenApply(NodeActions::member);
+  }
+
+  static CompletableFuture<Result> canStop(Exchange exchange) {
+    return admin(exchange)
+        .obstaclesToStop(id(exchange))
+        .thenApply(obstacles ->
+            out -> {
+              out.bool("canStop", obstacles.isEmpty());
+              out.texts("obstacles", "obstacle", obstacles);
+            });
+  }
+
+  static CompletableFuture<Result> verify(Exchange exchange) {
+    return admin(exchange)
+        .verify(shard(exchange))
+        .thenApply(groups ->
+            out ->
+                out.structures(
+                    "groups", "group", groups.stream().map(NodeActions::comparison).toList()));
+  }
+
+  static CompletableFuture<Result> acceptLoss(Exchange exchange) {
+    var gone = new HashSet<Integer>();
+    for (String text : exchange.params().texts("goneNodes")) {
+      var id = Ints.tryParse(text);
+      if (id == null) throw Params.invalid("goneNodes", "It must list the IDs of nodes.");
+      gone.add(id);
+    }
+    return admin(exchange)
+        .acceptLoss(shard(exchange), gone)
+        .thenApply(kept -> out -> out.numbers("keptNodes", "node", kept));
+  }
+
+  private static Admin admin(Exchange exchange) {
+    return exchange.context().backend().admin();
+  }
+
+  private static int id(Exchange exchange) {
+    return exchange.params().integer("id", 1, Integer.MAX_VALUE);
+  }
+
+  private static int shard(Exchange exchange) {
+    var params = exchange.params();
+    return params.text("shard").equals("catalog")
+        ? Admin.CATALOG
+        : params.integer("shard", 0, Integer.MAX_VALUE);
+  }
+
+  /** Every node will dial it, so one that cannot be parsed must never reach the catalog. */
+  private static boolean isAddress(String text) {
+    try {
+      var address = HostAndPort.fromString(text);
+      return address.hasPort() && !address.getHost().isEmpty();
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private static Result member(Member node) {
+    return out -> {
+      out.number("id", node.id());
+      out.text("role", node.role().name().toLowerCase(Locale.ROOT));
+      out.text("peer", node.peer());
+      out.text("endpoint", node.endpoint());
+      out.text("zone", node.zone());
+      out.text("machine", node.machine());
+    };
+  }
+
+  private static Result load(Admin.NodeLoad load) {
+    return out -> {
+      member(load.member()).write(out);
+      out.number("replicas", load.replicas());
+      out.number("leads", load.leads());
+    };
+  }
+
+  private static Result comparison(Admin.Comparison group) {
+    return out -> {
+      out.text("group", group.group());
+      out.number("index", group.index());
+      out.numbers("equal", "node", group.equal());
+      out.numbers("different", "node", group.different());
+      out.numbers("unchecked", "node", group.unchecked());
+    };
+  }
+}

@@ -1,0 +1,67 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.server.UserException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "shard", description = "Check and repair a shard, or the catalog.")
+final class ShardCommand extends Subcommand {
+  private static final String SHARD = "A shard's number, or 'catalog'.";
+
+  /** As long as a node keeps a call open. */
+  private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(1);
+
+  @Command(
+      description = "Compare the replicas' state. Exit with 0 if all were compared and are equal.")
+  int verify(
+      @Parameters(paramLabel = "SHARD", description = SHARD) String shard, @Mixin Output output) {
+    var answer = tideq().admin("VerifyShard", Map.of("shard", shard), VERIFY_TIMEOUT);
+    var table = new Table("Group", "At entry", "Equal", "Different", "Unchecked");
+    boolean sound = true;
+    for (var group : answer.path("groups")) {
+      table.row(
+          group.path("group").asString(),
+          group.path("index"),
+          group.path("equal"),
+          group.path("different"),
+          group.path("unchecked"));
+      sound &=
+          !group.path("equal").isEmpty()
+              && group.path("different").isEmpty()
+              && group.path("unchecked").isEmpty();
+    }
+    output.print(answer, _ -> table);
+    return sound ? 0 : 1;
+  }
+
+  @Command(
+      name = "accept-loss",
+      description =
+          "Last resort when a majority has lost its data: go on from the best replica left.")
+  void acceptLoss(
+      @Parameters(paramLabel = "SHARD", description = SHARD) String shard,
+      @Option(
+              names = "--gone",
+              split = ",",
+              paramLabel = "ID",
+              description = "Nodes that are down and will never return with their data.")
+          @Nullable List<Integer> gone,
+      @Option(names = "--yes", description = "Confirm that acknowledged work may be undone.")
+          boolean confirmed,
+      @Mixin Output output) {
+    UserException.require(
+        confirmed,
+        "acknowledged messages may be lost, and deleted ones may return. Add --yes to go on.");
+    var request = Map.of("shard", shard, "goneNodes", Objects.requireNonNullElse(gone, List.of()));
+    output.print(
+        tideq().admin("AcceptLoss", request),
+        answer -> "Going on from the replicas on nodes " + answer.path("keptNodes") + ".");
+  }
+}
