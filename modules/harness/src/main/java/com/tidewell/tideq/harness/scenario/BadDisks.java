@@ -1,6 +1,8 @@
 package com.tidewell.tideq.harness.scenario;
 
+import com.tidewell.tideq.harness.load.Held;
 import com.tidewell.tideq.harness.load.Jobs;
+import com.tidewell.tideq.harness.load.RecordedClient;
 import com.tidewell.tideq.harness.load.Recording;
 import com.tidewell.tideq.harness.load.TestQueue;
 import com.tidewell.tideq.harness.rig.DataDirectory;
@@ -8,12 +10,52 @@ import com.tidewell.tideq.harness.rig.NodeProcess;
 import com.tidewell.tideq.harness.support.Wait;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** Disks that lose data, or have no room for it. */
 final class BadDisks {
   private static final int LARGE_BODY = 64 * 1024;
 
   private BadDisks() {}
+
+  /** With the disks of any two nodes stalled, no write may be acknowledged. */
+  static void stalledDisks(Run run) throws IOException {
+    Recording recording = run.startOneShard();
+    RecordedClient client = recording.client();
+    TestQueue queue = recording.queues().create("jobs");
+    for (NodeProcess spared : run.cluster().nodes()) {
+      recording.fill(List.of(queue), Jobs.BATCH, Jobs.SMALL_BODY);
+      List<Held> held = client.receive(queue, spared.id(), 1, Jobs.VISIBILITY_SECONDS);
+      run.cluster().nodes().stream()
+          .filter(node -> node.id() != spared.id())
+          .forEach(NodeProcess::stallDisk);
+      var stalled = new AtomicBoolean(true);
+      Map<String, BooleanSupplier> writes =
+          Map.of(
+              "send",
+                  () ->
+                      client.send(
+                          queue, spared.id(), recording.jobs().newMessages(1, Jobs.SMALL_BODY)),
+              "receive", () -> !client.receive(queue, spared.id(), 1, 1).isEmpty(),
+              "delete", () -> client.delete(spared.id(), held).size() < held.size());
+      writes.forEach((name, write) ->
+          recording
+              .traffic()
+              .execute(() -> {
+                if (write.getAsBoolean() && stalled.get()) {
+                  run.report()
+                      .fail("a " + name + " was acknowledged with two disks of three stalled");
+                }
+              }));
+      Wait.seconds(run.size(3, 12));
+      stalled.set(false);
+      run.cluster().nodes().forEach(NodeProcess::mendDisk);
+      recording.traffic().stop();
+      recording.admin().awaitHealth();
+    }
+  }
 
   /** Damages each kind of file in turn, and kills the leader as the damaged node comes back. */
   static void damagedFiles(Run run) throws IOException {

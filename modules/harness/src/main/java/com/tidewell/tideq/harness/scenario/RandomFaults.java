@@ -18,6 +18,8 @@ final class RandomFaults {
   /** Longer than a node holds a call, and than the pause after which it drops its calls. */
   private static final int LONG_FAULT_SECONDS = 12;
 
+  private static final int BULK_BODY = 64 * 1024;
+
   private interface Step {
     void run() throws IOException;
   }
@@ -35,7 +37,9 @@ final class RandomFaults {
   private RandomFaults(Run run) throws IOException {
     this.run = run;
     random = run.random();
-    recording = run.start(run.spec(run.options().nodes(), run.size(4, 8)));
+    recording =
+        run.start(
+            run.spec(run.options().nodes(), run.size(4, 8)).with("maxDiskMb", run.size(384, 4096)));
     cluster = run.cluster();
     network = cluster.network();
   }
@@ -65,6 +69,13 @@ final class RandomFaults {
             this::damage,
             this::goBackInTime);
     recording.startMixedTraffic(run.size(100, 1000));
+    // Bulk turns the log over, so that faults meet compaction and replicas need snapshots.
+    recording
+        .traffic()
+        .start(
+            run.size(40, 400),
+            recording.queues().create("bulk-", 2),
+            (queue, node) -> recording.jobs().cycle(queue, node, 2, BULK_BODY));
     long start = run.report().nowNanos();
     while (run.report().secondsSince(start) < run.options().seconds()) {
       Wait.millis(random.nextInt(2000));

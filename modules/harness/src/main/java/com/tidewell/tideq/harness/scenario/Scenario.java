@@ -25,6 +25,7 @@ public enum Scenario {
   EXPIRY_RACE(Leases::expiryRace),
   DEEP_PURGE(Backlogs::deepPurge),
   LISTING_CHURN(Backlogs::listingChurn),
+  STALLED_DISKS(BadDisks::stalledDisks),
   DAMAGED_FILES(BadDisks::damagedFiles),
   WIPED_VOTER(BadDisks::wipedVoter),
   KILLS_DURING_CLEANUP(Backlogs::killsDuringCleanup),
