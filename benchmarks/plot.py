@@ -8,7 +8,7 @@ import math
 import sys
 
 WIDTH, HEIGHT = 760, 440
-LEFT, RIGHT, TOP, BOTTOM = 70, 560, 20, 385
+LEFT, RIGHT, TOP, BOTTOM = 90, 560, 20, 385
 COLOURS = {"sendMillis": "#0072b2", "sendToReceiveMillis": "#d55e00"}
 NAMES = {"sendMillis": "send", "sendToReceiveMillis": "send to receive"}
 PERCENTILES = [("p999", "p99.9", "2 3"), ("p99", "p99", "none"), ("p50", "p50", "7 4")]

@@ -59,7 +59,7 @@ final class Options {
       names = "--warmup",
       paramLabel = "TIME",
       converter = Time.class,
-      description = "Load before measuring starts (10s).")
+      description = "Load before measuring starts; --rate is reached half-way (10s).")
   Duration warmup = Duration.ofSeconds(10);
 
   @Option(

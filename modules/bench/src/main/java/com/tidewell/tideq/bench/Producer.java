@@ -17,6 +17,7 @@ final class Producer {
   private static final long MIN_SLEEP_NANOS = 100_000;
 
   private static final long BLOCKED_SLEEP_NANOS = 10_000_000;
+  private static final double RAMP_START = 0.05;
 
   private final Session session;
   private final Plan plan;
@@ -49,14 +50,8 @@ final class Producer {
   }
 
   void start() {
-    loop.execute(() -> {
-      nextDueNanos = System.nanoTime();
-      if (plan.isOpenLoop()) {
-        tick();
-      } else {
-        sendWhatIsDue();
-      }
-    });
+    nextDueNanos = System.nanoTime();
+    loop.execute(plan.isOpenLoop() ? this::tick : this::sendWhatIsDue);
   }
 
   /** Returns once no new send will start. Receives and deletes go on. */
@@ -104,9 +99,19 @@ final class Producer {
 
   private long takeArrival() {
     long dueNanos = nextDueNanos;
-    nextDueNanos = dueNanos + Math.round(arrivals.nextExponential() * 1e9 / plan.sendsPerSecond());
+    nextDueNanos =
+        dueNanos + Math.round(arrivals.nextExponential() * 1e9 / sendsPerSecondAt(dueNanos));
     tally.lateStart.record(System.nanoTime() - dueNanos);
     return dueNanos;
+  }
+
+  /** The rate climbs through half of the warm-up, or cold JVMs would start with a long backlog. */
+  private double sendsPerSecondAt(long nanos) {
+    long rampNanos = plan.mode() == Options.Mode.RUN ? session.options.warmup.toNanos() / 2 : 0;
+    long elapsedNanos = nanos - plan.startNanos();
+    double fraction =
+        elapsedNanos >= rampNanos ? 1 : Math.max(RAMP_START, (double) elapsedNanos / rampNanos);
+    return fraction * plan.sendsPerSecond();
   }
 
   private void send(long send, long dueNanos) {
