@@ -45,7 +45,8 @@ final class Checkpointer {
     storage.replay(this::replay);
     // Only damage can leave the term behind the log.
     if (core.term() < log.lastTerm()) core.promises.vote(log.lastTerm(), 0);
-    core.clock.heard(0, Math.max(core.promises.state().timeMillis(), log.lastTimeMillis()));
+    var time = core.promises.state().time();
+    core.clock.heard(time.term(), time.millis(), log);
     storage.beforeCheckpoint(this::save);
   }
 

@@ -43,7 +43,8 @@ final class Core<R> {
     tables = new Tables(group.storage);
     clock = new LogClock(group.loop, group.settings);
     var cleared = founders.isEmpty() ? Doubts.NEVER_TRUSTED : Doubts.NONE;
-    promises = new Promises(group.storage, clock, new HardState(0, 0, cleared, 0));
+    promises =
+        new Promises(group.storage, clock, new HardState(0, 0, cleared, LogClock.Reading.NONE));
     log = new RaftLog(group, Membership.ofVoters(founders), this::synced);
     suspicion = new Suspicion(this);
     election = new Election(this);
@@ -91,7 +92,7 @@ final class Core<R> {
     LOG.debug("Node {} leads group {} in term {}", group.self, group.id, term());
     puller.discard();
     election.heardFromLeader();
-    clock.start(log.lastTimeMillis());
+    clock.start(term(), log);
     leadership = new Leadership(this);
     leadership.begin(membership);
     setLeader(group.self);

@@ -47,7 +47,7 @@ final class Following {
 
   void onHeartbeat(int leader, Heartbeat heartbeat) {
     round = Math.max(round, heartbeat.round());
-    core.clock.heard(heartbeat.term(), heartbeat.timeMillis());
+    core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);
     core.anyDiskFull = heartbeat.anyDiskFull();
     group.sendUrgent(leader, ack());
     learnCommit(heartbeat.commit());

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param vote whom it voted for in that term, or 0
  * @param cleared the node's doubts when this replica was last trusted
- * @param timeMillis a log time that has been reached, which matters when the log is idle
+ * @param time a log time that has been reached, which matters when the log is idle
  */
-record HardState(long term, int vote, Doubts cleared, long timeMillis) implements Encodable {
+record HardState(long term, int vote, Doubts cleared, LogClock.Reading time) implements Encodable {
   private static final int TAG = 2;
 
   void appendTo(GroupStorage storage) {
@@ -30,10 +30,11 @@ record HardState(long term, int vote, Doubts cleared, long timeMillis) implement
 
   @Override
   public void encode(Encoder out) {
-    out.number(term).number(vote).value(cleared).number(timeMillis);
+    out.number(term).number(vote).value(cleared).value(time);
   }
 
   static HardState decode(Decoder in) {
-    return new HardState(in.number(), in.smallNumber(), Doubts.decode(in), in.number());
+    return new HardState(
+        in.number(), in.smallNumber(), Doubts.decode(in), LogClock.Reading.decode(in));
   }
 }

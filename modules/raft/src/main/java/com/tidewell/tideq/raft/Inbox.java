@@ -113,7 +113,7 @@ final class Inbox {
     long now = Math.floorDiv(group.loop.nowMillis(), SAVE_TIME_MILLIS);
     if (now == minute) return;
     minute = now;
-    long saved = Math.max(core.log.lastTimeMillis(), core.promises.state().timeMillis());
-    if (core.clock.reachedMillis() - saved > SAVE_TIME_MILLIS / 2) core.promises.saveTime();
+    long saved = Math.max(core.log.lastTimeMillis(), core.promises.state().time().millis());
+    if (core.clock.reading().millis() - saved > SAVE_TIME_MILLIS / 2) core.promises.saveTime();
   }
 }

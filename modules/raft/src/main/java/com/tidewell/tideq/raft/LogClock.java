@@ -1,12 +1,33 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 
 /**
  * A group's log time. It runs on the leader's monotonic clock and reaches followers in heartbeats.
  * A new leader goes on from the last time that it was told, so it stands still during an outage.
+ *
+ * <p>Two leaders' clocks differ: one that is cut off runs on while its successor's has yet to
+ * start. So a reading counts only beside an entry of its own term. To go on from any other would
+ * make time leap past that entry, and cut its lease or delay short.
  */
 final class LogClock {
+  /** A time that the leader of that term has really reached. */
+  record Reading(long term, long millis) implements Encodable {
+    static final Reading NONE = new Reading(0, 0);
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(term).number(millis);
+    }
+
+    static Reading decode(Decoder in) {
+      return new Reading(in.number(), in.number());
+    }
+  }
+
   private final Loop loop;
   private final RaftSettings settings;
   private long reachedMillis;
@@ -31,21 +52,26 @@ final class LogClock {
     return reachedMillis;
   }
 
-  /** A time that some leader has really reached. */
-  long reachedMillis() {
-    return reachedMillis;
+  /** The time by this clock if it goes with the log, and otherwise that of the newest entry. */
+  long nowMillis(RaftLog log) {
+    return Math.max(sourceTerm == log.lastTerm() ? nowMillis() : 0, log.lastTimeMillis());
   }
 
-  /** A new leader's time replaces an old one's even if it is lower, lest the lead add up. */
-  void heard(long term, long timeMillis) {
-    if (term == sourceTerm && timeMillis <= reachedMillis) return;
+  Reading reading() {
+    return new Reading(sourceTerm, reachedMillis);
+  }
+
+  void heard(long term, long timeMillis, RaftLog log) {
+    if (term != log.lastTerm() || (term == sourceTerm && timeMillis <= reachedMillis)) return;
     sourceTerm = term;
     reachedMillis = timeMillis;
     reachedAtMillis = loop.nowMillis();
   }
 
-  void start(long newestEntryMillis) {
-    reachedMillis = Math.max(reachedMillis, newestEntryMillis);
+  void start(long term, RaftLog log) {
+    reachedMillis =
+        Math.max(sourceTerm == log.lastTerm() ? reachedMillis : 0, log.lastTimeMillis());
+    sourceTerm = term;
     reachedAtMillis = loop.nowMillis();
     running = true;
   }

@@ -44,7 +44,7 @@ final class Promises {
   }
 
   private void save(long term, int vote, Doubts cleared) {
-    state = new HardState(term, vote, cleared, clock.reachedMillis());
+    state = new HardState(term, vote, cleared, clock.reading());
     state.appendTo(storage);
   }
 }

@@ -67,7 +67,7 @@ final class RaftReplica<R> implements Replica<R> {
 
   @Override
   public long timeMillis() {
-    return Math.max(core.clock.nowMillis(), core.log.lastTimeMillis());
+    return core.clock.nowMillis(core.log);
   }
 
   @Override

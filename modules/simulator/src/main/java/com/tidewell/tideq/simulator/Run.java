@@ -1,0 +1,131 @@
+package com.tidewell.tideq.simulator;
+
+import com.google.common.base.Throwables;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.harness.check.Checker;
+import com.tidewell.tideq.simulator.checks.Audit;
+import com.tidewell.tideq.simulator.checks.RaftWatch;
+import com.tidewell.tideq.simulator.clients.History;
+import com.tidewell.tideq.simulator.clients.Workload;
+import com.tidewell.tideq.simulator.faults.Nemesis;
+import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.World;
+
+/** The story of one seed: found a cluster, break it under load, mend it, drain it, and check. */
+final class Run {
+  private static final long PATIENCE_MILLIS = 60_000;
+
+  /** With the lull before it, this outlasts a dedup key and a finished record. */
+  private static final long SECOND_LULL_MILLIS = 90_000;
+
+  private final World world;
+  private final Dice dice;
+  private final History history;
+  private final Workload workload;
+  private final Nemesis nemesis;
+  private final Audit audit;
+
+  private Run(World world) {
+    this.world = world;
+    dice = world.dice;
+    history = new History(world);
+    workload = new Workload(world, history);
+    nemesis = new Nemesis(world, history);
+    audit = new Audit(world);
+  }
+
+  static Report of(long seed) {
+    return in(new World(seed, null));
+  }
+
+  static Report in(World world) {
+    var run = new Run(world);
+    String failure = null;
+    try {
+      run.play();
+    } catch (RuntimeException | AssertionError | Invariant.Broken e) {
+      failure = explain(e);
+    }
+    long digest = world.simulation.eventCount() ^ world.simulation.random().nextLong();
+    world.tally();
+    return new Report(world.simulation.seed(), failure, digest, world.trace.tally());
+  }
+
+  private void play() {
+    world.found();
+    new RaftWatch(world).start();
+    recover();
+    workload.createQueues();
+    storm();
+    if (dice.oneIn(10)) outliveTheWindows();
+    workload.rest();
+    if (dice.oneIn(3)) serveWithoutOneNode();
+    phase("all calls must succeed");
+    workload.demandService(0, 1_000);
+    phase("drain");
+    workload.drain();
+    checkHistory();
+    audit.demandEqualReplicas();
+    audit.demandEmptyLogs();
+  }
+
+  private void storm() {
+    phase("faults");
+    workload.hustle();
+    long endMillis = world.simulation.nowMillis() + dice.between(8_000, 25_000);
+    world.simulation.runFor(dice.anyScale(1_000));
+    while (world.simulation.nowMillis() < endMillis) {
+      if (dice.oneIn(3)) audit.spotCheck();
+      nemesis.strike();
+    }
+    recover();
+  }
+
+  /** Brings a second storm just as the first one's dedup keys expire and its records are retired. */
+  private void outliveTheWindows() {
+    var reuseKeys = workload.keysToReuse();
+    lull(dice.between(260_000, 340_000));
+    storm();
+    lull(SECOND_LULL_MILLIS);
+    reuseKeys.run();
+  }
+
+  private void lull(long millis) {
+    phase("a lull");
+    workload.trickle();
+    world.simulation.runFor(millis);
+  }
+
+  private void serveWithoutOneNode() {
+    phase("a majority must serve");
+    recover();
+    workload.demandService(nemesis.loseOneNode(), 2_000);
+    recover();
+  }
+
+  private void recover() {
+    phase("recovery");
+    nemesis.mendAll();
+    world.demand("the cluster is sound", PATIENCE_MILLIS, world::isSound);
+    // Nodes take a moment to see that their peers' disks have room again.
+    world.simulation.runFor(1_000);
+  }
+
+  private void checkHistory() {
+    var verdict = Checker.check(history.events());
+    verdict.evidence().forEach(world.trace::count);
+    if (!verdict.passed()) throw new AssertionError("history: " + verdict.broken() + "\n" + verdict);
+  }
+
+  private void phase(String name) {
+    world.trace.say("run", "--- %s", name);
+  }
+
+  /** A failed check speaks for itself. Anything else was thrown by a node, which would stop. */
+  private static String explain(Throwable thrown) {
+    var cause = Throwables.getRootCause(thrown);
+    return cause instanceof AssertionError
+        ? String.valueOf(cause.getMessage())
+        : "a node stopped: " + Throwables.getStackTraceAsString(cause);
+  }
+}

@@ -1,0 +1,26 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one attempt ended, as its client saw it.
+ *
+ * @param value null if the attempt failed
+ * @param refusal null unless the node gave a reason for failing
+ */
+record Answer<T>(int node, long startNanos, long endNanos, @Nullable T value, @Nullable Refusal refusal) {
+  boolean ok() {
+    return value != null;
+  }
+
+  T get() {
+    return Invariant.present(value, "the answer's value");
+  }
+
+  /** This as the end of a call that took several attempts. */
+  Answer<T> since(long firstStartNanos) {
+    return new Answer<>(node, firstStartNanos, endNanos, value, refusal);
+  }
+}

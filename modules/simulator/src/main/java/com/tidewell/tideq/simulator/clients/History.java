@@ -1,0 +1,119 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.harness.history.Event;
+import com.tidewell.tideq.harness.history.Fingerprint;
+import com.tidewell.tideq.harness.history.Outcome;
+import com.tidewell.tideq.simulator.world.World;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+import com.tidewell.tideq.harness.history.Call;
+/** What clients have seen, in the checker's terms. */
+public final class History {
+  private final World world;
+  private final List<Event> events = new ArrayList<>();
+
+  public History(World world) {
+    this.world = world;
+  }
+
+  public List<Event> events() {
+    return events;
+  }
+
+  /** Notes that the node could reach no other from that time until now. */
+  public void cutOff(int node, long fromNanos) {
+    queues().forEach(queue -> add(new Event.NoMajority(queue, node, fromNanos, world.nowNanos())));
+  }
+
+  void healthy(long fromNanos) {
+    queues().forEach(queue -> add(new Event.Healthy(queue, 0, fromNanos, world.nowNanos() + 1)));
+  }
+
+  void add(Event event) {
+    world.trace.say("client", "%s", event);
+    events.add(event);
+  }
+
+  void sent(TestQueue queue, List<Letter> letters, Answer<Reply.Sent> answer) {
+    for (int i = 0; i < letters.size(); i++) {
+      var letter = letters.get(i);
+      long id = answer.ok() ? queue.messageId(answer.get().sequences().get(i)) : Fingerprint.NONE;
+      long body = fingerprint(letter.outgoing().payload());
+      int delayMillis = letter.outgoing().delaySeconds() * 1000;
+      add(new Event.Send(call(queue, answer), letter.key(), body, letter.group(), delayMillis, id));
+    }
+  }
+
+  void received(TestQueue queue, int visibilitySeconds, Answer<Reply.Messages> answer) {
+    var deliveries = messages(answer).stream()
+        .map(message -> new Event.Delivery(Letter.keyIn(message.payload()), fingerprint(message.payload()), queue.messageId(message.sequence(), message.origin()), message.claim(), message.receiveCount()))
+        .toList();
+    add(new Event.Receive(call(queue, answer), visibilitySeconds * 1000, deliveries));
+  }
+
+  void deleted(List<Job> jobs, Answer<Reply.Verdicts> answer) {
+    for (int i = 0; i < jobs.size(); i++) {
+      var job = jobs.get(i);
+      add(new Event.Delete(judged(job, answer, i), job.key(), job.receipt().claim()));
+    }
+  }
+
+  void changed(Job job, int seconds, Answer<Reply.Verdicts> answer) {
+    add(new Event.ChangeVisibility(judged(job, answer, 0), job.key(), job.receipt().claim(), seconds * 1000));
+  }
+
+  void purged(TestQueue queue, Answer<?> answer) {
+    add(new Event.Purge(call(queue, answer)));
+  }
+
+  void counted(TestQueue queue, Answer<Reply.Counts> answer) {
+    var counts = answer.ok() ? answer.get() : new Reply.Counts(0, 0, 0, 0);
+    add(new Event.Count(call(queue, answer), counts.visible(), counts.inFlight(), counts.delayed()));
+  }
+
+  void read(TestQueue queue, long sequence, Answer<Reply.Messages> answer) {
+    var found = messages(answer);
+    long body = found.isEmpty() ? Fingerprint.NONE : fingerprint(found.getFirst().payload());
+    add(new Event.Read(call(queue, answer), queue.messageId(sequence), body));
+  }
+
+  static Event.Page page(TestQueue queue, Answer<Reply.Listing> answer) {
+    var ids = new LongArrayList();
+    if (answer.ok()) answer.get().messages().forEach(listed -> ids.add(queue.messageId(listed.sequence(), listed.origin())));
+    return new Event.Page(call(queue, answer), ids);
+  }
+
+  static List<Message> messages(Answer<Reply.Messages> answer) {
+    return answer.ok() ? answer.get().messages() : List.of();
+  }
+
+  /** The declarations come first. */
+  private List<Integer> queues() {
+    return events.stream().takeWhile(Event.Queue.class::isInstance).map(Event::queue).toList();
+  }
+
+  private static Call judged(Job job, Answer<Reply.Verdicts> answer, int position) {
+    var call = call(job.queue(), answer);
+    boolean refused = answer.ok() && answer.get().verdicts().get(position) != Reply.Verdict.OK;
+    return refused ? call.with(Outcome.REFUSED) : call;
+  }
+
+  /** Even a refusal leaves the outcome unknown, since the node may have made earlier attempts. */
+  private static Call call(TestQueue queue, Answer<?> answer) {
+    if (answer.refusal() == Refusal.NO_SUCH_QUEUE) {
+      throw new AssertionError("queue changes: a queue has vanished: " + queue);
+    }
+    var outcome = answer.ok() ? Outcome.OK : Outcome.UNKNOWN;
+    return new Call(queue.id(), answer.node(), answer.startNanos(), answer.endNanos(), outcome);
+  }
+
+  private static long fingerprint(Bytes body) {
+    return Fingerprint.of(body.toArray());
+  }
+}

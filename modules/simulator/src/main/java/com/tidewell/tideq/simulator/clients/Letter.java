@@ -1,0 +1,29 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.simulator.world.Dice;
+import java.nio.ByteBuffer;
+
+/** A message to send. Its body begins with the key by which the history knows it. */
+record Letter(long key, Call.Outgoing outgoing) {
+  static Letter write(long key, DedupKey dedupKey, int group, int delaySeconds, Dice dice) {
+    var body = new byte[Long.BYTES + dice.anyScale(dice.oneIn(50) ? 20_000 : 2_000)];
+    dice.random().nextBytes(body);
+    ByteBuffer.wrap(body).putLong(key);
+    return new Letter(key, new Call.Outgoing(dedupKey, delaySeconds, (long) group << 32, Bytes.wrap(body)));
+  }
+
+  static DedupKey newDedupKey(Dice dice) {
+    return new DedupKey(dice.random().nextLong(), dice.random().nextLong(), 0);
+  }
+
+  static long keyIn(Bytes body) {
+    return body.asBuffer().getLong();
+  }
+
+  int group() {
+    return (int) (outgoing.group() >>> 32);
+  }
+}

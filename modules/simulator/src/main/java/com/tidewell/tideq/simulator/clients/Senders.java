@@ -1,0 +1,69 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.simulator.world.Dice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Sends messages, retries them, races two copies, and resends old ones. */
+final class Senders {
+  private static final int GROUPS = 4;
+
+  /** So that even a slow resend ends inside the five minutes of its dedup key. */
+  private static final long RESEND_NANOS = 295_000_000_000L;
+
+  /** Some of a queue's messages that go in one call. */
+  record Batch(TestQueue queue, List<Letter> letters, long firstNanos) {}
+
+  private final Client client;
+  private final Dice dice;
+  private final List<Batch> sent = new ArrayList<>();
+  private final List<Batch> acknowledged = new ArrayList<>();
+  private long lastKey;
+
+  Senders(Client client) {
+    this.client = client;
+    dice = client.dice();
+  }
+
+  void send(TestQueue queue) {
+    int count = dice.oneIn(5) ? dice.between(2, 10) : 1;
+    var letters = IntStream.range(0, count).mapToObj(_ -> write(queue, Letter.newDedupKey(dice))).toList();
+    var batch = new Batch(queue, letters, client.world().nowNanos());
+    sent.add(batch);
+    attempt(batch);
+    if (dice.oneIn(15)) attempt(batch);
+  }
+
+  void resend() {
+    if (!sent.isEmpty()) attempt(client.anyRecent(sent));
+  }
+
+  List<Batch> acknowledged() {
+    return List.copyOf(acknowledged);
+  }
+
+  /** Sends a new message under the dedup key of one whose window is over. */
+  void reuseKey(Batch expired) {
+    var letter = write(expired.queue(), expired.letters().getFirst().outgoing().key());
+    attempt(new Batch(expired.queue(), List.of(letter), client.world().nowNanos()));
+  }
+
+  private Letter write(TestQueue queue, DedupKey dedupKey) {
+    boolean fifo = queue.declared().fifo();
+    int delaySeconds = !fifo && dice.oneIn(8) ? dice.between(1, 4) : 0;
+    return Letter.write(++lastKey, dedupKey, fifo ? dice.between(1, GROUPS) : 0, delaySeconds, dice);
+  }
+
+  private void attempt(Batch batch) {
+    if (client.world().nowNanos() - batch.firstNanos > RESEND_NANOS) return;
+    var call = new Call.Send(batch.letters.stream().map(Letter::outgoing).toList());
+    client.wire().call(batch.queue.name(), call, answer -> {
+      client.history().sent(batch.queue, batch.letters, answer);
+      if (answer.ok()) acknowledged.add(batch);
+      else if (client.wire().flaky && !dice.oneIn(4)) client.within(1_000, () -> attempt(batch));
+    });
+  }
+}

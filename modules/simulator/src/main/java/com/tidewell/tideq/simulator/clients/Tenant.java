@@ -1,0 +1,126 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.harness.history.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the run's queues and changes their settings, and takes others from birth to deletion. */
+final class Tenant {
+  private static final int RETENTION_SECONDS = 345_600;
+  private static final int MAX_IN_FLIGHT = 120_000;
+
+  private final Client client;
+  private final Wire wire;
+  private final List<TestQueue> queues = new ArrayList<>();
+  private boolean busy;
+  private int names;
+  private int changes;
+
+  Tenant(Client client) {
+    this.client = client;
+    wire = client.wire();
+  }
+
+  /** For a healthy cluster. */
+  @CanIgnoreReturnValue
+  TestQueue declare(String name, boolean fifo, @Nullable TestQueue deadLetters) {
+    int receives = deadLetters == null ? 0 : client.dice().between(1, 3);
+    var settings = settings(fifo, deadLetters == null ? null : new Rules.DeadLetter(deadLetters.part(), receives));
+    Answer<Queue> answer = client.world().simulation.await(done -> wire.ask(backend -> backend.directory().create(Wire.ACCOUNT, name, settings), done));
+    require(answer.ok(), "a healthy cluster creates a queue", answer);
+    int target = deadLetters == null ? Event.Queue.NONE : deadLetters.id();
+    var queue = new TestQueue(new Event.Queue(queues.size(), name, fifo, target, receives), answer.get().parts().getFirst());
+    queues.add(queue);
+    client.history().add(queue.declared());
+    return queue;
+  }
+
+  List<TestQueue> queues() {
+    return queues;
+  }
+
+  /** Gives the queue a new version, and then looks for the old one through some other node. */
+  void retag(TestQueue queue) {
+    var tags = new TreeMap<>(Map.of("change", Integer.toString(++changes)));
+    wire.ask(backend -> backend.directory().update(Wire.ACCOUNT, queue.name(), old -> withTags(old, tags)), changed -> {
+      if (!changed.ok()) return;
+      wire.ask(backend -> confirmedRoute(backend, queue.name()), seen ->
+          require(!seen.ok() || seen.get().version() >= changed.get().version(), "an acknowledged change holds on every node", seen));
+    });
+  }
+
+  /** Creates a queue, fills it and deletes it, mostly under the name of the one before. */
+  void passThrough() {
+    if (busy) return;
+    busy = true;
+    var name = "passing-" + names;
+    var letter = Letter.write(0, Letter.newDedupKey(client.dice()), 0, 0, client.dice());
+    var send = new Call.Send(List.of(letter.outgoing()));
+    wire.ask(backend -> backend.directory().create(Wire.ACCOUNT, name, settings(false, null)), step(_ ->
+        wire.call(name, send, step(sent -> {
+          require(sent.sequences().getFirst() == 1, "a name that is used again starts clean", sent);
+          client.within(2_000, () -> delete(name));
+        }))));
+  }
+
+  /** Deletes the queues whose fate is unknown. For a healthy cluster. */
+  void tidyUp() {
+ client.world().demand("a queue passes through", 60_000, () -> !busy);
+    for (int i = 0; i <= names; i++) {
+      var name = "passing-" + i;
+      wire.ask(backend -> backend.directory().delete(Wire.ACCOUNT, name), _ -> {});
+    }
+  }
+
+  private void delete(String name) {
+    wire.ask(backend -> backend.directory().delete(Wire.ACCOUNT, name), step(_ ->
+        wire.call(name, new Call.Count(), count -> {
+          require(!count.ok(), "a deleted queue is gone on every node", count);
+          busy = false;
+        })));
+  }
+
+  /** A step that fails may still take effect, so nothing more is known of the name. */
+  private <T> Consumer<Answer<T>> step(Consumer<T> next) {
+    return answer -> {
+      require(answer.refusal() != Refusal.NO_SUCH_QUEUE, "a new queue exists on every node", answer);
+      if (answer.ok()) {
+        next.accept(answer.get());
+      } else {
+        names++;
+        busy = false;
+      }
+    };
+  }
+
+  private static CompletableFuture<Queue> confirmedRoute(Backend backend, String name) {
+    return backend.directory().queue(Wire.ACCOUNT, name)
+        .thenCompose(route -> backend.queues().call(route, route.parts().getFirst(), new Call.Check()).thenApply(_ -> route));
+  }
+
+  private static QueueSettings settings(boolean fifo, Rules.@Nullable DeadLetter deadLetter) {
+    var rules = new Rules(fifo, RETENTION_SECONDS, MAX_IN_FLIGHT, deadLetter);
+    return new QueueSettings(rules, 30, 0, 0, 1 << 20, new TreeMap<>(), new TreeMap<>());
+  }
+
+  private static QueueSettings withTags(QueueSettings old, SortedMap<String, String> tags) {
+    return new QueueSettings(old.rules(), old.visibilitySeconds(), old.delaySeconds(), old.waitSeconds(), old.maxMessageBytes(), old.documents(), tags);
+  }
+
+  private static void require(boolean holds, String promise, Object seen) {
+    if (!holds) throw new AssertionError("queue changes: " + promise + ": " + seen);
+  }
+}

@@ -1,0 +1,140 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.simulator.world.Boot;
+import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.Machine;
+import com.tidewell.tideq.simulator.world.World;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.CompletionException;
+/** Carries attempts from clients to nodes and back, as connections and the gateway would. */
+final class Wire {
+  static final long ACCOUNT = 7;
+
+  private static final int PATIENCE_MILLIS = 20_000;
+
+  /** The gateway drops unread what has waited through a longer pause. */
+  private static final long MAX_UNREAD_NANOS = 10_000_000_000L;
+
+  private static final int ROUTE_TRIES = 4;
+
+  private final World world;
+  private final Dice dice;
+  private final Map<Boot, Set<Attempt<?>>> openByBoot = new HashMap<>();
+  private int open;
+
+  /** Whether answers get lost, requests straggle, and clients give up early. */
+  boolean flaky;
+
+  /** A node that clients stay away from, or 0. */
+  int shunned;
+
+  Wire(World world) {
+    this.world = world;
+    dice = world.dice;
+  }
+
+  int openAttempts() {
+    return open;
+  }
+
+  /** Makes a call on the named queue through any node, which follows changes of its route. */
+  <R extends Reply> void call(String queue, Call<R> call, Consumer<Answer<R>> done) {
+    ask(backend -> route(backend, queue, call, ROUTE_TRIES), done);
+  }
+
+  /** Goes through any node that listens, and waits for one if there is none. */
+  <T> void ask(Function<Backend, CompletableFuture<T>> request, Consumer<Answer<T>> done) {
+    var boots = world.machines().stream().map(Machine::boot).filter(boot -> boot.isListening() && boot.id() != shunned).toList();
+    open++;
+    if (boots.isEmpty()) {
+      world.simulation.afterMillis(dice.between(10, 200), () -> {
+        open--;
+        ask(request, done);
+      });
+    } else {
+      new Attempt<>(dice.anyOf(boots), done).begin(request);
+    }
+  }
+
+  private static <R extends Reply> CompletableFuture<R> route(Backend backend, String name, Call<R> call, int tries) {
+    return backend.directory().queue(ACCOUNT, name)
+        .thenCompose(queue -> backend.queues().call(queue, queue.parts().getFirst(), call))
+        .exceptionallyCompose(failure -> tries > 1 && refusalIn(failure) == Refusal.STALE_ROUTE
+            ? route(backend, name, call, tries - 1)
+            : CompletableFuture.failedFuture(failure));
+  }
+
+  private static @Nullable Refusal refusalIn(@Nullable Throwable failure) {
+    var cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof RefusedException refused ? refused.refusal() : null;
+  }
+
+  private Set<Attempt<?>> resetOnDeath(Boot boot) {
+    var attempts = new LinkedHashSet<Attempt<?>>();
+    boot.process().onDeath(() -> attempts.forEach(attempt -> travel(attempt::abandon)));
+    return attempts;
+  }
+
+  private void travel(Runnable arrival) {
+    world.simulation.afterMicros(dice.between(50, 400), arrival);
+  }
+
+  private final class Attempt<T> {
+    private final Boot boot;
+    private final Consumer<Answer<T>> done;
+    private final long startNanos = world.nowNanos();
+    private final boolean losesAnswer = flaky && dice.oneIn(40);
+    private final Set<Attempt<?>> siblings;
+
+    Attempt(Boot boot, Consumer<Answer<T>> done) {
+      this.boot = boot;
+      this.done = done;
+      siblings = openByBoot.computeIfAbsent(boot, Wire.this::resetOnDeath);
+    }
+
+    void begin(Function<Backend, CompletableFuture<T>> request) {
+      siblings.add(this);
+      var backend = boot.node().backend(dice.between(0, world.shape.loops() - 1));
+      long straggleMillis = flaky && dice.oneIn(40) ? dice.anyScale(2_000) : 0;
+      world.simulation.afterMillis(straggleMillis, () -> travel(() -> backend.loop().execute(() -> serve(backend, request))));
+      world.simulation.afterMillis(flaky && dice.oneIn(4) ? 100 + dice.anyScale(3_000) : PATIENCE_MILLIS, this::abandon);
+    }
+
+    void abandon() {
+      end(null, null);
+    }
+
+    private void serve(Backend backend, Function<Backend, CompletableFuture<T>> request) {
+      if (world.nowNanos() - startNanos > MAX_UNREAD_NANOS) return;
+      var _ = request.apply(backend).whenComplete((value, failure) -> travel(() -> answered(value, failure)));
+    }
+
+    /** Runs outside the future, which would swallow a failure of the run. */
+    private void answered(@Nullable T value, @Nullable Throwable failure) {
+      var refusal = refusalIn(failure);
+      if (failure != null && refusal == null) throw new AssertionError("a call threw: " + failure, failure);
+      if (losesAnswer) abandon();
+      else end(value, refusal);
+    }
+
+    private void end(@Nullable T value, @Nullable Refusal refusal) {
+      if (!siblings.remove(this)) return;
+      open--;
+      if (refusal != null) world.trace.count("refused " + refusal, 1);
+      done.accept(new Answer<>(boot.id(), startNanos, world.nowNanos(), value, refusal));
+    }
+  }
+}

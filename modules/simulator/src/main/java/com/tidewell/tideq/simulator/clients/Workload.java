@@ -1,0 +1,144 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.tidewell.tideq.harness.history.Event;
+import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The queues of a run, and a mix of calls on them that the seed picks. */
+public final class Workload {
+  private static final int MOST_OPEN_ATTEMPTS = 60;
+  private static final long PATIENCE_MILLIS = 120_000;
+
+  private final World world;
+  private final Dice dice;
+  private final History history;
+  private final Wire wire;
+  private final Senders senders;
+  private final Workers workers;
+  private final Inspectors inspectors;
+  private final Tenant tenant;
+
+  /** Each action stands here as many times as its weight. */
+  private final List<Runnable> actions = new ArrayList<>();
+
+  private final int busyGapMicros;
+  private int gapMicros;
+  private int generation;
+
+  public Workload(World world, History history) {
+    this.world = world;
+    this.history = history;
+    dice = world.dice;
+    wire = new Wire(world);
+    var client = new Client(world, dice, wire, history);
+    senders = new Senders(client);
+    workers = new Workers(client);
+    inspectors = new Inspectors(client);
+    tenant = new Tenant(client);
+    busyGapMicros = dice.between(20_000, 80_000);
+  }
+
+  public void createQueues() {
+    serve(tenant.declare("orders", false, null), dice.between(8, 20));
+    // Hardly read, so that its messages outlive their neighbours and are evacuated.
+    serve(tenant.declare("backlog", false, null), dice.between(0, 1));
+    if (dice.oneIn(2)) serve(tenant.declare("routes.fifo", true, null), dice.between(4, 20));
+    if (dice.oneIn(2)) {
+      boolean fifo = dice.oneIn(3);
+      var dead = tenant.declare("dead-jobs", fifo, null);
+      serve(tenant.declare("jobs", fifo, dead), dice.between(8, 20));
+      weigh(dice.between(0, 4), () -> workers.work(dead));
+      weigh(2, () -> inspectors.count(dead, () -> {}));
+    }
+    weigh(dice.between(2, 12), senders::resend);
+    weigh(dice.between(2, 12), workers::useOldReceipt);
+    weigh(dice.between(0, 2), tenant::passThrough);
+  }
+
+  /** Calls come in bursts, over connections that fail. */
+  public void hustle() {
+    wire.flaky = true;
+    pace(busyGapMicros);
+  }
+
+  /** A call every few seconds, for letting minutes pass cheaply. */
+  public void trickle() {
+    wire.flaky = false;
+    pace(4_000_000);
+  }
+
+  /** Starts nothing new, and lets the calls under way and their retries end. */
+  public void rest() {
+    wire.flaky = false;
+    generation++;
+    awaitAnswers();
+  }
+
+  /** Demands that every call succeeds for a while, through any node but the one named, or 0. */
+  public void demandService(int downNode, long millis) {
+    wire.shunned = downNode;
+    long fromNanos = world.nowNanos();
+    wire.flaky = false;
+    pace(busyGapMicros);
+    world.simulation.runFor(millis);
+    rest();
+    history.healthy(fromNanos);
+    wire.shunned = 0;
+  }
+
+  /** Gives what sends new messages under some dedup keys in use now, once they have expired. */
+  public Runnable keysToReuse() {
+    var batches = senders.acknowledged().stream().distinct().limit(20).toList();
+    return () -> batches.forEach(senders::reuseKey);
+  }
+
+  /** Empties every queue. Dead-letter queues were declared first, and so go last. */
+  public void drain() {
+    tenant.tidyUp();
+    for (var queue : tenant.queues().reversed()) {
+      var empty = new AtomicBoolean();
+      world.demand("drain " + queue.name(), PATIENCE_MILLIS, () -> {
+        workers.clear(queue);
+        inspectors.count(queue, () -> empty.set(true));
+        world.simulation.runFor(200);
+        return empty.get();
+      });
+      history.add(new Event.Drained(queue.id()));
+    }
+    awaitAnswers();
+  }
+
+  private void awaitAnswers() {
+    world.demand("every call is answered", PATIENCE_MILLIS, () -> wire.openAttempts() == 0);
+  }
+
+  private void serve(TestQueue queue, int receiveWeight) {
+    weigh(dice.between(6, 20), () -> senders.send(queue));
+    weigh(receiveWeight, () -> workers.work(queue));
+    weigh(dice.between(1, 8), () -> inspectors.count(queue, () -> {}));
+    weigh(dice.between(1, 2), () -> inspectors.list(queue));
+    weigh(dice.between(1, 3), () -> inspectors.read(queue));
+    if (dice.oneIn(3)) weigh(1, () -> inspectors.purge(queue));
+    if (dice.oneIn(3)) weigh(1, () -> tenant.retag(queue));
+  }
+
+  private void weigh(int weight, Runnable action) {
+    actions.addAll(Collections.nCopies(weight, action));
+  }
+
+  private void pace(int meanGapMicros) {
+    gapMicros = meanGapMicros;
+    act(++generation);
+  }
+
+  private void act(int ofGeneration) {
+    if (ofGeneration != generation) return;
+    if (wire.openAttempts() < MOST_OPEN_ATTEMPTS) dice.anyOf(actions).run();
+    int delayMicros = dice.oneIn(2) ? dice.anyScale(2_000) : dice.between(0, 2 * gapMicros);
+    world.simulation.afterMicros(delayMicros, () -> act(ofGeneration));
+  }
+}

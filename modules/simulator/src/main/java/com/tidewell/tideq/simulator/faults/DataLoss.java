@@ -1,0 +1,106 @@
+package com.tidewell.tideq.simulator.faults;
+
+import com.tidewell.tideq.simkit.SimDisk;
+import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.Machine;
+import com.tidewell.tideq.simulator.world.World;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Faults that lose synced data. They keep to the fault model: one node at a time, from a sound
+ * cluster, and undetectably only while a witness is running.
+ */
+final class DataLoss {
+  private static final long SOUND_WITHIN_MILLIS = 5_000;
+
+  /** Enough for a restarted node to greet its peers. */
+  private static final long GREETING_MILLIS = 300;
+
+  private final World world;
+  private final Dice dice;
+  private final Partitions partitions;
+  private final Runnable mendAll;
+  private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
+
+  DataLoss(World world, Partitions partitions, Runnable mendAll) {
+    this.world = world;
+    this.partitions = partitions;
+    this.mendAll = mendAll;
+    dice = world.dice;
+  }
+
+  void wipe(Machine victim) {
+    strike(victim, false, _ -> victim.disk().wipe());
+  }
+
+  void restoreBackup(Machine victim) {
+    strike(victim, false, victim.disk()::copyFrom);
+  }
+
+  void rollBack(Machine victim) {
+    strike(victim, true, victim.disk()::rollBack);
+  }
+
+  void damage(Machine victim) {
+    strike(victim, true, _ -> damage(victim.disk()));
+  }
+
+  /** Stops every node and starts it from a copy of its directory. */
+  void moveCluster() {
+    if (!becomesSound()) return;
+    world.machines().forEach(Machine::kill);
+    for (var machine : world.machines()) {
+      machine.disk().copyFrom(machine.disk().image());
+      machine.start();
+    }
+  }
+
+  private void strike(Machine victim, boolean needsWitness, Consumer<SimDisk.Image> loss) {
+    if (!becomesSound()) return;
+    var backup = backups.get(victim.id());
+    var fresh = victim.disk().image();
+    backups.put(victim.id(), fresh);
+    // With a bystander left behind, commits rest on the copy that is about to be lost.
+    var bystander = dice.anyOf(world.machines());
+    if (!bystander.equals(victim)) partitions.isolateUntilHealed(bystander);
+    world.simulation.runFor(dice.between(200, 2_000));
+    world.trace.say("fault", "%s loses data, with %s as the bystander", victim, bystander);
+    world.trace.count("losses of data", 1);
+    victim.kill();
+    loss.accept(backup != null && dice.oneIn(2) ? backup : fresh);
+    if (needsWitness) {
+      victim.start();
+      world.simulation.runFor(GREETING_MILLIS);
+    }
+    // The worst case: the bystander returns just as one that could repair them both goes.
+    var helper = dice.anyOf(world.machines());
+    if (!helper.equals(victim) && !helper.equals(bystander)) {
+      helper.kill();
+      world.simulation.afterMillis(dice.between(500, 4_000), helper::start);
+    }
+    victim.start();
+    partitions.heal();
+  }
+
+  private boolean becomesSound() {
+    mendAll.run();
+    return world.comesTrue(SOUND_WITHIN_MILLIS, world::isSound);
+  }
+
+  private void damage(SimDisk disk) {
+    var file = dice.anyOf(disk.files(dice.oneIn(10) ? "identity" : "log"));
+    int position = dice.random().nextInt(Math.max(1, disk.usedBytes(file)));
+    int kind = dice.between(0, 6);
+    world.trace.say("fault", "damage of kind %d to %s at %d", kind, file, position);
+    switch (kind) {
+      case 0 -> disk.truncate(file, position);
+      case 1 -> disk.delete(file);
+      case 2 -> disk.corruptPages(true);
+      default -> {
+        if (disk.usedBytes(file) > 0) disk.flipBit(file, position);
+      }
+    }
+  }
+}

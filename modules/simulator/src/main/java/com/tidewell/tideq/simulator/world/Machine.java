@@ -1,0 +1,69 @@
+package com.tidewell.tideq.simulator.world;
+
+import com.tidewell.tideq.simkit.SimDisk;
+import com.tidewell.tideq.simkit.SimProcess;
+import com.tidewell.tideq.storage.NodeStorage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A disk, and the node that runs on it now and then. */
+public final class Machine {
+  private final int id;
+  private final World world;
+  private final SimDisk disk;
+  private final List<Boot> boots = new ArrayList<>();
+
+  Machine(int id, World world) {
+    this.id = id;
+    this.world = world;
+    disk = new SimDisk(world.simulation);
+    var formatter = new SimProcess(world.simulation);
+    NodeStorage.format(disk.mount(formatter));
+    formatter.kill();
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  /** The latest, which may be dead. */
+  public Boot boot() {
+    return boots.getLast();
+  }
+
+  public void kill() {
+    boot().process().kill();
+  }
+
+  /** Starts the node unless it is alive. An armed crash may end it again during its recovery. */
+  public void start() {
+    if (!boots.isEmpty() && boot().process().isAlive()) return;
+    world.trace.say("node", "%d starts", id);
+    var process = new SimProcess(world.simulation);
+    process.onDeath(() -> world.trace.say("node", "%d dies", id));
+    try {
+      var storage = NodeStorage.open(disk.mount(process), world.shape.storage());
+      boots.add(new Boot(id, process, storage, world.shape, world.network));
+    } catch (SimDisk.Crashed _) {
+      world.trace.count("crashes during recovery", 1);
+    }
+  }
+
+  void tally() {
+    for (var boot : boots) {
+      var stats = boot.storage().stats();
+      world.trace.count("segments freed", stats.freedSegments());
+      world.trace.count("bytes evacuated", stats.evacuatedBytes());
+      world.trace.count("cold reads", stats.coldReads());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "node " + id;
+  }
+}

@@ -1,0 +1,40 @@
+package com.tidewell.tideq.simulator.world;
+
+import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.raft.RaftSettings;
+import com.tidewell.tideq.storage.StorageSettings;
+
+/** A cluster's size and settings, all so small that rare paths are taken all the time. */
+public record Shape(int nodes, int loops, int shards, long memoryBytes, long replaceAfterMillis, StorageSettings storage, RaftSettings raft) {
+  public static Shape draw(Dice dice) {
+    var raft = RaftSettings.defaults()
+        .withWindow(dice.powerOfTwo(3, 10), dice.powerOfTwo(14, 20))
+        .withBuffers(dice.powerOfTwo(16, 20), dice.powerOfTwo(9, 14), dice.powerOfTwo(13, 17));
+    return new Shape(
+        dice.oneIn(3) ? 5 : 3,
+        dice.between(1, 3),
+        dice.between(1, 3),
+        dice.powerOfTwo(21, 25),
+        dice.oneIn(2) ? dice.between(3_000, 10_000) : NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS,
+        drawStorage(dice),
+        raft);
+  }
+
+  private static StorageSettings drawStorage(Dice dice) {
+    var tiny = StorageSettings.tiny();
+    return new StorageSettings(
+        tiny.blockBytes(),
+        tiny.chunkBytes(),
+        /* logCacheBytes= */ dice.powerOfTwo(15, 18),
+        tiny.pageCacheBytes(),
+        /* segmentBytes= */ dice.powerOfTwo(14, 16),
+        /* checkpointMillis= */ dice.between(400, 2_000),
+        /* checkpointBytes= */ dice.powerOfTwo(16, 18),
+        /* keepBytes= */ dice.powerOfTwo(15, 19),
+        tiny.reserveBytes(),
+        tiny.maxDiskBytes(),
+        /* evacuateAfterMillis= */ dice.between(200, 3_000),
+        tiny.readers(),
+        tiny.directWrites());
+  }
+}

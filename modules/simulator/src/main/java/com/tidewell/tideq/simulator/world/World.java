@@ -1,0 +1,121 @@
+package com.tidewell.tideq.simulator.world;
+
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.SimNetwork;
+import com.tidewell.tideq.simkit.Simulation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+import com.tidewell.tideq.raft.ReplicaStatus;
+import com.tidewell.tideq.cluster.placement.Placement;
+/** The machines of one cluster, the network between them, and the clock and dice of their run. */
+public final class World {
+  private static final long POLL_MILLIS = 100;
+
+  public final Simulation simulation;
+  public final Dice dice;
+  public final Trace trace;
+  public final Shape shape;
+  public final SimNetwork network;
+  private final List<Machine> machines = new ArrayList<>();
+
+  public World(long seed, @Nullable Consumer<String> traceReader) {
+    simulation = new Simulation(seed);
+    dice = new Dice(simulation.random());
+    trace = new Trace(simulation, traceReader);
+    shape = Shape.draw(dice);
+    network = new SimNetwork(simulation);
+  }
+
+  public void found() {
+    trace.say("run", "%s", shape);
+    for (int id = 1; id <= shape.nodes(); id++) machines.add(new Machine(id, this));
+    machines.forEach(Machine::start);
+  }
+
+  public List<Machine> machines() {
+    return machines;
+  }
+
+  public List<Integer> groups() {
+    return IntStream.rangeClosed(Groups.CATALOG, Groups.state(shape.shards() - 1)).boxed().toList();
+  }
+
+  public long nowNanos() {
+    return simulation.nowMicros() * 1000;
+  }
+
+  /** The running node that leads the group's newest term. */
+  public Optional<Machine> leader(int group) {
+    return machines.stream()
+        .filter(machine -> machine.boot().process().isRunning())
+        .filter(machine -> {
+          var replica = machine.boot().replicas().get(group);
+          return replica != null && replica.isLeader();
+        })
+        .max(Comparator.comparingLong(machine -> status(machine, group).term()));
+  }
+
+  /** Whether every node is ready, and every group has a leader and all its voters, each trusted. */
+  public boolean isSound() {
+    return machines.stream().map(Machine::boot).allMatch(World::isReady) && groups().stream().allMatch(this::isSound);
+  }
+
+  /** Runs until the condition holds, and says whether it did in time. */
+  public boolean comesTrue(long limitMillis, BooleanSupplier condition) {
+    long deadline = simulation.nowMillis() + limitMillis;
+    while (!condition.getAsBoolean()) {
+      if (simulation.nowMillis() >= deadline) return false;
+      simulation.runFor(POLL_MILLIS);
+    }
+    return true;
+  }
+
+  /** Fails the run unless the condition comes to hold in time. */
+  public void demand(String what, long limitMillis, BooleanSupplier condition) {
+    if (comesTrue(limitMillis, condition)) return;
+    throw new AssertionError("no progress: not within %d ms: %s%s".formatted(limitMillis, what, describe()));
+  }
+
+  /** Adds to the tally what the nodes and the simulation have counted. Call it once. */
+  public void tally() {
+    machines.forEach(Machine::tally);
+    trace.count("simulated seconds", simulation.nowMillis() / 1000);
+    trace.count("events", simulation.eventCount());
+  }
+
+  private boolean isSound(int group) {
+    var members = leader(group).map(leader -> status(leader, group).members()).orElse(List.of());
+    return members.size() == Placement.REPLICAS && members.stream().allMatch(member -> isSound(member, group));
+  }
+
+  private boolean isSound(ReplicaStatus.Member member, int group) {
+    var replica = machines.get(member.node() - 1).boot().replicas().get(group);
+    return member.voter() && member.active() && !member.suspect() && replica != null && !replica.status().suspect();
+  }
+
+  private static boolean isReady(Boot boot) {
+    return boot.isListening() && boot.node().backend(0).admin().isReady();
+  }
+
+  private static ReplicaStatus status(Machine machine, int group) {
+    return Invariant.present(machine.boot().replicas().get(group), "the replica").status();
+  }
+
+  private String describe() {
+    var text = new StringBuilder();
+    for (var machine : machines) {
+      var boot = machine.boot();
+      text.append("\n  %s, ready %b, %s".formatted(machine, isReady(boot), boot.storage().stats()));
+      boot.replicas().forEach((group, replica) -> text.append("\n    group %d %s".formatted(group, replica.status())));
+    }
+    return text.toString();
+  }
+}
