@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes and visibility changes. A valid receipt leads straight to a swap, whose commit proves it.
- * Any other verdict rests on a read, so it is given only after a barrier.
+ * Deletes and visibility changes. The latest receipt leads straight to a swap, whose commit proves
+ * the verdict. Any other is judged on a read, and so only after a barrier.
  */
 final class Receipts {
   private static final long MAX_HIDDEN_MILLIS = 43_200_000;
@@ -71,7 +71,8 @@ final class Receipts {
       var seen = receipt.sequence() < 1 ? null : stores.record(view.subject(), receipt.sequence());
       var state = seen == null ? null : MessageState.of(seen);
       var verdict = judge(view, state);
-      if (verdict == Verdict.OK && state instanceof Leased lease) swap(view, seen, lease);
+      if (verdict != Verdict.STALE_RECEIPT && state instanceof Leased lease)
+        swap(view, seen, lease, verdict);
       else if (confirmed) done.accept(verdict);
       else exchange.confirmState(current -> decide(current, true));
     }
@@ -95,23 +96,30 @@ final class Receipts {
       return tooLong ? Verdict.PAST_LIMIT : Verdict.OK;
     }
 
-    private void swap(QueueView view, @Nullable Revisioned seen, Leased lease) {
-      MessageState next =
-          visibilitySeconds == DELETE
-              ? new Finished(lease.claim(), stores.stateMillis())
-              : lease.renewed(untilMillis(), 0);
+    /**
+     * A refusal that rests on the time swaps too, and ends any replay. An earlier attempt, made
+     * while there was still time, may not have committed yet, and must not win after all.
+     */
+    private MessageState next(Leased lease, Verdict verdict) {
+      if (verdict != Verdict.OK) return lease.renewed(lease.untilMillis(), 0);
+      return visibilitySeconds == DELETE
+          ? new Finished(lease.claim(), stores.stateMillis())
+          : lease.renewed(untilMillis(), 0);
+    }
+
+    private void swap(QueueView view, @Nullable Revisioned seen, Leased lease, Verdict verdict) {
       long deadlineMillis = exchange.request().deadline().stateMillis();
       view.reserve(receipt.sequence());
       stores.put(
           view.subject(),
           receipt.sequence(),
           seen,
-          next,
+          next(lease, verdict),
           deadlineMillis,
           outcome -> {
             shard.unreserve(view, receipt.sequence());
             switch (outcome) {
-              case WriteOutcome.Written _ -> done.accept(Verdict.OK);
+              case WriteOutcome.Written _ -> done.accept(verdict);
               case WriteOutcome.Refused _ -> start();
               case WriteOutcome.Failed failed -> exchange.fail(failed.failure());
             }
