@@ -19,6 +19,14 @@
       <artifactId>tideq-simkit</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-harness</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -30,6 +30,7 @@ public final class SimDisk {
   private @Nullable SimPages pages;
   private @Nullable SimProcess user;
   private long capacityBytes = 1L << 40;
+  private long foreignBytes;
   private int minMicros = 30;
   private int maxMicros = 300;
   private long stalledUntilMicros;
@@ -66,6 +67,16 @@ public final class SimDisk {
 
   public void setCapacity(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** Fills the disk with another program's files, up to this much. */
+  public void leaveFree(long bytes) {
+    foreignBytes = Math.max(0, capacityBytes - usedBytes() - bytes);
+  }
+
+  /** Removes the other program's files. */
+  public void freeUp() {
+    foreignBytes = 0;
   }
 
   /** Kills the process, if there is one, and loses or tears what was not synced. */
@@ -168,6 +179,10 @@ public final class SimDisk {
 
   void removePages() {
     pages = null;
+  }
+
+  long freeBytes() {
+    return Math.max(0, capacityBytes - foreignBytes - usedBytes());
   }
 
   long capacityBytes() {

@@ -101,7 +101,7 @@ final class SimMount implements Disk {
 
   @Override
   public long freeBytes() {
-    return Math.max(0, disk.capacityBytes() - disk.usedBytes());
+    return disk.freeBytes();
   }
 
   /** Ends the whole process, since its workers cannot be told from its other loops. */

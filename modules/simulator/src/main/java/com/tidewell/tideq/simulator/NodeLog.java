@@ -1,12 +1,12 @@
 package com.tidewell.tideq.simulator;
 
-import com.tidewell.tideq.simulator.world.Trace;
-import org.slf4j.LoggerFactory;
-
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
+import com.tidewell.tideq.simulator.world.Trace;
+import org.slf4j.LoggerFactory;
+
 /** Puts what the nodes log into a trace, at its simulated time. It serves one run per process. */
 final class NodeLog extends AppenderBase<ILoggingEvent> {
   private final Trace trace;

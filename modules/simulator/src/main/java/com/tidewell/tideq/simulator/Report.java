@@ -16,6 +16,7 @@ record Report(long seed, @Nullable String failure, long digest, SortedMap<String
   }
 
   String headline() {
-    return "seed %d: %s".formatted(seed, failure == null ? "passed" : failure.lines().findFirst().orElse(""));
+    return "seed %d: %s"
+        .formatted(seed, failure == null ? "passed" : failure.lines().findFirst().orElse(""));
   }
 }

@@ -81,7 +81,9 @@ final class Run {
     recover();
   }
 
-  /** Brings a second storm just as the first one's dedup keys expire and its records are retired. */
+  /**
+   * Brings a second storm just as the first one's dedup keys expire and its records are retired.
+   */
   private void outliveTheWindows() {
     var reuseKeys = workload.keysToReuse();
     lull(dice.between(260_000, 340_000));
@@ -114,7 +116,8 @@ final class Run {
   private void checkHistory() {
     var verdict = Checker.check(history.events());
     verdict.evidence().forEach(world.trace::count);
-    if (!verdict.passed()) throw new AssertionError("history: " + verdict.broken() + "\n" + verdict);
+    if (!verdict.passed())
+      throw new AssertionError("history: " + verdict.broken() + "\n" + verdict);
   }
 
   private void phase(String name) {

@@ -31,11 +31,16 @@ final class Sweep {
   /** Both ends are included. */
   void run(long firstSeed, long lastSeed, int threads) {
     var next = new AtomicLong(firstSeed);
-    Runnable work = () -> {
-      for (long seed; !hasEnough() && (seed = next.getAndIncrement()) <= lastSeed; ) add(runOne(seed));
-    };
+    Runnable work =
+        () -> {
+          for (long seed; !hasEnough() && (seed = next.getAndIncrement()) <= lastSeed; )
+            add(runOne(seed));
+        };
     try (var pool = Executors.newFixedThreadPool(threads)) {
-      IntStream.range(0, threads).mapToObj(_ -> CompletableFuture.runAsync(work, pool)).toList().forEach(CompletableFuture::join);
+      IntStream.range(0, threads)
+          .mapToObj(_ -> CompletableFuture.runAsync(work, pool))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 

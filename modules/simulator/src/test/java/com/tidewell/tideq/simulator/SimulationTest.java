@@ -1,9 +1,17 @@
 package com.tidewell.tideq.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
 import com.tidewell.tideq.simulator.world.World;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
   @Test
@@ -12,9 +20,32 @@ class SimulationTest {
 
     sweep.run(1, 1_000, Runtime.getRuntime().availableProcessors());
 
-    assertThat(sweep.failures().stream().map(Report::headline)).as("replay with bin/simulate --seed N").isEmpty();
-    assertThat(sweep.tally()).as("the rare paths that the seeds must reach")
-        .containsKeys("bytes evacuated", "cold reads", "crashes during recovery", "losses of data", "refused DISK_FULL", "Delete REFUSED", "Purge OK");
+    assertThat(sweep.failures().stream().map(Report::headline))
+        .as("replay with bin/simulate --seed N")
+        .isEmpty();
+    assertThat(sweep.tally())
+        .as("the rare paths that the seeds must reach")
+        .containsKeys(
+            "bytes evacuated",
+            "cold reads",
+            "crashes during recovery",
+            "losses of data",
+            "refused DISK_FULL",
+            "Delete REFUSED",
+            "Purge OK");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seedsThatOnceFailed")
+  void seedThatOnceFailedPasses(long seed) {
+    assertThat(Run.of(seed).failure()).isNull();
+  }
+
+  static Stream<Long> seedsThatOnceFailed() throws IOException {
+    return Resources.readLines(Resources.getResource("failed-seeds.txt"), UTF_8).stream()
+        .filter(line -> !line.isBlank() && !line.startsWith("#"))
+        .flatMap(line -> Splitter.on(' ').splitToStream(line))
+        .map(Long::valueOf);
   }
 
   @Test

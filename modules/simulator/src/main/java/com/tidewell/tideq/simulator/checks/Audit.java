@@ -1,10 +1,10 @@
 package com.tidewell.tideq.simulator.checks;
 
+import com.tidewell.tideq.raft.Verdict;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
-import com.tidewell.tideq.raft.Verdict;
 /** Compares replicas, and looks at what the disks still hold. */
 public final class Audit {
   private static final long PATIENCE_MILLIS = 60_000;
@@ -25,30 +25,43 @@ public final class Audit {
 
   public void demandEqualReplicas() {
     var unproven = new TreeSet<>(world.groups());
-    world.demand("every replica's hash is compared", PATIENCE_MILLIS, () -> {
-      for (int group : unproven) {
-        compare(group, verdict -> {
-          if (verdict.allEqual()) unproven.remove(group);
+    world.demand(
+        "every replica's hash is compared",
+        PATIENCE_MILLIS,
+        () -> {
+          for (int group : unproven) {
+            compare(
+                group,
+                verdict -> {
+                  if (verdict.allEqual()) unproven.remove(group);
+                });
+          }
+          return unproven.isEmpty();
         });
-      }
-      return unproven.isEmpty();
-    });
   }
 
   /** For a cluster whose queues have been drained. */
   public void demandEmptyLogs() {
-    world.demand("disk use levels off", PATIENCE_MILLIS, () ->
-        world.machines().stream().allMatch(machine -> machine.boot().storage().stats().segments() <= SEGMENTS_AT_REST));
+    world.demand(
+        "disk use levels off",
+        PATIENCE_MILLIS,
+        () ->
+            world.machines().stream()
+                .allMatch(
+                    machine -> machine.boot().storage().stats().segments() <= SEGMENTS_AT_REST));
   }
 
   private void compare(int group, Consumer<Verdict> done) {
-    Consumer<Verdict> judge = verdict -> {
-      if (!verdict.different().isEmpty()) {
-        throw new AssertionError("replicas differ: group %d, %s".formatted(group, verdict));
-      }
-      world.trace.count("comparisons of replicas", verdict.equal().size() > 1 ? 1 : 0);
-      done.accept(verdict);
-    };
-    world.leader(group).ifPresent(leader -> leader.boot().withReplica(group, replica -> replica.verify(judge)));
+    Consumer<Verdict> judge =
+        verdict -> {
+          if (!verdict.different().isEmpty()) {
+            throw new AssertionError("replicas differ: group %d, %s".formatted(group, verdict));
+          }
+          world.trace.count("comparisons of replicas", verdict.equal().size() > 1 ? 1 : 0);
+          done.accept(verdict);
+        };
+    world
+        .leader(group)
+        .ifPresent(leader -> leader.boot().withReplica(group, replica -> replica.verify(judge)));
   }
 }

@@ -36,9 +36,12 @@ public final class RaftWatch {
   public void start() {
     world.simulation.afterMillis(LOOK_MILLIS, this::start);
     for (var machine : world.machines()) {
-      machine.boot().replicas().forEach((group, replica) -> {
-        if (watched.add(replica)) new Watch(machine.id(), group, replica).start();
-      });
+      machine
+          .boot()
+          .replicas()
+          .forEach((group, replica) -> {
+            if (watched.add(replica)) new Watch(machine.id(), group, replica).start();
+          });
     }
   }
 
@@ -68,7 +71,8 @@ public final class RaftWatch {
       if (status.leader() == 0) return;
       var earlier = seen.leaderByTerm.putIfAbsent(status.term(), status.leader());
       if (earlier == null) {
-        world.trace.say("raft", "node %d leads group %d in term %d", status.leader(), group, status.term());
+        world.trace.say(
+            "raft", "node %d leads group %d in term %d", status.leader(), group, status.term());
         world.trace.count("terms led", 1);
       }
       require(earlier == null || earlier == status.leader(), "a term has one leader");
@@ -83,15 +87,21 @@ public final class RaftWatch {
       require(replica.appliedTimeMillis() >= timeMillis, "log time never falls");
       index = replica.appliedIndex();
       timeMillis = replica.appliedTimeMillis();
-      require(timeMillis <= world.simulation.nowMillis() + CLOCK_SLACK_MILLIS, "log time is never ahead");
+      require(
+          timeMillis <= world.simulation.nowMillis() + CLOCK_SLACK_MILLIS,
+          "log time is never ahead");
       // An entry's time stands for the entry: two leaders hardly ever stamp one index alike.
-      require(seen.timeByIndex.computeIfAbsent(index, _ -> timeMillis) == timeMillis, "all replicas apply the same entries");
+      require(
+          seen.timeByIndex.computeIfAbsent(index, _ -> timeMillis) == timeMillis,
+          "all replicas apply the same entries");
       seen.appliedByTerm.merge(replica.status().term(), index, Math::max);
     }
 
     private void require(boolean holds, String invariant) {
       if (holds) return;
-      throw new AssertionError("Raft invariant: %s: node %d, group %d, %s".formatted(invariant, node, group, replica.status()));
+      throw new AssertionError(
+          "Raft invariant: %s: node %d, group %d, %s"
+              .formatted(invariant, node, group, replica.status()));
     }
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param value null if the attempt failed
  * @param refusal null unless the node gave a reason for failing
  */
-record Answer<T>(int node, long startNanos, long endNanos, @Nullable T value, @Nullable Refusal refusal) {
+record Answer<T>(
+    int node, long startNanos, long endNanos, @Nullable T value, @Nullable Refusal refusal) {
   boolean ok() {
     return value != null;
   }

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Fingerprint;
 import com.tidewell.tideq.harness.history.Outcome;
@@ -12,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
-import com.tidewell.tideq.harness.history.Call;
 /** What clients have seen, in the checker's terms. */
 public final class History {
   private final World world;
@@ -51,9 +51,16 @@ public final class History {
   }
 
   void received(TestQueue queue, int visibilitySeconds, Answer<Reply.Messages> answer) {
-    var deliveries = messages(answer).stream()
-        .map(message -> new Event.Delivery(Letter.keyIn(message.payload()), fingerprint(message.payload()), queue.messageId(message.sequence(), message.origin()), message.claim(), message.receiveCount()))
-        .toList();
+    var deliveries =
+        messages(answer).stream()
+            .map(message ->
+                new Event.Delivery(
+                    Letter.keyIn(message.payload()),
+                    fingerprint(message.payload()),
+                    queue.messageId(message.sequence(), message.origin()),
+                    message.claim(),
+                    message.receiveCount()))
+            .toList();
     add(new Event.Receive(call(queue, answer), visibilitySeconds * 1000, deliveries));
   }
 
@@ -65,7 +72,9 @@ public final class History {
   }
 
   void changed(Job job, int seconds, Answer<Reply.Verdicts> answer) {
-    add(new Event.ChangeVisibility(judged(job, answer, 0), job.key(), job.receipt().claim(), seconds * 1000));
+    add(
+        new Event.ChangeVisibility(
+            judged(job, answer, 0), job.key(), job.receipt().claim(), seconds * 1000));
   }
 
   void purged(TestQueue queue, Answer<?> answer) {
@@ -74,7 +83,9 @@ public final class History {
 
   void counted(TestQueue queue, Answer<Reply.Counts> answer) {
     var counts = answer.ok() ? answer.get() : new Reply.Counts(0, 0, 0, 0);
-    add(new Event.Count(call(queue, answer), counts.visible(), counts.inFlight(), counts.delayed()));
+    add(
+        new Event.Count(
+            call(queue, answer), counts.visible(), counts.inFlight(), counts.delayed()));
   }
 
   void read(TestQueue queue, long sequence, Answer<Reply.Messages> answer) {
@@ -85,7 +96,11 @@ public final class History {
 
   static Event.Page page(TestQueue queue, Answer<Reply.Listing> answer) {
     var ids = new LongArrayList();
-    if (answer.ok()) answer.get().messages().forEach(listed -> ids.add(queue.messageId(listed.sequence(), listed.origin())));
+    if (answer.ok())
+      answer
+          .get()
+          .messages()
+          .forEach(listed -> ids.add(queue.messageId(listed.sequence(), listed.origin())));
     return new Event.Page(call(queue, answer), ids);
   }
 

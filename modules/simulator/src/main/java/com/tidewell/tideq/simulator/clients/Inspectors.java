@@ -24,11 +24,17 @@ final class Inspectors {
   }
 
   void count(TestQueue queue, Runnable ifEmpty) {
-    client.wire().call(queue.name(), new Call.Count(), answer -> {
-      client.history().counted(queue, answer);
-      var counts = answer.value();
-      if (counts != null && counts.visible() + counts.inFlight() + counts.delayed() == 0) ifEmpty.run();
-    });
+    client
+        .wire()
+        .call(
+            queue.name(),
+            new Call.Count(),
+            answer -> {
+              client.history().counted(queue, answer);
+              var counts = answer.value();
+              if (counts != null && counts.visible() + counts.inFlight() + counts.delayed() == 0)
+                ifEmpty.run();
+            });
   }
 
   void list(TestQueue queue) {
@@ -39,7 +45,12 @@ final class Inspectors {
   void read(TestQueue queue) {
     int end = highest.getOrDefault(queue.id(), 0) + 5;
     long sequence = 1L + end - dice.anyScale(end);
-    client.wire().call(queue.name(), new Call.Get(sequence), answer -> client.history().read(queue, sequence, answer));
+    client
+        .wire()
+        .call(
+            queue.name(),
+            new Call.Get(sequence),
+            answer -> client.history().read(queue, sequence, answer));
   }
 
   void purge(TestQueue queue) {
@@ -47,31 +58,46 @@ final class Inspectors {
   }
 
   private void list(TestQueue queue, long after, int pageSize, List<Event.Page> pages) {
-    client.wire().call(queue.name(), new Call.ListMessages(after, pageSize), answer -> {
-      pages.add(History.page(queue, answer));
-      long next = answer.ok() ? answer.get().resumeAfter() : after;
-      boolean complete = answer.ok() && next == 0;
-      if (answer.ok()) {
-        answer.get().messages().forEach(listed -> highest.merge(queue.id(), (int) listed.sequence(), Math::max));
-      }
-      if (complete || pages.size() == MOST_PAGES) {
-        client.history().add(new Event.Listing(queue.id(), pages, complete));
-      } else {
-        list(queue, next, pageSize, pages);
-      }
-    });
+    client
+        .wire()
+        .call(
+            queue.name(),
+            new Call.ListMessages(after, pageSize),
+            answer -> {
+              pages.add(History.page(queue, answer));
+              long next = answer.ok() ? answer.get().resumeAfter() : after;
+              boolean complete = answer.ok() && next == 0;
+              if (answer.ok()) {
+                answer
+                    .get()
+                    .messages()
+                    .forEach(
+                        listed -> highest.merge(queue.id(), (int) listed.sequence(), Math::max));
+              }
+              if (complete || pages.size() == MOST_PAGES) {
+                client.history().add(new Event.Listing(queue.id(), pages, complete));
+              } else {
+                list(queue, next, pageSize, pages);
+              }
+            });
   }
 
   /** Retries until it is answered, since an unanswered purge would excuse any later loss. */
   private void purge(TestQueue queue, Call.Purge call, long firstNanos) {
-    client.wire().call(queue.name(), call, answer -> {
-      if (!answer.ok()) {
-        client.within(500, () -> purge(queue, call, firstNanos));
-        return;
-      }
-      client.history().purged(queue, answer.since(firstNanos));
-      // A copy that was held up on its way. It must take nothing that has been sent since.
-      if (dice.oneIn(2)) client.within(3_000, () -> client.wire().call(queue.name(), call, _ -> {}));
-    });
+    client
+        .wire()
+        .call(
+            queue.name(),
+            call,
+            answer -> {
+              if (!answer.ok()) {
+                client.within(500, () -> purge(queue, call, firstNanos));
+                return;
+              }
+              client.history().purged(queue, answer.since(firstNanos));
+              // A copy that was held up on its way. It must take nothing that has been sent since.
+              if (dice.oneIn(2))
+                client.within(3_000, () -> client.wire().call(queue.name(), call, _ -> {}));
+            });
   }
 }

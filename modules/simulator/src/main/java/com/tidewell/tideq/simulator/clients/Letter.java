@@ -12,7 +12,8 @@ record Letter(long key, Call.Outgoing outgoing) {
     var body = new byte[Long.BYTES + dice.anyScale(dice.oneIn(50) ? 20_000 : 2_000)];
     dice.random().nextBytes(body);
     ByteBuffer.wrap(body).putLong(key);
-    return new Letter(key, new Call.Outgoing(dedupKey, delaySeconds, (long) group << 32, Bytes.wrap(body)));
+    return new Letter(
+        key, new Call.Outgoing(dedupKey, delaySeconds, (long) group << 32, Bytes.wrap(body)));
   }
 
   static DedupKey newDedupKey(Dice dice) {

@@ -14,6 +14,9 @@ final class Senders {
   /** So that even a slow resend ends inside the five minutes of its dedup key. */
   private static final long RESEND_NANOS = 295_000_000_000L;
 
+  /** More could overload the smallest node, and a calm client expects no refusal. */
+  private static final int CALM_BYTES = 32 << 10;
+
   /** Some of a queue's messages that go in one call. */
   record Batch(TestQueue queue, List<Letter> letters, long firstNanos) {}
 
@@ -22,6 +25,7 @@ final class Senders {
   private final List<Batch> sent = new ArrayList<>();
   private final List<Batch> acknowledged = new ArrayList<>();
   private long lastKey;
+  private int unansweredBytes;
 
   Senders(Client client) {
     this.client = client;
@@ -30,7 +34,8 @@ final class Senders {
 
   void send(TestQueue queue) {
     int count = dice.oneIn(5) ? dice.between(2, 10) : 1;
-    var letters = IntStream.range(0, count).mapToObj(_ -> write(queue, Letter.newDedupKey(dice))).toList();
+    var letters =
+        IntStream.range(0, count).mapToObj(_ -> write(queue, Letter.newDedupKey(dice))).toList();
     var batch = new Batch(queue, letters, client.world().nowNanos());
     sent.add(batch);
     attempt(batch);
@@ -54,16 +59,28 @@ final class Senders {
   private Letter write(TestQueue queue, DedupKey dedupKey) {
     boolean fifo = queue.declared().fifo();
     int delaySeconds = !fifo && dice.oneIn(8) ? dice.between(1, 4) : 0;
-    return Letter.write(++lastKey, dedupKey, fifo ? dice.between(1, GROUPS) : 0, delaySeconds, dice);
+    return Letter.write(
+        ++lastKey, dedupKey, fifo ? dice.between(1, GROUPS) : 0, delaySeconds, dice);
   }
 
   private void attempt(Batch batch) {
     if (client.world().nowNanos() - batch.firstNanos > RESEND_NANOS) return;
+    int bytes =
+        batch.letters.stream().mapToInt(letter -> letter.outgoing().payload().length()).sum();
+    if (!client.wire().flaky && unansweredBytes + bytes > CALM_BYTES) return;
+    unansweredBytes += bytes;
     var call = new Call.Send(batch.letters.stream().map(Letter::outgoing).toList());
-    client.wire().call(batch.queue.name(), call, answer -> {
-      client.history().sent(batch.queue, batch.letters, answer);
-      if (answer.ok()) acknowledged.add(batch);
-      else if (client.wire().flaky && !dice.oneIn(4)) client.within(1_000, () -> attempt(batch));
-    });
+    client
+        .wire()
+        .call(
+            batch.queue.name(),
+            call,
+            answer -> {
+              unansweredBytes -= bytes;
+              client.history().sent(batch.queue, batch.letters, answer);
+              if (answer.ok()) acknowledged.add(batch);
+              else if (client.wire().flaky && !dice.oneIn(4))
+                client.within(1_000, () -> attempt(batch));
+            });
   }
 }

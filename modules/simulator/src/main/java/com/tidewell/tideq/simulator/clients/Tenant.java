@@ -38,11 +38,22 @@ final class Tenant {
   @CanIgnoreReturnValue
   TestQueue declare(String name, boolean fifo, @Nullable TestQueue deadLetters) {
     int receives = deadLetters == null ? 0 : client.dice().between(1, 3);
-    var settings = settings(fifo, deadLetters == null ? null : new Rules.DeadLetter(deadLetters.part(), receives));
-    Answer<Queue> answer = client.world().simulation.await(done -> wire.ask(backend -> backend.directory().create(Wire.ACCOUNT, name, settings), done));
+    var settings =
+        settings(
+            fifo, deadLetters == null ? null : new Rules.DeadLetter(deadLetters.part(), receives));
+    Answer<Queue> answer =
+        client
+            .world()
+            .simulation
+            .await(done ->
+                wire.ask(
+                    backend -> backend.directory().create(Wire.ACCOUNT, name, settings), done));
     require(answer.ok(), "a healthy cluster creates a queue", answer);
     int target = deadLetters == null ? Event.Queue.NONE : deadLetters.id();
-    var queue = new TestQueue(new Event.Queue(queues.size(), name, fifo, target, receives), answer.get().parts().getFirst());
+    var queue =
+        new TestQueue(
+            new Event.Queue(queues.size(), name, fifo, target, receives),
+            answer.get().parts().getFirst());
     queues.add(queue);
     client.history().add(queue.declared());
     return queue;
@@ -55,11 +66,19 @@ final class Tenant {
   /** Gives the queue a new version, and then looks for the old one through some other node. */
   void retag(TestQueue queue) {
     var tags = new TreeMap<>(Map.of("change", Integer.toString(++changes)));
-    wire.ask(backend -> backend.directory().update(Wire.ACCOUNT, queue.name(), old -> withTags(old, tags)), changed -> {
-      if (!changed.ok()) return;
-      wire.ask(backend -> confirmedRoute(backend, queue.name()), seen ->
-          require(!seen.ok() || seen.get().version() >= changed.get().version(), "an acknowledged change holds on every node", seen));
-    });
+    wire.ask(
+        backend ->
+            backend.directory().update(Wire.ACCOUNT, queue.name(), old -> withTags(old, tags)),
+        changed -> {
+          if (!changed.ok()) return;
+          wire.ask(
+              backend -> confirmedRoute(backend, queue.name()),
+              seen ->
+                  require(
+                      !seen.ok() || seen.get().version() >= changed.get().version(),
+                      "an acknowledged change holds on every node",
+                      seen));
+        });
   }
 
   /** Creates a queue, fills it and deletes it, mostly under the name of the one before. */
@@ -69,16 +88,24 @@ final class Tenant {
     var name = "passing-" + names;
     var letter = Letter.write(0, Letter.newDedupKey(client.dice()), 0, 0, client.dice());
     var send = new Call.Send(List.of(letter.outgoing()));
-    wire.ask(backend -> backend.directory().create(Wire.ACCOUNT, name, settings(false, null)), step(_ ->
-        wire.call(name, send, step(sent -> {
-          require(sent.sequences().getFirst() == 1, "a name that is used again starts clean", sent);
-          client.within(2_000, () -> delete(name));
-        }))));
+    wire.ask(
+        backend -> backend.directory().create(Wire.ACCOUNT, name, settings(false, null)),
+        step(_ ->
+            wire.call(
+                name,
+                send,
+                step(sent -> {
+                  require(
+                      sent.sequences().getFirst() == 1,
+                      "a name that is used again starts clean",
+                      sent);
+                  client.within(2_000, () -> delete(name));
+                }))));
   }
 
   /** Deletes the queues whose fate is unknown. For a healthy cluster. */
   void tidyUp() {
- client.world().demand("a queue passes through", 60_000, () -> !busy);
+    client.world().demand("a queue passes through", 60_000, () -> !busy);
     for (int i = 0; i <= names; i++) {
       var name = "passing-" + i;
       wire.ask(backend -> backend.directory().delete(Wire.ACCOUNT, name), _ -> {});
@@ -86,17 +113,23 @@ final class Tenant {
   }
 
   private void delete(String name) {
-    wire.ask(backend -> backend.directory().delete(Wire.ACCOUNT, name), step(_ ->
-        wire.call(name, new Call.Count(), count -> {
-          require(!count.ok(), "a deleted queue is gone on every node", count);
-          busy = false;
-        })));
+    wire.ask(
+        backend -> backend.directory().delete(Wire.ACCOUNT, name),
+        step(_ ->
+            wire.call(
+                name,
+                new Call.Count(),
+                count -> {
+                  require(!count.ok(), "a deleted queue is gone on every node", count);
+                  busy = false;
+                })));
   }
 
   /** A step that fails may still take effect, so nothing more is known of the name. */
   private <T> Consumer<Answer<T>> step(Consumer<T> next) {
     return answer -> {
-      require(answer.refusal() != Refusal.NO_SUCH_QUEUE, "a new queue exists on every node", answer);
+      require(
+          answer.refusal() != Refusal.NO_SUCH_QUEUE, "a new queue exists on every node", answer);
       if (answer.ok()) {
         next.accept(answer.get());
       } else {
@@ -107,8 +140,14 @@ final class Tenant {
   }
 
   private static CompletableFuture<Queue> confirmedRoute(Backend backend, String name) {
-    return backend.directory().queue(Wire.ACCOUNT, name)
-        .thenCompose(route -> backend.queues().call(route, route.parts().getFirst(), new Call.Check()).thenApply(_ -> route));
+    return backend
+        .directory()
+        .queue(Wire.ACCOUNT, name)
+        .thenCompose(route ->
+            backend
+                .queues()
+                .call(route, route.parts().getFirst(), new Call.Check())
+                .thenApply(_ -> route));
   }
 
   private static QueueSettings settings(boolean fifo, Rules.@Nullable DeadLetter deadLetter) {
@@ -117,7 +156,14 @@ final class Tenant {
   }
 
   private static QueueSettings withTags(QueueSettings old, SortedMap<String, String> tags) {
-    return new QueueSettings(old.rules(), old.visibilitySeconds(), old.delaySeconds(), old.waitSeconds(), old.maxMessageBytes(), old.documents(), tags);
+    return new QueueSettings(
+        old.rules(),
+        old.visibilitySeconds(),
+        old.delaySeconds(),
+        old.waitSeconds(),
+        old.maxMessageBytes(),
+        old.documents(),
+        tags);
   }
 
   private static void require(boolean holds, String promise, Object seen) {

@@ -1,9 +1,9 @@
 package com.tidewell.tideq.simulator.clients;
 
-import org.jspecify.annotations.Nullable;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.harness.history.Event;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A queue that lasts for the whole run.
@@ -24,7 +24,10 @@ record TestQueue(Event.Queue declared, Part part) {
   }
 
   /** A dead letter keeps its first ID. */
-  long messageId(long sequence, Message.@Nullable Origin origin) { return origin == null ? messageId(sequence) : messageId(origin.idSubject(), origin.idSequence());
+  long messageId(long sequence, Message.@Nullable Origin origin) {
+    return origin == null
+        ? messageId(sequence)
+        : messageId(origin.idSubject(), origin.idSequence());
   }
 
   /** Reads in decimal as the subject and then six digits of the sequence number. */

@@ -14,11 +14,11 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-import java.util.concurrent.CompletionException;
 /** Carries attempts from clients to nodes and back, as connections and the gateway would. */
 final class Wire {
   static final long ACCOUNT = 7;
@@ -57,24 +57,34 @@ final class Wire {
 
   /** Goes through any node that listens, and waits for one if there is none. */
   <T> void ask(Function<Backend, CompletableFuture<T>> request, Consumer<Answer<T>> done) {
-    var boots = world.machines().stream().map(Machine::boot).filter(boot -> boot.isListening() && boot.id() != shunned).toList();
+    var boots =
+        world.machines().stream()
+            .map(Machine::boot)
+            .filter(boot -> boot.isListening() && boot.id() != shunned)
+            .toList();
     open++;
     if (boots.isEmpty()) {
-      world.simulation.afterMillis(dice.between(10, 200), () -> {
-        open--;
-        ask(request, done);
-      });
+      world.simulation.afterMillis(
+          dice.between(10, 200),
+          () -> {
+            open--;
+            ask(request, done);
+          });
     } else {
       new Attempt<>(dice.anyOf(boots), done).begin(request);
     }
   }
 
-  private static <R extends Reply> CompletableFuture<R> route(Backend backend, String name, Call<R> call, int tries) {
-    return backend.directory().queue(ACCOUNT, name)
+  private static <R extends Reply> CompletableFuture<R> route(
+      Backend backend, String name, Call<R> call, int tries) {
+    return backend
+        .directory()
+        .queue(ACCOUNT, name)
         .thenCompose(queue -> backend.queues().call(queue, queue.parts().getFirst(), call))
-        .exceptionallyCompose(failure -> tries > 1 && refusalIn(failure) == Refusal.STALE_ROUTE
-            ? route(backend, name, call, tries - 1)
-            : CompletableFuture.failedFuture(failure));
+        .exceptionallyCompose(failure ->
+            tries > 1 && refusalIn(failure) == Refusal.STALE_ROUTE
+                ? route(backend, name, call, tries - 1)
+                : CompletableFuture.failedFuture(failure));
   }
 
   private static @Nullable Refusal refusalIn(@Nullable Throwable failure) {
@@ -109,8 +119,11 @@ final class Wire {
       siblings.add(this);
       var backend = boot.node().backend(dice.between(0, world.shape.loops() - 1));
       long straggleMillis = flaky && dice.oneIn(40) ? dice.anyScale(2_000) : 0;
-      world.simulation.afterMillis(straggleMillis, () -> travel(() -> backend.loop().execute(() -> serve(backend, request))));
-      world.simulation.afterMillis(flaky && dice.oneIn(4) ? 100 + dice.anyScale(3_000) : PATIENCE_MILLIS, this::abandon);
+      world.simulation.afterMillis(
+          straggleMillis,
+          () -> travel(() -> backend.loop().execute(() -> serve(backend, request))));
+      world.simulation.afterMillis(
+          flaky && dice.oneIn(4) ? 100 + dice.anyScale(3_000) : PATIENCE_MILLIS, this::abandon);
     }
 
     void abandon() {
@@ -119,13 +132,17 @@ final class Wire {
 
     private void serve(Backend backend, Function<Backend, CompletableFuture<T>> request) {
       if (world.nowNanos() - startNanos > MAX_UNREAD_NANOS) return;
-      var _ = request.apply(backend).whenComplete((value, failure) -> travel(() -> answered(value, failure)));
+      var _ =
+          request
+              .apply(backend)
+              .whenComplete((value, failure) -> travel(() -> answered(value, failure)));
     }
 
     /** Runs outside the future, which would swallow a failure of the run. */
     private void answered(@Nullable T value, @Nullable Throwable failure) {
       var refusal = refusalIn(failure);
-      if (failure != null && refusal == null) throw new AssertionError("a call threw: " + failure, failure);
+      if (failure != null && refusal == null)
+        throw new AssertionError("a call threw: " + failure, failure);
       if (losesAnswer) abandon();
       else end(value, refusal);
     }
@@ -133,7 +150,10 @@ final class Wire {
     private void end(@Nullable T value, @Nullable Refusal refusal) {
       if (!siblings.remove(this)) return;
       open--;
-      if (refusal != null) world.trace.count("refused " + refusal, 1);
+      if (refusal != null) {
+        world.trace.say("client", "node %d refuses a call: %s", boot.id(), refusal);
+        world.trace.count("refused " + refusal, 1);
+      }
       done.accept(new Answer<>(boot.id(), startNanos, world.nowNanos(), value, refusal));
     }
   }

@@ -22,15 +22,25 @@ final class Workers {
 
   void work(TestQueue queue) {
     int waitMillis = dice.oneIn(4) ? dice.anyScale(3_000) : 0;
-    receive(queue, dice.anyScale(11), dice.between(0, MOST_VISIBILITY_SECONDS), waitMillis, this::handle);
+    receive(
+        queue,
+        dice.anyScale(11),
+        dice.between(0, MOST_VISIBILITY_SECONDS),
+        waitMillis,
+        this::handle);
   }
 
   /** Receives what there is and deletes it at once. */
   void clear(TestQueue queue) {
-    receive(queue, 10, MOST_VISIBILITY_SECONDS, 0, jobs -> {
-      delete(jobs);
-      clear(queue);
-    });
+    receive(
+        queue,
+        10,
+        MOST_VISIBILITY_SECONDS,
+        0,
+        jobs -> {
+          delete(jobs);
+          clear(queue);
+        });
   }
 
   /** Presents a receipt that has most likely been used or voided. */
@@ -41,20 +51,35 @@ final class Workers {
     else change(job);
   }
 
-  private void receive(TestQueue queue, int most, int visibilitySeconds, int waitMillis, Consumer<List<Job>> handler) {
+  private void receive(
+      TestQueue queue,
+      int most,
+      int visibilitySeconds,
+      int waitMillis,
+      Consumer<List<Job>> handler) {
     long attempt = dice.random().nextLong() | 1;
-    Consumer<Answer<Reply.Messages>> take = answer -> {
-      client.history().received(queue, visibilitySeconds, answer);
-      var jobs = History.messages(answer).stream().map(message -> new Job(queue, message)).toList();
-      past.addAll(jobs);
-      if (!jobs.isEmpty()) handler.accept(jobs);
-    };
-    client.wire().call(queue.name(), new Call.Receive(most, visibilitySeconds, waitMillis, attempt, false), first -> {
-      take.accept(first);
-      if (first.ok() || dice.oneIn(3)) return;
-      var again = new Call.Receive(most, visibilitySeconds, waitMillis, attempt, true);
-      client.wire().call(queue.name(), again, second -> take.accept(second.since(first.startNanos())));
-    });
+    Consumer<Answer<Reply.Messages>> take =
+        answer -> {
+          client.history().received(queue, visibilitySeconds, answer);
+          var jobs =
+              History.messages(answer).stream().map(message -> new Job(queue, message)).toList();
+          past.addAll(jobs);
+          if (!jobs.isEmpty()) handler.accept(jobs);
+        };
+    client
+        .wire()
+        .call(
+            queue.name(),
+            new Call.Receive(most, visibilitySeconds, waitMillis, attempt, false),
+            first -> {
+              take.accept(first);
+              if (first.ok() || dice.oneIn(3)) return;
+              var again = new Call.Receive(most, visibilitySeconds, waitMillis, attempt, true);
+              client
+                  .wire()
+                  .call(
+                      queue.name(), again, second -> take.accept(second.since(first.startNanos())));
+            });
   }
 
   private void handle(List<Job> jobs) {
@@ -64,22 +89,30 @@ final class Workers {
     }
     for (var job : jobs) {
       if (dice.oneIn(4)) client.within(2_000, () -> change(job));
-      if (!dice.oneIn(4)) client.within(1_500 * MOST_VISIBILITY_SECONDS, () -> delete(List.of(job)));
+      if (!dice.oneIn(4))
+        client.within(1_500 * MOST_VISIBILITY_SECONDS, () -> delete(List.of(job)));
     }
   }
 
   private void delete(List<Job> jobs) {
     var call = new Call.Delete(jobs.stream().map(Job::receipt).toList());
-    client.wire().call(jobs.getFirst().queue().name(), call, answer -> {
-      client.history().deleted(jobs, answer);
-      // Until a delete is answered, the checker must excuse the loss of its message.
-      if (!answer.ok()) client.within(1_000, () -> delete(jobs));
-    });
+    client
+        .wire()
+        .call(
+            jobs.getFirst().queue().name(),
+            call,
+            answer -> {
+              client.history().deleted(jobs, answer);
+              // Until a delete is answered, the checker must excuse the loss of its message.
+              if (!answer.ok()) client.within(1_000, () -> delete(jobs));
+            });
   }
 
   private void change(Job job) {
     int seconds = dice.between(0, MOST_VISIBILITY_SECONDS);
     var call = new Call.ChangeVisibility(List.of(new Call.Change(job.receipt(), seconds)));
-    client.wire().call(job.queue().name(), call, answer -> client.history().changed(job, seconds, answer));
+    client
+        .wire()
+        .call(job.queue().name(), call, answer -> client.history().changed(job, seconds, answer));
   }
 }

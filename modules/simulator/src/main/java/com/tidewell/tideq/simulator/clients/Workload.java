@@ -101,12 +101,15 @@ public final class Workload {
     tenant.tidyUp();
     for (var queue : tenant.queues().reversed()) {
       var empty = new AtomicBoolean();
-      world.demand("drain " + queue.name(), PATIENCE_MILLIS, () -> {
-        workers.clear(queue);
-        inspectors.count(queue, () -> empty.set(true));
-        world.simulation.runFor(200);
-        return empty.get();
-      });
+      world.demand(
+          "drain " + queue.name(),
+          PATIENCE_MILLIS,
+          () -> {
+            workers.clear(queue);
+            inspectors.count(queue, () -> empty.set(true));
+            world.simulation.runFor(200);
+            return empty.get();
+          });
       history.add(new Event.Drained(queue.id()));
     }
     awaitAnswers();

@@ -27,29 +27,30 @@ public final class Nemesis {
     outages = new Outages(world);
     partitions = new Partitions(world, history);
     var loss = new DataLoss(world, partitions, this::mendAll);
-    var all = List.of(
-        new Fault("kill", outages::kill),
-        new Fault("power cut", outages::cutPower),
-        new Fault("power cut of all", outages::cutAllPower),
-        new Fault("crash at a disk step", outages::crashAtDiskStep),
-        new Fault("pause", outages::pause),
-        new Fault("stalled disk", outages::stallDisk),
-        new Fault("slow disk", outages::slowDisk),
-        new Fault("full disk", outages::fillDisk),
-        new Fault("clock jump", outages::jumpClock),
-        new Fault("split leaders", outages::moveLead),
-        new Fault("isolation", partitions::isolate),
-        new Fault("deaf node", partitions::deafen),
-        new Fault("mute node", partitions::mute),
-        new Fault("cut link", partitions::cutLink),
-        new Fault("split network", partitions::split),
-        new Fault("lagging node", partitions::lag),
-        new Fault("foul weather", _ -> partitions.foulWeather()),
-        new Fault("wiped disk", loss::wipe),
-        new Fault("restored backup", loss::restoreBackup),
-        new Fault("rolled-back disk", loss::rollBack),
-        new Fault("damaged file", loss::damage),
-        new Fault("moved cluster", _ -> loss.moveCluster()));
+    var all =
+        List.of(
+            new Fault("kill", outages::kill),
+            new Fault("power cut", outages::cutPower),
+            new Fault("power cut of all", outages::cutAllPower),
+            new Fault("crash at a disk step", outages::crashAtDiskStep),
+            new Fault("pause", outages::pause),
+            new Fault("stalled disk", outages::stallDisk),
+            new Fault("slow disk", outages::slowDisk),
+            new Fault("full disk", outages::fillDisk),
+            new Fault("clock jump", outages::jumpClock),
+            new Fault("split leaders", outages::moveLead),
+            new Fault("isolation", partitions::isolate),
+            new Fault("deaf node", partitions::deafen),
+            new Fault("mute node", partitions::mute),
+            new Fault("cut link", partitions::cutLink),
+            new Fault("split network", partitions::split),
+            new Fault("lagging node", partitions::lag),
+            new Fault("foul weather", _ -> partitions.foulWeather()),
+            new Fault("wiped disk", loss::wipe),
+            new Fault("restored backup", loss::restoreBackup),
+            new Fault("rolled-back disk", loss::rollBack),
+            new Fault("damaged file", loss::damage),
+            new Fault("moved cluster", _ -> loss.moveCluster()));
     for (int kinds = dice.between(2, 14); kinds > 0; kinds--) faults.add(dice.anyOf(all));
   }
 

@@ -29,7 +29,8 @@ final class Outages {
   /** Waits for a moment at which the victim has something to lose. */
   void cutAllPower(Machine victim) {
     long deadline = world.simulation.nowMillis() + 300;
-    while (victim.boot().storage().stats().unsyncedBytes() == 0 && world.simulation.nowMillis() < deadline) {
+    while (victim.boot().storage().stats().unsyncedBytes() == 0
+        && world.simulation.nowMillis() < deadline) {
       world.simulation.runFor(1);
     }
     world.machines().forEach(this::cutPower);
@@ -40,16 +41,19 @@ final class Outages {
     if (dice.oneIn(3)) victim.kill();
     victim.disk().crashAfter(dice.anyScale(60) - 1, dice.oneIn(2));
     victim.start();
-    world.simulation.afterMillis(dice.between(100, 2_000), () -> {
-      victim.disk().cancelCrash();
-      victim.start();
-    });
+    world.simulation.afterMillis(
+        dice.between(100, 2_000),
+        () -> {
+          victim.disk().cancelCrash();
+          victim.start();
+        });
   }
 
   void pause(Machine victim) {
     var process = victim.boot().process();
     process.pause();
-    world.simulation.afterMillis(dice.oneIn(5) ? dice.between(9_000, 16_000) : duration(), process::resume);
+    world.simulation.afterMillis(
+        dice.oneIn(5) ? dice.between(9_000, 16_000) : duration(), process::resume);
   }
 
   void stallDisk(Machine victim) {
@@ -75,7 +79,10 @@ final class Outages {
   /** Parts the leaders of a shard's two groups, until steering brings them together again. */
   void moveLead(Machine heir) {
     int group = dice.anyOf(world.groups());
-    world.leader(group).ifPresent(leader -> leader.boot().withReplica(group, replica -> replica.transferLeadership(heir.id())));
+    world
+        .leader(group)
+        .ifPresent(leader ->
+            leader.boot().withReplica(group, replica -> replica.transferLeadership(heir.id())));
   }
 
   void mend(Machine machine) {
@@ -92,7 +99,9 @@ final class Outages {
   }
 
   private int duration() {
-    return dice.oneIn(3) ? dice.anyScale(500) : dice.between(500, dice.oneIn(3) ? MOST_DOWN_MILLIS : 2_000);
+    return dice.oneIn(3)
+        ? dice.anyScale(500)
+        : dice.between(500, dice.oneIn(3) ? MOST_DOWN_MILLIS : 2_000);
   }
 
   private static void restoreLatency(Machine machine) {

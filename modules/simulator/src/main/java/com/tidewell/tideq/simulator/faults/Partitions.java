@@ -57,7 +57,8 @@ final class Partitions {
   }
 
   void split(Machine victim) {
-    var side = world.machines().stream().filter(each -> each.equals(victim) || dice.oneIn(3)).toList();
+    var side =
+        world.machines().stream().filter(each -> each.equals(victim) || dice.oneIn(3)).toList();
     for (var inside : side) {
       for (var outside : world.machines()) {
         if (side.contains(outside)) continue;
@@ -75,7 +76,8 @@ final class Partitions {
   }
 
   void foulWeather() {
-    network.setWeather(dice.oneIn(2) ? Weather.FOUL : new Weather(100, 20_000, 0.1, 0.1, 0.1, 3_000));
+    network.setWeather(
+        dice.oneIn(2) ? Weather.FOUL : new Weather(100, 20_000, 0.1, 0.1, 0.1, 3_000));
     healLater();
   }
 
@@ -90,8 +92,10 @@ final class Partitions {
 
   private void healLater() {
     int healsBefore = heals;
-    world.simulation.afterMillis(dice.between(200, 6_000), () -> {
-      if (heals == healsBefore) heal();
-    });
+    world.simulation.afterMillis(
+        dice.between(200, 6_000),
+        () -> {
+          if (heals == healsBefore) heal();
+        });
   }
 }

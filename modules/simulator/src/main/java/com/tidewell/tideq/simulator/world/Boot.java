@@ -6,6 +6,7 @@ import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.Lane;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.Replica;
@@ -18,7 +19,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-import com.tidewell.tideq.cluster.hosting.LocalShard;
 /** One run of a node's program, from its start to its death. */
 public final class Boot {
   private final int id;
@@ -63,11 +63,12 @@ public final class Boot {
   /** Works on a replica, if there is one, on the loop that owns it. */
   public void withReplica(int group, Consumer<Replica<?>> work) {
     if (!isListening()) return;
-    var loop = node().shards().stream()
-        .filter(shard -> shard.shard() == Groups.shardOf(group))
-        .map(LocalShard::loop)
-        .findFirst()
-        .orElse(node().backend(0).loop());
+    var loop =
+        node().shards().stream()
+            .filter(shard -> shard.shard() == Groups.shardOf(group))
+            .map(LocalShard::loop)
+            .findFirst()
+            .orElse(node().backend(0).loop());
     loop.execute(() -> {
       var replica = replicas().get(group);
       if (replica != null) work.accept(replica);
@@ -77,10 +78,13 @@ public final class Boot {
   private void start(Shape shape, SimNetwork network, List<Loop> loops) {
     var raft = new RaftNode(id, storage, loops.getFirst(), shape.raft());
     var host = network.join(id, process, raft.greeter());
-    var founders = IntStream.rangeClosed(1, shape.nodes())
-        .mapToObj(each -> new Founder(each, "peer" + each, "http://node" + each, "", ""))
-        .toList();
-    var spec = new NodeSpec(id, shape.shards(), founders, () -> 0, shape.memoryBytes(), shape.replaceAfterMillis());
+    var founders =
+        IntStream.rangeClosed(1, shape.nodes())
+            .mapToObj(each -> new Founder(each, "peer" + each, "http://node" + each, "", ""))
+            .toList();
+    var spec =
+        new NodeSpec(
+            id, shape.shards(), founders, () -> 0, shape.memoryBytes(), shape.replaceAfterMillis());
     var lanes = loops.stream().map(loop -> new Lane(loop, host.peers(loop))).toList();
     node = Node.start(spec, storage, raft, lanes);
   }

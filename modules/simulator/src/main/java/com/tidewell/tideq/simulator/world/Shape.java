@@ -5,11 +5,19 @@ import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.storage.StorageSettings;
 
 /** A cluster's size and settings, all so small that rare paths are taken all the time. */
-public record Shape(int nodes, int loops, int shards, long memoryBytes, long replaceAfterMillis, StorageSettings storage, RaftSettings raft) {
+public record Shape(
+    int nodes,
+    int loops,
+    int shards,
+    long memoryBytes,
+    long replaceAfterMillis,
+    StorageSettings storage,
+    RaftSettings raft) {
   public static Shape draw(Dice dice) {
-    var raft = RaftSettings.defaults()
-        .withWindow(dice.powerOfTwo(3, 10), dice.powerOfTwo(14, 20))
-        .withBuffers(dice.powerOfTwo(16, 20), dice.powerOfTwo(9, 14), dice.powerOfTwo(13, 17));
+    var raft =
+        RaftSettings.defaults()
+            .withWindow(dice.powerOfTwo(3, 10), dice.powerOfTwo(14, 20))
+            .withBuffers(dice.powerOfTwo(16, 20), dice.powerOfTwo(9, 14), dice.powerOfTwo(13, 17));
     return new Shape(
         dice.oneIn(3) ? 5 : 3,
         dice.between(1, 3),

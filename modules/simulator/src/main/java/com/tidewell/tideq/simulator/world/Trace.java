@@ -1,7 +1,7 @@
 package com.tidewell.tideq.simulator.world;
 
-import com.google.errorprone.annotations.FormatString;
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import com.tidewell.tideq.simkit.Simulation;
 import java.util.SortedMap;
 import java.util.TreeMap;

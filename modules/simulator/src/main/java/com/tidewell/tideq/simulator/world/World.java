@@ -2,6 +2,8 @@ package com.tidewell.tideq.simulator.world;
 
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.simkit.SimNetwork;
 import com.tidewell.tideq.simkit.Simulation;
 import java.util.ArrayList;
@@ -13,8 +15,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-import com.tidewell.tideq.raft.ReplicaStatus;
-import com.tidewell.tideq.cluster.placement.Placement;
 /** The machines of one cluster, the network between them, and the clock and dice of their run. */
 public final class World {
   private static final long POLL_MILLIS = 100;
@@ -65,7 +65,8 @@ public final class World {
 
   /** Whether every node is ready, and every group has a leader and all its voters, each trusted. */
   public boolean isSound() {
-    return machines.stream().map(Machine::boot).allMatch(World::isReady) && groups().stream().allMatch(this::isSound);
+    return machines.stream().map(Machine::boot).allMatch(World::isReady)
+        && groups().stream().allMatch(this::isSound);
   }
 
   /** Runs until the condition holds, and says whether it did in time. */
@@ -81,7 +82,8 @@ public final class World {
   /** Fails the run unless the condition comes to hold in time. */
   public void demand(String what, long limitMillis, BooleanSupplier condition) {
     if (comesTrue(limitMillis, condition)) return;
-    throw new AssertionError("no progress: not within %d ms: %s%s".formatted(limitMillis, what, describe()));
+    throw new AssertionError(
+        "no progress: not within %d ms: %s%s".formatted(limitMillis, what, describe()));
   }
 
   /** Adds to the tally what the nodes and the simulation have counted. Call it once. */
@@ -93,12 +95,17 @@ public final class World {
 
   private boolean isSound(int group) {
     var members = leader(group).map(leader -> status(leader, group).members()).orElse(List.of());
-    return members.size() == Placement.REPLICAS && members.stream().allMatch(member -> isSound(member, group));
+    return members.size() == Placement.REPLICAS
+        && members.stream().allMatch(member -> isSound(member, group));
   }
 
   private boolean isSound(ReplicaStatus.Member member, int group) {
     var replica = machines.get(member.node() - 1).boot().replicas().get(group);
-    return member.voter() && member.active() && !member.suspect() && replica != null && !replica.status().suspect();
+    return member.voter()
+        && member.active()
+        && !member.suspect()
+        && replica != null
+        && !replica.status().suspect();
   }
 
   private static boolean isReady(Boot boot) {
@@ -114,7 +121,9 @@ public final class World {
     for (var machine : machines) {
       var boot = machine.boot();
       text.append("\n  %s, ready %b, %s".formatted(machine, isReady(boot), boot.storage().stats()));
-      boot.replicas().forEach((group, replica) -> text.append("\n    group %d %s".formatted(group, replica.status())));
+      boot.replicas()
+          .forEach((group, replica) ->
+              text.append("\n    group %d %s".formatted(group, replica.status())));
     }
     return text.toString();
   }
