@@ -53,6 +53,14 @@ def each_node_carries_a_message():
     assert "Messages" not in call("receive_message", QueueUrl=url, AttributeNames=[])
 
 
+def a_retried_send_is_stored_once():
+    sqs = boto3.client("sqs", endpoint_url=clients[0].meta.endpoint_url)
+    url = call("get_queue_url", QueueName="jobs")["QueueUrl"]
+    sqs.meta.events.register_first("needs-retry.sqs.SendMessage", lambda attempts, **_: 0.01 if attempts == 1 else None)
+    assert sqs.send_message(QueueUrl=url, MessageBody="once")["ResponseMetadata"]["RetryAttempts"] == 1
+    assert attributes(url)["ApproximateNumberOfMessages"] == "1"
+
+
 def batches_keep_their_order_and_fail_by_entry():
     settings = {"FifoQueue": "true", "ContentBasedDeduplication": "true"}
     url = call("create_queue", QueueName="orders.fifo", Attributes=settings)["QueueUrl"]
@@ -112,6 +120,7 @@ def dead_letters_are_configured_and_redriven():
 
 
 each_node_carries_a_message()
+a_retried_send_is_stored_once()
 batches_keep_their_order_and_fail_by_entry()
 a_queue_is_tagged_shared_listed_and_deleted()
 dead_letters_are_configured_and_redriven()

@@ -67,6 +67,13 @@ class LimitsTest {
         send(INVALID, "MessageAttributes", attribute("a", "Text", "a")),
         send(INVALID, "MessageAttributes", attribute("a", "String", "")),
         send(INVALID, "MessageAttributes", attribute("a", "Number", "one")),
+        send(
+            INVALID,
+            "MessageAttributes",
+            Map.of(
+                "a",
+                Map.of(
+                    "DataType", "String", "StringValue", "b", "StringListValues", List.of("c")))),
         send(INVALID, "MessageSystemAttributes", attribute("SenderId", "String", "a")));
   }
 

@@ -93,6 +93,10 @@ public record Attribute(String name, String type, Bytes value) implements Encoda
     if (type == null || type.length() > MAX_LENGTH || !TYPE.matcher(type).matches()) {
       throw invalid(name, "must have the type String, Number or Binary, with an optional '.label'");
     }
+    if (!fields.texts("StringListValues").isEmpty()
+        || !fields.texts("BinaryListValues").isEmpty()) {
+      throw invalid(name, "has a list of values, which SQS reserves but does not support");
+    }
     String member = isBinary(type) ? "BinaryValue" : "StringValue";
     var value = fields.bytesOrEmpty(member);
     if (value.length() == 0) throw invalid(name, "must have a " + member + " that is not empty");

@@ -1,0 +1,64 @@
+# The API is Amazon SQS's
+
+## The problem
+Three thousand apps have to move onto this service. Whatever API it has, each of them needs a client
+with signing, retries and long polling, and many use a framework such as Celery or Spring on top.
+
+## Options
+Only the first was built; the others were reasoned about.
+
+| Option | For | Against |
+|---|---|---|
+| SQS, in both its protocols | Its model is the product's: receipts, visibility timeouts, dedup IDs, dead letters. Clients exist, and they are tests that we did not write. | HTTP, JSON and a signature on every call. Some of its rules are weaker than our promises. |
+| Our own binary protocol | The cheapest calls | A client to write and keep up for each language |
+| AMQP | Clients exist | A delivery belongs to a connection, so a node's death redelivers all that its clients held |
+
+Where SQS is weaker we are stricter, and `docs/sqs-compatibility.md` lists each case. No framework
+that we tried minds.
+
+## How it is built, and why
+- **One request model.** Query's flat fields are reshaped into the tree that JSON gives, and actions
+  write through one `Output`. The second protocol is a reader and a writer, and no action knows of it.
+- **An action has two steps**, reading its parameters and running on a route. Only the second is
+  repeated when a route is stale, so a body is hashed once and a made-up dedup key survives the repeat.
+- **A refusal that rests on the route is confirmed.** A node with an old copy of the catalog would
+  refuse a message that a raised size limit now allows, or a tenant that has just been granted access.
+  Rather than remember this in each action, `Routes` catches whatever the second step throws, and asks a quorum first.
+- **IDs and receipts store nothing.** An ID is (subject, sequence) under one AES block, so a duplicate
+  gets its original's ID from the sequence number alone. Random IDs would need an index of 2 billion entries.
+  The price: a dead letter keeps an ID that names its old place, so finding it by ID is a scan.
+- **Another tenant's queue does not exist.** `AccessDenied` would tell a stranger which names are in use.
+
+## Reading a body
+A profile of one node at 12,000 messages a second (JFR, 2,254 samples of Java code, a busy machine)
+put 43% in the gateway. Digests were 6%, and JSON escapes 12%: a body that is itself JSON has an
+escaped quote every few bytes, and each is a mispredicted branch.
+
+Microseconds of CPU to parse a request with a 4 KB body, best of 7 loops of 20,000. The machine was busy, so these are rough.
+
+| Way | JSON body | No escapes |
+|---|---|---|
+| Jackson's tree, then the `String`'s bytes | 9.6 to 10.9 | 3.1 to 3.4 |
+| Jackson passes over the string, then we unescape it in place | 12.8 | 2.3 |
+| The same, eight bytes at a time between escapes | 10.8 | 3.7 |
+| We unescape it aside and blank it, then Jackson passes over it (kept) | 7.3 to 7.8 | 2.7 to 3.2 |
+
+The wrong guess was that avoiding a `String` must be faster. Our first reader lost to the obvious
+code, because it met every escape twice. Our own escaper for answers took 5.1 against Jackson's 6.7
+on JSON bodies and 2.5 against 2.0 without escapes, which did not pay for its code.
+
+Not tried: storing the body still escaped, which would save the work on both sides for JSON clients.
+The payload's format byte leaves room for it.
+
+## Bugs that tests found
+- **A new connection's first request was sometimes never answered.** Every SDK test passed, since the
+  SDKs retried, but one took 30.2 s and one 61.6 s: the read timeouts of Java and boto3. A channel was
+  registered with its loop from another thread, and could be read before its handlers were added. Look at
+  the times of tests that pass.
+- **Repeated headers were signed in the wrong order**, because Netty's value iterator did not give them
+  in the order sent. Found because the tests sign with the AWS SDK, and not with code of ours.
+- **A dead letter was listed under another ID** than it was sent and received with. We had meant to document
+  that; the history checker took it for a missing message and a strange one, and so would a user.
+
+Jazzer found nothing in a minute each of signed JSON (466,000 inputs, and 412,000 with the final reader), signed forms (365,000) and raw
+HTTP (1.0 million), or in 30 s of receipts and IDs (1.8 million).
