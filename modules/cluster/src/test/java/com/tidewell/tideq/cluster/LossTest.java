@@ -203,6 +203,36 @@ class LossTest {
   }
 
   @Test
+  void wipedNodesThatKnowOnlyDeadFoundersRejoinAfterTheLossIsAccepted() {
+    cluster = MembershipTest.withoutFounders(52);
+    var old = cluster.create(4, "jobs");
+    cluster.send(4, old, "job");
+    cluster.simulation.runFor(500);
+    wipeAndStart(5, 6);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(acceptLoss(Admin.CATALOG)).containsExactly(4);
+    assertThat(acceptLoss(shardOf(old))).containsExactly(4);
+
+    cluster.eventually(30_000, () -> !cluster.lookUp(6, "jobs").parts().equals(old.parts()));
+    assertThat(cluster.drain(5, cluster.lookUp(5, "jobs"))).containsExactly("job");
+  }
+
+  @Test
+  void catalogThatHasMovedAndLostEveryReplicaIsRestoredFromACopy() {
+    cluster = MembershipTest.withoutFounders(53);
+    cluster.join(4, 7, "");
+    var queue = cluster.create(7, "jobs");
+    wipeAndStart(4, 5, 6);
+    cluster.simulation.runFor(10_000);
+
+    acceptLoss(Admin.CATALOG);
+
+    assertThat(cluster.<List<Queue>>on(5, node -> node.directory().list(ACCOUNT, "", "", 10)))
+        .containsExactly(queue);
+  }
+
+  @Test
   void catalogWhoseReplicasWereAllWipedIsRestoredFromACopy() {
     var queue = cluster.queueOnEachShard(1).get(SHARD);
     cluster.send(4, queue, "job");

@@ -123,6 +123,29 @@ class MembershipTest {
   }
 
   @Test
+  void newNodeFindsAClusterWhoseFoundersAreAllGone() {
+    var cluster = withoutFounders(41);
+    var queue = cluster.create(4, "jobs");
+
+    cluster.join(4, 7, "");
+
+    assertThat(cluster.lookUp(7, "jobs")).isEqualTo(queue);
+  }
+
+  /** Nodes 4 to 6 hold everything. */
+  static TestCluster withoutFounders(long seed) {
+    var cluster = new TestCluster(seed, 3, 2);
+    for (int id = 4; id <= 6; id++) cluster.join(1, id, "");
+    for (int founder : List.of(1, 2, 3))
+      cluster.on(6, node -> node.admin().setDraining(founder, true));
+    cluster.eventually(
+        60_000, () -> IntStream.of(1, 2, 3).allMatch(founder -> replicasOn(cluster, founder) == 0));
+    for (int founder : List.of(1, 2, 3)) cluster.on(6, node -> node.admin().removeNode(founder));
+    cluster.kill(1, 2, 3);
+    return cluster;
+  }
+
+  @Test
   void deadNodeIsReplacedAfterTheGracePeriodAndNotBefore() {
     var cluster = new TestCluster(34, 5, 5);
     var traffic = new Traffic(cluster);

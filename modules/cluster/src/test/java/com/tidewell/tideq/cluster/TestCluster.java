@@ -147,7 +147,14 @@ final class TestCluster {
                   spec,
                   storage,
                   raft,
-                  loops.stream().map(loop -> new Lane(loop, host.peers(loop))).toList());
+                  loops.stream()
+                      .map(loop ->
+                          new Lane(
+                              loop,
+                              new DialledPeers(
+                                  host.peers(loop),
+                                  peer -> machine.node.peerAddress(peer) != null)))
+                      .toList());
         });
   }
 

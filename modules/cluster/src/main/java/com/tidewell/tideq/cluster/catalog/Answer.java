@@ -25,8 +25,13 @@ sealed interface Answer extends Encodable {
   record Changes(long since, long reloadAt, long through, boolean complete, List<Entry> entries)
       implements Answer {}
 
-  /** This node cannot help now. These run the catalog, as far as it knows. */
-  record Elsewhere(List<Member> replicas) implements Answer {}
+  /**
+   * This node cannot help now.
+   *
+   * @param replicas those that run the catalog, as far as it knows
+   * @param copyRevision that of its own copy, or 0 if that is not whole
+   */
+  record Elsewhere(List<Member> replicas, long copyRevision) implements Answer {}
 
   @Override
   default void encode(Encoder out) {
@@ -36,7 +41,7 @@ sealed interface Answer extends Encodable {
         out.u8(2).number(changes.since).number(changes.reloadAt).number(changes.through);
         out.bool(changes.complete).list(changes.entries);
       }
-      case Elsewhere elsewhere -> out.u8(3).list(elsewhere.replicas);
+      case Elsewhere elsewhere -> out.u8(3).list(elsewhere.replicas).number(elsewhere.copyRevision);
     }
   }
 
@@ -45,7 +50,7 @@ sealed interface Answer extends Encodable {
       case 1 -> new Confirmed(in.number(), in.bool());
       case 2 ->
           new Changes(in.number(), in.number(), in.number(), in.bool(), in.list(Entry::decode));
-      case 3 -> new Elsewhere(in.list(Member::decode));
+      case 3 -> new Elsewhere(in.list(Member::decode), in.number());
       default -> throw new MalformedException("unknown catalog answer");
     };
   }

@@ -47,7 +47,8 @@ public final class Catalog {
   private final List<Waiter> waiters = new ArrayList<>();
   private final long restMillis;
   private volatile @Nullable Feed feed;
-  private @Nullable CatalogCopy copy;
+  private volatile @Nullable CatalogCopy copy;
+  private @Nullable Borrowing borrowing;
   private @Nullable CatalogServer server;
   private boolean barrierOpen;
   private long wantedRevision;
@@ -55,16 +56,40 @@ public final class Catalog {
   public Catalog(Loop home, Peers peers, List<Member> founders, int shards) {
     this.home = home;
     topology = new Topology(founders, shards, tables);
-    exchange = new Exchange(home, peers, Ports.CATALOG);
-    contact = new Contact(peers.self(), home, exchange, topology, () -> feed().restart());
+    exchange = new Exchange(home, peers, Ports.CATALOG, topology);
+    contact =
+        new Contact(
+            peers.self(),
+            home,
+            exchange,
+            topology,
+            new Contact.Listener() {
+              @Override
+              public void changed() {
+                feed().restart();
+              }
+
+              @Override
+              public void offered(int node, long copyRevision) {
+                Invariant.present(borrowing, "borrowing").offer(node, copyRevision);
+              }
+            });
     restMillis = Math.max(5, founders.size() / 2);
   }
 
   /** Loads the copy, and keeps it current from then on. Call it first, on the home loop. */
   public void start(Storage storage) {
     copy = new CatalogCopy(storage, home, tables);
-    copy.load();
-    feed = new Feed(home, contact, copy, restMillis, () -> wantedRevision, this::wake);
+    copy().load();
+    feed = new Feed(home, contact, copy(), restMillis, () -> wantedRevision, this::wake);
+    borrowing =
+        new Borrowing(
+            exchange,
+            copy(),
+            () -> {
+              wake();
+              feed().poll();
+            });
     exchange.serve(Contact.METHOD, this::handle);
     exchange.start();
     feed().poll();
@@ -115,7 +140,7 @@ public final class Catalog {
     home.execute(() -> submit(job, new Question.Write(new Command.Write(asOf, edits)), next));
   }
 
-  /** Whether this node has a copy to serve from, however old. Call it on the home loop. */
+  /** Whether this node has a copy to serve from, however old. */
   public boolean hasCopy() {
     return isInTouch() || !copy().isEmpty();
   }
@@ -180,7 +205,7 @@ public final class Catalog {
       var member = topology.member(node);
       if (member != null) replicas.add(member);
     }
-    return new Answer.Elsewhere(replicas);
+    return new Answer.Elsewhere(replicas, restorableRevision());
   }
 
   /** One barrier at a time serves all who were waiting when it was sent. */

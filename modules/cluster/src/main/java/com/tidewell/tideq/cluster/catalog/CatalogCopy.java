@@ -28,7 +28,7 @@ final class CatalogCopy {
   private final Pages position;
 
   /** Every change up to this revision is on disk. A reload moves it only when it ends. */
-  private long saved;
+  private volatile long saved;
 
   /** Whether the copy is exactly the catalog as of {@link #saved}, and not between two pages. */
   private boolean whole;
@@ -67,6 +67,11 @@ final class CatalogCopy {
       if (changes.since() == saved) apply(changes);
     });
     cursor = saved;
+  }
+
+  /** Whether it holds nothing, and nothing has begun to arrive. */
+  boolean isBlank() {
+    return cursor == 0 && reloadAt == 0 && isEmpty();
   }
 
   boolean isEmpty() {

@@ -22,11 +22,19 @@ final class Contact {
 
   private static final long RETRY_MILLIS = 50;
 
+  interface Listener {
+    /** Another node has become the contact. */
+    void changed();
+
+    /** A node that could not help has a copy at that revision. */
+    void offered(int node, long copyRevision);
+  }
+
   private final int self;
   private final Loop loop;
   private final Exchange exchange;
   private final Topology topology;
-  private final Runnable onChange;
+  private final Listener listener;
   private final ArrayDeque<Integer> untried = new ArrayDeque<>();
 
   /** Who has been tried since one last answered. */
@@ -34,12 +42,12 @@ final class Contact {
 
   private int node;
 
-  Contact(int self, Loop loop, Exchange exchange, Topology topology, Runnable onChange) {
+  Contact(int self, Loop loop, Exchange exchange, Topology topology, Listener listener) {
     this.self = self;
     this.loop = loop;
     this.exchange = exchange;
     this.topology = topology;
-    this.onChange = onChange;
+    this.listener = listener;
   }
 
   /**
@@ -55,7 +63,10 @@ final class Contact {
         timeoutMillis,
         answer -> {
           if (answer == null || answer instanceof Answer.Elsewhere) {
-            if (answer instanceof Answer.Elsewhere(var replicas)) hearOf(replicas);
+            if (answer instanceof Answer.Elsewhere(var replicas, long copyRevision)) {
+              hearOf(replicas);
+              listener.offered(asked, copyRevision);
+            }
             loop.schedule(
                 RETRY_MILLIS,
                 () -> {
@@ -72,7 +83,7 @@ final class Contact {
 
   private void hearOf(List<Member> replicas) {
     for (var replica : replicas) {
-      topology.hearOf(replica);
+      topology.hearOf(replica.id(), replica.peer());
       if (!tried.contains(replica.id()) && !untried.contains(replica.id()))
         untried.addFirst(replica.id());
     }
@@ -82,7 +93,7 @@ final class Contact {
     if (node != failed) return;
     tried.add(failed);
     node = next();
-    onChange.run();
+    listener.changed();
   }
 
   /**
@@ -93,8 +104,9 @@ final class Contact {
     if (untried.isEmpty()) {
       var replicas = new ArrayList<>(topology.placement(Groups.CATALOG_SHARD).replicas());
       Collections.rotate(replicas, replicas.contains(self) ? -replicas.indexOf(self) : self);
-      var members = topology.members();
-      replicas.add(members.get(loop.random().nextInt(members.size())).id());
+      var others = topology.strangers();
+      if (others.isEmpty()) others = topology.members().stream().map(Member::id).toList();
+      replicas.add(others.get(loop.random().nextInt(others.size())));
       if (tried.containsAll(replicas.subList(0, replicas.size() - 1))) tried.clear();
       replicas.stream()
           .filter(replica -> !tried.contains(replica))

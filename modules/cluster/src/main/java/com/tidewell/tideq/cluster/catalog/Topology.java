@@ -5,11 +5,12 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.cluster.placement.FirstPlacement;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.rpc.Exchange;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +18,13 @@ import org.jspecify.annotations.Nullable;
  * The nodes and the placement as this node knows them: the founding ones, under the catalog's
  * changes. Any thread may read it.
  */
-public final class Topology {
+public final class Topology implements Exchange.AddressBook {
   private final NavigableMap<Integer, Member> founders = new TreeMap<>();
   private final List<Placement> first;
   private final Tables tables;
 
-  /**
-   * Catalog replicas that other nodes have named, for a node whose copy is too old to know them.
-   */
-  private final Map<Integer, Member> hearsay = new ConcurrentHashMap<>();
+  /** The addresses of nodes that the copy was too old to know when they called, or were named. */
+  private final Map<Integer, String> hearsay = new ConcurrentSkipListMap<>();
 
   Topology(List<Member> founders, int shards, Tables tables) {
     founders.forEach(founder -> this.founders.put(founder.id(), founder));
@@ -98,14 +97,20 @@ public final class Topology {
   /**
    * A founder's address is the one in this node's own settings, which may differ from node to node.
    */
+  @Override
   public @Nullable String peerAddress(int node) {
     var member = founders.get(node);
     if (member == null) member = tables.members.get(node);
-    if (member == null) member = hearsay.get(node);
-    return member == null ? null : member.peer();
+    return member == null ? hearsay.get(node) : member.peer();
   }
 
-  void hearOf(Member member) {
-    hearsay.put(member.id(), member);
+  @Override
+  public void hearOf(int node, String address) {
+    if (member(node) == null) hearsay.put(node, address);
+  }
+
+  /** The nodes that have been heard of, and that the copy still does not know. */
+  List<Integer> strangers() {
+    return hearsay.keySet().stream().filter(node -> member(node) == null).toList();
   }
 }

@@ -32,7 +32,7 @@ public final class Control {
   public Control(Loop home, Peers peers, Catalog catalog, Hosting hosting, LongSupplier cpuMillis) {
     this.self = peers.self();
     this.home = home;
-    this.exchange = new Exchange(home, peers, Ports.CONTROL);
+    this.exchange = new Exchange(home, peers, Ports.CONTROL, catalog.topology());
     this.catalog = catalog;
     this.hosting = hosting;
     this.cpuMillis = cpuMillis;

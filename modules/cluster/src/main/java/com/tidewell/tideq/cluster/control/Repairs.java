@@ -74,7 +74,10 @@ final class Repairs {
         Groups.of(shard).stream()
             .filter(group -> survey.leader(group) == null && !canElect(survey, group))
             .toList();
-    if (lost.isEmpty()) {
+    if (!catalog.hasCopy()) {
+      job.reject(
+          "This node has lost its copy of the catalog. Ask another node, or wait until it has one.");
+    } else if (lost.isEmpty()) {
       job.reject("There is no loss to accept: %s has a majority of sound replicas.", name);
     } else if (!silent.isEmpty()) {
       job.reject(

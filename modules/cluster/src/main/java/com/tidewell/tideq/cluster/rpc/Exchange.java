@@ -8,11 +8,17 @@ import com.tidewell.tideq.base.Peers;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Questions and answers between nodes, on one port. It belongs to one loop. */
+/**
+ * Questions and answers between nodes, on one port. It belongs to one loop.
+ *
+ * <p>A question carries its sender's address, since a node that is new or wiped may know of nobody
+ * that is still there, and can answer only those whom it can dial.
+ */
 public final class Exchange {
   /**
    * A kind of question, and how to read it and its answer.
@@ -28,6 +34,13 @@ public final class Exchange {
     void handle(int fromNode, Q question, Consumer<A> answer);
   }
 
+  /** The addresses that this node knows. */
+  public interface AddressBook {
+    @Nullable String peerAddress(int node);
+
+    void hearOf(int node, String address);
+  }
+
   private record Open(int node, Loop.Timer timer, Consumer<@Nullable Decoder> done) {}
 
   private static final int ANSWER = 0;
@@ -35,10 +48,12 @@ public final class Exchange {
   private final Loop loop;
   private final Peers peers;
   private final int port;
+  private final AddressBook addresses;
   private final Map<Integer, Handler<Decoder, Encodable>> handlers = new HashMap<>();
   private final Map<Long, Open> open = new LinkedHashMap<>();
 
-  public Exchange(Loop loop, Peers peers, int port) {
+  public Exchange(Loop loop, Peers peers, int port, AddressBook addresses) {
+    this.addresses = addresses;
     this.loop = loop;
     this.peers = peers;
     this.port = port;
@@ -66,7 +81,8 @@ public final class Exchange {
     var timer = loop.schedule(timeoutMillis, () -> close(id, null));
     open.put(
         id, new Open(node, timer, in -> done.accept(in == null ? null : method.answer.apply(in))));
-    send(node, method.code, id, question);
+    var address = Objects.requireNonNullElse(addresses.peerAddress(peers.self()), "");
+    send(node, method.code, id, out -> out.text(address).value(question));
   }
 
   private void send(int node, int code, long id, Encodable body) {
@@ -81,6 +97,8 @@ public final class Exchange {
       close(id, in);
       return;
     }
+    var address = in.text();
+    if (!address.isEmpty()) addresses.hearOf(from, address);
     // A newer build may ask what this one does not know. It gets no answer.
     var handler = handlers.get(code);
     if (handler != null) handler.handle(from, in, answer -> send(from, ANSWER, id, answer));
