@@ -14,5 +14,10 @@
       <groupId>com.tidewell.tideq</groupId>
       <artifactId>tideq-base</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -31,7 +31,7 @@ final class Tenant implements AutoCloseable {
 
   Tenant(DevCluster cluster) {
     this.cluster = cluster;
-    plain = new BlockingClient(cluster.file().endpoints());
+    plain = new BlockingClient(cluster.file());
     var made =
         plain.call(
             cluster.file().admin(),

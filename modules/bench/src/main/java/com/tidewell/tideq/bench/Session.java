@@ -53,13 +53,13 @@ final class Session implements AutoCloseable {
     }
     traffic =
         new Traffic(options.seed, options.queues, options.tenants(), options.zipf, options.part);
-    client = new Client(options.threads);
+    client = new Client(options.threads, cluster.trust());
     bulk = caller(mainLoop(), BULK_CALLS_AT_ONCE);
   }
 
   /** Fails at once on a cluster that is not running, where set-up would retry for a minute. */
   void requireReachable() {
-    try (var probe = new BlockingClient(gateways)) {
+    try (var probe = new BlockingClient(gateways, cluster.trust(), Call.DEFAULT_TIMEOUT)) {
       probe.call(cluster.admin(), Actions.admin("NodeInfo"), Map.of());
     } catch (CallFailedException e) {
       throw new BenchException(String.valueOf(e.getMessage()));

@@ -10,19 +10,28 @@ import tools.jackson.databind.JsonNode;
  * be dialled, and never repeats a request that was sent. One thread at a time may use it.
  */
 public final class BlockingClient implements AutoCloseable {
-  private final Client client = new Client(1);
+  private final Client client;
   private final List<Connection> connections;
   private final Duration timeout;
   private int current;
+
+  public BlockingClient(ClusterFile cluster) {
+    this(cluster.endpoints(), cluster.trust(), Call.DEFAULT_TIMEOUT);
+  }
 
   public BlockingClient(List<URI> endpoints) {
     this(endpoints, Call.DEFAULT_TIMEOUT);
   }
 
   public BlockingClient(List<URI> endpoints, Duration timeout) {
+    this(endpoints, new Trust(null), timeout);
+  }
+
+  public BlockingClient(List<URI> endpoints, Trust trust, Duration timeout) {
     if (endpoints.isEmpty()) {
       throw new IllegalArgumentException("no endpoint to call");
     }
+    this.client = new Client(1, trust);
     this.connections = endpoints.stream().map(client::connection).toList();
     this.timeout = timeout;
   }

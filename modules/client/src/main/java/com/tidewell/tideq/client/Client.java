@@ -3,6 +3,8 @@ package com.tidewell.tideq.client;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -12,19 +14,30 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that connections run on. Closing it closes them all. */
 public final class Client implements AutoCloseable {
+  private final Trust trust;
   private final EventLoopGroup group;
   private final Map<EventLoop, RequestSigner> signers = new LinkedHashMap<>();
 
+  /** Trusts the system's certificate authorities only. */
   public Client(int threads) {
+    this(threads, new Trust(null));
+  }
+
+  public Client(int threads, Trust trust) {
+    this.trust = trust;
     group =
         new MultiThreadIoEventLoopGroup(
             threads,
@@ -45,21 +58,47 @@ public final class Client implements AutoCloseable {
 
   /** A connection on one of {@link #loops}. It dials at its first call. */
   public Connection connection(URI endpoint, EventLoop loop) {
-    if (!"http".equals(endpoint.getScheme()) || endpoint.getHost() == null) {
+    boolean https = "https".equals(endpoint.getScheme());
+    if (!(https || "http".equals(endpoint.getScheme())) || endpoint.getHost() == null) {
       throw new IllegalArgumentException(
-          "expected an endpoint like http://host:port, not " + endpoint);
+          "expected an endpoint like https://host:port, not " + endpoint);
     }
+    int port = endpoint.getPort() >= 0 ? endpoint.getPort() : https ? 443 : 80;
+    var pipeline = new Pipeline(https ? trust.nettyContext() : null, endpoint.getHost(), port);
     var bootstrap =
         new Bootstrap()
             .group(loop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
-            .remoteAddress(endpoint.getHost(), endpoint.getPort() < 0 ? 80 : endpoint.getPort());
+            .handler(pipeline)
+            .remoteAddress(endpoint.getHost(), port);
     return new Connection(endpoint, loop, bootstrap, requireNonNull(signers.get(loop)));
   }
 
   @Override
   public void close() {
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** The handlers that every socket to one endpoint starts with. */
+  private static final class Pipeline extends ChannelInitializer<Channel> {
+    private static final HttpDecoderConfig DECODER =
+        new HttpDecoderConfig().setMaxChunkSize(1 << 20);
+
+    private final @Nullable SslContext tls;
+    private final String host;
+    private final int port;
+
+    Pipeline(@Nullable SslContext tls, String host, int port) {
+      this.tls = tls;
+      this.host = host;
+      this.port = port;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+      if (tls != null) channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
+      channel.pipeline().addLast(new HttpResponseDecoder(DECODER));
+    }
   }
 }

@@ -18,6 +18,8 @@ import tools.jackson.core.JacksonException;
  * The contents of {@code cluster.json}: where a cluster's nodes are, and the keys to call them
  * with. The first tenant's three members are absent until one has been created, and the admin's two
  * may be left out of a copy that is handed to a tenant.
+ *
+ * @param caCertificate the PEM certificate of the authority that vouches for https endpoints
  */
 public record ClusterFile(
     @Nullable String accessKey,
@@ -25,6 +27,7 @@ public record ClusterFile(
     @Nullable String accountId,
     @Nullable String adminKey,
     @Nullable String adminSecret,
+    @Nullable String caCertificate,
     List<Node> nodes) {
 
   /**
@@ -49,7 +52,7 @@ public record ClusterFile(
 
   /** A new cluster, which has no tenant yet. */
   public static ClusterFile of(Credentials admin, List<Node> nodes) {
-    return new ClusterFile(null, null, null, admin.accessKey(), admin.secretKey(), nodes);
+    return new ClusterFile(null, null, null, admin.accessKey(), admin.secretKey(), null, nodes);
   }
 
   public static ClusterFile read(Path file) throws IOException {
@@ -73,11 +76,27 @@ public record ClusterFile(
 
   public ClusterFile withTenant(Credentials tenant, String tenantAccountId) {
     return new ClusterFile(
-        tenant.accessKey(), tenant.secretKey(), tenantAccountId, adminKey, adminSecret, nodes);
+        tenant.accessKey(),
+        tenant.secretKey(),
+        tenantAccountId,
+        adminKey,
+        adminSecret,
+        caCertificate,
+        nodes);
   }
 
   public ClusterFile withNodes(List<Node> newNodes) {
-    return new ClusterFile(accessKey, secretKey, accountId, adminKey, adminSecret, newNodes);
+    return new ClusterFile(
+        accessKey, secretKey, accountId, adminKey, adminSecret, caCertificate, newNodes);
+  }
+
+  public ClusterFile withAuthority(String certificate) {
+    return new ClusterFile(
+        accessKey, secretKey, accountId, adminKey, adminSecret, certificate, nodes);
+  }
+
+  public Trust trust() {
+    return new Trust(caCertificate);
   }
 
   public List<URI> endpoints() {

@@ -2,10 +2,8 @@ package com.tidewell.tideq.client;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close reaches the AnswerReader.
 public final class Connection implements AutoCloseable {
-  private static final HttpDecoderConfig DECODER = new HttpDecoderConfig().setMaxChunkSize(1 << 20);
-
   private final URI endpoint;
   private final EventLoop loop;
   private final Bootstrap bootstrap;
@@ -98,7 +94,7 @@ public final class Connection implements AutoCloseable {
 
   private void dial(Call call) {
     dropSocket();
-    var connecting = bootstrap.clone().handler(new Pipeline()).connect();
+    var connecting = bootstrap.connect();
     var dialled = new Socket(connecting.channel());
     socket = dialled;
     // Deferred, so that a refusal known at once does not recurse into a caller that retries.
@@ -168,14 +164,6 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  /** The handlers that every socket starts with. TLS belongs at the front of this pipeline. */
-  private static final class Pipeline extends ChannelInitializer<Channel> {
-    @Override
-    protected void initChannel(Channel channel) {
-      channel.pipeline().addLast(new HttpResponseDecoder(DECODER));
-    }
-  }
-
   /** One TCP connection. Once it has been dropped, its late events are ignored. */
   private final class Socket implements AnswerReader.Listener {
     private final Channel channel;
@@ -190,10 +178,30 @@ public final class Connection implements AutoCloseable {
       }
       if (channel.isActive()) {
         channel.pipeline().addLast(new AnswerReader(this));
-        write(channel, call);
+        var tls = channel.pipeline().get(SslHandler.class);
+        if (tls == null) {
+          write(channel, call);
+        } else {
+          tls.handshakeFuture().addListener(handshake -> secured(handshake, call));
+        }
       } else {
         fail(
             result.isSuccess() ? "connection closed" : String.valueOf(result.cause().getMessage()));
+      }
+    }
+
+    /**
+     * The call waits for this, so that one to an untrusted node is known never to have been sent.
+     */
+    private void secured(Future<?> handshake, Call call) {
+      if (!equals(socket)) {
+        return;
+      }
+      if (handshake.isSuccess()) {
+        write(channel, call);
+      } else {
+        var cause = handshake.cause();
+        fail("no TLS handshake: " + (cause.getCause() == null ? cause : cause.getCause()));
       }
     }
 

@@ -1,11 +1,13 @@
 package com.tidewell.tideq.server;
 
-import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.NodeSpec;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -26,6 +28,10 @@ public record NodeConfig(
     String clientListen,
     String peerListen,
     @Nullable String publicUrl,
+    boolean tlsOnLoopback,
+    boolean behindTlsProxy,
+    @Nullable String certificateFile,
+    @Nullable String keyFile,
     @Nullable Integer memoryMb,
     @Nullable Integer threads,
     @Nullable Long maxDiskMb,
@@ -72,6 +78,18 @@ public record NodeConfig(
     UserException.require(
         replaceAfterSeconds == null || replaceAfterSeconds > 0,
         "replaceAfterSeconds must be 1 or more");
+    UserException.require(
+        (certificateFile == null) == (keyFile == null),
+        "certificateFile and keyFile must be given together");
+    UserException.require(
+        certificateFile == null || !behindTlsProxy,
+        "certificateFile would go unused, since behindTlsProxy turns TLS off for clients");
+    UserException.require(
+        publicUrl != null || !behindTlsProxy,
+        "behindTlsProxy needs publicUrl, the proxy's address, for queue URLs");
+    UserException.require(
+        publicUrl == null || isHttpUrl(publicUrl),
+        "publicUrl must be like https://queues.example.com, not '" + publicUrl + "'");
     var _ = address("clientListen", clientListen);
     var _ = address("peerListen", peerListen);
   }
@@ -109,35 +127,41 @@ public record NodeConfig(
         setting + " must be host:port, such as 127.0.0.1:9324, not '" + value + "'");
   }
 
-  /** The same settings, for a node that joins the cluster. */
-  public NodeConfig forAnother(int newId, String newClientListen, String newPeerListen) {
-    return new NodeConfig(
-        newId,
-        secret,
-        shards,
-        newClientListen,
-        newPeerListen,
-        publicUrl,
-        memoryMb,
-        threads,
-        maxDiskMb,
-        replaceAfterSeconds,
-        founders);
+  public Bytes secretBytes() {
+    return Bytes.wrap(Base64.getDecoder().decode(secret));
+  }
+
+  /** No setting gives plain text beyond loopback, but the one that says a proxy stands in front. */
+  public boolean usesClientTls() {
+    return !behindTlsProxy && (certificateFile != null || needsTls(clientListen));
+  }
+
+  boolean usesPeerTls() {
+    return needsTls(peerListen);
+  }
+
+  /** Whether a host is this machine's loopback interface, whatever a name server may say. */
+  public static boolean isLoopback(String host) {
+    return host.equals("localhost")
+        || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+  }
+
+  private boolean needsTls(String listenAddress) {
+    return tlsOnLoopback || !isLoopback(HostAndPort.fromString(listenAddress).getHost());
+  }
+
+  private static boolean isHttpUrl(String text) {
+    try {
+      return text.matches("https?://[^?#]+") && new URI(text).getHost() != null;
+    } catch (URISyntaxException _) {
+      return false;
+    }
   }
 
   long replaceAfterMillis() {
     return replaceAfterSeconds == null
         ? NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS
-        : 1000L * replaceAfterSeconds;
-  }
-
-  public Bytes secretBytes() {
-    return Bytes.wrap(Base64.getDecoder().decode(secret));
-  }
-
-  /** Names the cluster without giving its secret away. */
-  long clusterId() {
-    return Hashing.hmacSha256(secretBytes().toArray()).hashUnencodedChars("cluster ID").asLong();
+        : replaceAfterSeconds * 1000L;
   }
 
   long memoryBytes() {

@@ -34,11 +34,13 @@ public final class NodeProcess {
   private static final int EXIT_FAILED = 70;
 
   private final NodeConfig config;
+  private final NodeTls tls;
   private final List<NettyLoop> loops;
   private final Node node;
 
   private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
     this.config = config;
+    tls = new NodeTls(config, nodeDir);
     long memoryBytes = config.memoryBytes();
     var settings = storageSettings(config);
     var storage =
@@ -69,7 +71,7 @@ public final class NodeProcess {
             loops.getFirst(),
             () -> new RaftNode(config.id(), storage, loops.getFirst(), raftSettings));
     var addresses = new PeerAddresses();
-    var mesh = new Mesh(config.clusterId(), config.id(), loops, raft.greeter(), addresses);
+    var mesh = new Mesh(tls.linkSecurity(), config.id(), loops, raft.greeter(), addresses);
     var lanes =
         IntStream.range(0, loops.size())
             .mapToObj(i -> new Lane(loops.get(i), mesh.peers(i)))
@@ -118,8 +120,16 @@ public final class NodeProcess {
     Acceptor.listen(
         socketAddress("clientListen", config.clientListen()),
         loops,
-        (channel, lane) -> gateway.serve(channel, node.backend(lane)));
-    LOG.info("Node {} listens for clients on {}", config.id(), config.clientListen());
+        (channel, lane) -> {
+          tls.secureClient(channel);
+          gateway.serve(channel, node.backend(lane));
+        });
+    tls.followRenewals();
+    LOG.info(
+        "Node {} listens for clients on {}, {}",
+        config.id(),
+        config.clientListen(),
+        config.usesClientTls() ? "with TLS" : "in plain text");
   }
 
   private static StorageSettings storageSettings(NodeConfig config) {

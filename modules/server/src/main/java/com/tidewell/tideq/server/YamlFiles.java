@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -50,9 +49,7 @@ public final class YamlFiles {
 
   /** Only the owner may read the new file, since settings hold secrets. */
   public static void create(Path file, Object value) throws IOException {
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.write(file, MAPPER.writeValueAsBytes(value), java.nio.file.StandardOpenOption.SYNC);
+    PrivateFiles.create(file, MAPPER.writeValueAsString(value));
   }
 
   private static String place(JacksonException e) {

@@ -7,12 +7,11 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 
 /**
- * The first frame in each direction of a link.
+ * How each end of a link introduces itself.
  *
- * @param cluster tells clusters apart, so that a reused address cannot mix their data
  * @param lane the index of the loop that dialled
  */
-record Hello(long cluster, int from, int to, int lane, Bytes greeting) implements Encodable {
+record Hello(int from, int to, int lane, Bytes greeting) implements Encodable {
   static final int MAX_BYTES = 64 << 10;
 
   /** The range of peer protocols that this build speaks. Two nodes need one in common. */
@@ -28,13 +27,12 @@ record Hello(long cluster, int from, int to, int lane, Bytes greeting) implement
           "the peer speaks protocols %d to %d, and this node %d to %d"
               .formatted(oldest, newest, OLDEST_PROTOCOL, NEWEST_PROTOCOL));
     }
-    return new Hello(
-        in.fixed64(), in.smallNumber(), in.smallNumber(), in.smallNumber(), in.bytes());
+    return new Hello(in.smallNumber(), in.smallNumber(), in.smallNumber(), in.bytes());
   }
 
   @Override
   public void encode(Encoder out) {
     out.number(OLDEST_PROTOCOL).number(NEWEST_PROTOCOL);
-    out.fixed64(cluster).number(from).number(to).number(lane).bytes(greeting);
+    out.number(from).number(to).number(lane).bytes(greeting);
   }
 }

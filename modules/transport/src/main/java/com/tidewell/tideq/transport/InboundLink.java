@@ -14,7 +14,7 @@ final class InboundLink extends LinkHandler {
   private boolean greeted;
 
   InboundLink(Mesh mesh, NettyLoop loop) {
-    super(mesh);
+    super(mesh, LinkSecurity.End.LISTENER);
     this.mesh = mesh;
     this.loop = loop;
   }
@@ -55,8 +55,6 @@ final class InboundLink extends LinkHandler {
 
   private void answer(Channel channel, Hello hello) {
     greeted = true;
-    var _ =
-        channel.writeAndFlush(
-            Frames.frame(channel, mesh.hello(hello.from(), hello.lane()).toBytes()));
+    sayHello(channel, hello.from(), hello.lane());
   }
 }

@@ -1,42 +1,71 @@
 package com.tidewell.tideq.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.transport.LinkSecurity.End;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** What both ends of a link do with their input: a {@link Hello}, and then any further frames. */
+/**
+ * What both ends of a link do. Each sends a random challenge, and answers the other's with a signed
+ * {@link Hello}, the dialler first. Batches follow, and an empty frame if the link closes for want
+ * of use.
+ */
 abstract class LinkHandler extends ChannelInboundHandlerAdapter {
-  static final long HELLO_TIMEOUT_MILLIS = 3_000;
-
-  private static final Logger LOG = LoggerFactory.getLogger(LinkHandler.class);
+  private static final long HELLO_TIMEOUT_MILLIS = 3_000;
 
   private final Mesh mesh;
+  private final End end;
   private final Frames frames = new Frames();
+  private final Bytes ownChallenge = LinkSecurity.newChallenge();
+  private @Nullable Bytes peersChallenge;
   private @Nullable Hello hello;
 
-  LinkHandler(Mesh mesh) {
+  /** TLS may keep a closed channel open a little longer. */
+  private boolean refused;
+
+  private boolean parted;
+
+  LinkHandler(Mesh mesh, End end) {
     this.mesh = mesh;
+    this.end = end;
   }
+
+  void onChallenge(Channel channel) {}
 
   abstract void onHello(Channel channel, Hello hello);
 
   abstract void onFrame(Hello hello, Bytes frame);
 
-  @Override
-  public final void handlerAdded(ChannelHandlerContext context) {
+  /** Begins the exchange on a connected channel. */
+  final void challenge(Channel channel) {
+    var _ = channel.writeAndFlush(Frames.frame(channel, ownChallenge));
     Runnable giveUp =
         () -> {
-          if (hello == null) close(context.channel());
+          if (hello == null) close(channel);
         };
-    var _ = context.executor().schedule(giveUp, HELLO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    var _ = channel.eventLoop().schedule(giveUp, HELLO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  final void sayHello(Channel channel, int peer, int lane) {
+    var signed = mesh.security().sign(end, requireNonNull(peersChallenge), mesh.hello(peer, lane));
+    var _ = channel.writeAndFlush(Frames.frame(channel, signed));
+  }
+
+  /** Closes the link so that neither end takes the other for dead. */
+  final void part(Channel channel) {
+    parted = true;
+    channel
+        .writeAndFlush(Frames.frame(channel, Bytes.EMPTY))
+        .addListener(ChannelFutureListener.CLOSE);
   }
 
   @Override
@@ -44,15 +73,10 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     var input = (ByteBuf) message;
     try {
       Bytes frame;
-      while (context.channel().isOpen()
-          && (frame = frames.next(input, hello == null ? Hello.MAX_BYTES : Batch.MAX_BYTES))
-              != null) {
-        if (hello != null) {
-          onFrame(hello, frame);
-        } else {
-          hello = mesh.checked(Hello.decode(new Decoder(frame)));
-          onHello(context.channel(), hello);
-        }
+      while (!refused
+          && context.channel().isOpen()
+          && (frame = frames.next(input, maxFrameBytes())) != null) {
+        take(context.channel(), frame);
       }
     } finally {
       input.release();
@@ -61,18 +85,39 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void channelInactive(ChannelHandlerContext context) {
-    if (hello != null) mesh.switchboard().linkLost(hello.from());
+    if (hello != null && !parted) mesh.switchboard().linkLost(hello.from());
   }
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
-      LOG.warn("closing the link with {}: {}", context.channel().remoteAddress(), cause.toString());
-    }
+    if (!refused && !(cause instanceof IOException))
+      mesh.complain(context.channel().remoteAddress(), cause.toString());
+    refused = true;
     close(context.channel());
   }
 
   static void close(Channel channel) {
     var _ = channel.close();
+  }
+
+  private int maxFrameBytes() {
+    if (peersChallenge == null) return LinkSecurity.CHALLENGE_BYTES;
+    return hello == null ? Hello.MAX_BYTES : Batch.MAX_BYTES;
+  }
+
+  private void take(Channel channel, Bytes frame) {
+    if (peersChallenge == null) {
+      if (frame.length() != LinkSecurity.CHALLENGE_BYTES)
+        throw new MalformedException("a short challenge");
+      peersChallenge = frame;
+      onChallenge(channel);
+    } else if (hello == null) {
+      hello = mesh.checked(mesh.security().verify(channel, end.other(), ownChallenge, frame));
+      onHello(channel, hello);
+    } else if (frame.length() == 0) {
+      parted = true;
+    } else {
+      onFrame(hello, frame);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.MalformedException;
@@ -10,8 +11,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's links to and from the others. */
 public final class Mesh {
@@ -21,7 +25,12 @@ public final class Mesh {
     @Nullable InetSocketAddress addressOf(int node);
   }
 
-  private final long cluster;
+  private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
+  private static final long IDLE_MILLIS = 60_000;
+
+  private final LinkSecurity security;
+  private final long idleMillis;
+  private final RateLimiter complaints = RateLimiter.create(1);
   private final int self;
   private final List<NettyLoop> loops;
   private final Greeter greeter;
@@ -29,8 +38,23 @@ public final class Mesh {
   private final Switchboard switchboard = new Switchboard();
 
   public Mesh(
-      long cluster, int self, List<NettyLoop> loops, Greeter greeter, AddressBook addresses) {
-    this.cluster = cluster;
+      LinkSecurity security,
+      int self,
+      List<NettyLoop> loops,
+      Greeter greeter,
+      AddressBook addresses) {
+    this(security, self, loops, greeter, addresses, IDLE_MILLIS);
+  }
+
+  Mesh(
+      LinkSecurity security,
+      int self,
+      List<NettyLoop> loops,
+      Greeter greeter,
+      AddressBook addresses,
+      long idleMillis) {
+    this.security = security;
+    this.idleMillis = idleMillis;
     this.self = self;
     this.loops = loops;
     this.greeter = greeter;
@@ -44,18 +68,37 @@ public final class Mesh {
 
   /** Starts to accept links, and returns the listening channel. */
   public Channel listen(InetSocketAddress address) throws IOException {
-    return Acceptor.listen(
-        address,
-        loops,
-        (channel, index) -> channel.pipeline().addLast(new InboundLink(this, loop(index))));
+    return Acceptor.listen(address, loops, this::accept);
+  }
+
+  private void accept(Channel channel, int loopIndex) {
+    var peer = channel.remoteAddress();
+    if (peer == null || !mayLink(peer)) {
+      LinkHandler.close(channel);
+      return;
+    }
+    var link = new InboundLink(this, loop(loopIndex));
+    channel.pipeline().addLast(link);
+    security.protect(channel, LinkSecurity.End.LISTENER, peer);
+    link.challenge(channel);
+  }
+
+  private boolean mayLink(SocketAddress peer) {
+    if (security.allows(peer)) return true;
+    complain(peer, "this node's peerListen is on loopback, and so are all its links");
+    return false;
+  }
+
+  /** A refused peer dials again at once, so most complaints are dropped. */
+  void complain(@Nullable SocketAddress peer, String reason) {
+    if (complaints.tryAcquire()) LOG.warn("No link with {}: {}", peer, reason);
   }
 
   Hello hello(int peer, int lane) {
-    return new Hello(cluster, self, peer, lane, greeter.greeting(peer));
+    return new Hello(self, peer, lane, greeter.greeting(peer));
   }
 
   Hello checked(Hello hello) {
-    if (hello.cluster() != cluster) throw new MalformedException("it belongs to another cluster");
     if (hello.to() != self)
       throw new MalformedException("it takes this node for node " + hello.to());
     return hello;
@@ -66,7 +109,17 @@ public final class Mesh {
   }
 
   @Nullable InetSocketAddress address(int node) {
-    return addresses.addressOf(node);
+    var address = addresses.addressOf(node);
+    return address != null && mayLink(address) ? address : null;
+  }
+
+  LinkSecurity security() {
+    return security;
+  }
+
+  /** How long a link may go unused before it is closed. */
+  long idleMillis() {
+    return idleMillis;
   }
 
   Greeter greeter() {

@@ -7,10 +7,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ConnectTimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** The sending end of a link. It dials when it has something to send, and drops what it cannot. */
+/**
+ * The sending end of a link. It dials when it has something to send, drops what it cannot send, and
+ * hangs up when it has long had nothing.
+ */
 final class OutboundLink {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final long REDIAL_MILLIS = 50;
+  private static final int LOOKS_TO_BE_IDLE = 4;
   private static final int CONGESTED_BYTES = 4 << 20;
 
   /** Past this much unsent, batches are lost, as they may be on any network. */
@@ -20,11 +24,12 @@ final class OutboundLink {
   private final NettyLoop loop;
   private final int lane;
   private final int peer;
-  private final Batch batch = new Batch();
   private final Runnable flushTask = this::flushAtEndOfTurn;
+  private Batch batch = new Batch();
   private @Nullable Channel channel;
   private boolean greeted;
   private boolean flushDue;
+  private boolean usedLately;
   private long redialAtMillis;
 
   OutboundLink(Mesh mesh, int lane, int peer) {
@@ -64,6 +69,7 @@ final class OutboundLink {
 
   private void flush() {
     if (channel == null || !greeted || batch.sizeBytes() == 0) return;
+    usedLately = true;
     var _ =
         channel.writeAndFlush(
             Frames.frame(channel, batch.finish(mesh.greeter().stamp())), channel.voidPromise());
@@ -77,34 +83,42 @@ final class OutboundLink {
     var dialled = Sockets.newLink();
     channel = dialled;
     dialled.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-    dialled.pipeline().addLast(new Answers());
+    var answers = new Answers();
+    dialled.pipeline().addLast(answers);
+    mesh.security().protect(dialled, LinkSecurity.End.DIALLER, address);
     loop.adopt(
         dialled,
         () -> {
-          dialled.closeFuture().addListener(_ -> closed());
-          dialled.connect(address).addListener(done -> connected(dialled, done.cause()));
+          dialled.closeFuture().addListener(_ -> forget(dialled));
+          dialled.connect(address).addListener(done -> connected(dialled, answers, done.cause()));
         });
   }
 
-  private void connected(Channel dialled, @Nullable Throwable failure) {
+  private void connected(Channel dialled, Answers answers, @Nullable Throwable failure) {
     if (failure == null) {
-      var _ = dialled.writeAndFlush(Frames.frame(dialled, mesh.hello(peer, lane).toBytes()));
+      answers.challenge(dialled);
       return;
     }
     LinkHandler.close(dialled);
     if (!(failure instanceof ConnectTimeoutException)) mesh.switchboard().linkLost(peer);
   }
 
-  private void closed() {
+  private void forget(Channel ended) {
+    if (!ended.equals(channel)) return;
     channel = null;
     greeted = false;
-    var _ = batch.finish(0);
+    batch = new Batch();
   }
 
   /** The peer sends nothing on this connection but its hello. */
   private final class Answers extends LinkHandler {
     Answers() {
-      super(mesh);
+      super(mesh, LinkSecurity.End.DIALLER);
+    }
+
+    @Override
+    void onChallenge(Channel answered) {
+      sayHello(answered, peer, lane);
     }
 
     @Override
@@ -116,6 +130,7 @@ final class OutboundLink {
             if (!answered.equals(channel)) return;
             greeted = true;
             flush();
+            watchForIdleness(answered, 0);
           };
       loop.guard(() -> mesh.greeter().greeted(peer, hello.greeting(), () -> loop.execute(open)));
     }
@@ -123,6 +138,23 @@ final class OutboundLink {
     @Override
     void onFrame(Hello hello, Bytes frame) {
       throw new MalformedException("messages on a link that only sends");
+    }
+
+    /** Looks now and then, which spares each send a reading of the clock. */
+    private void watchForIdleness(Channel open, int idleLooks) {
+      if (idleLooks == LOOKS_TO_BE_IDLE) {
+        forget(open);
+        part(open);
+        return;
+      }
+      usedLately = false;
+      loop.schedule(
+          mesh.idleMillis() / LOOKS_TO_BE_IDLE,
+          () -> {
+            if (!open.equals(channel)) return;
+            boolean busy = usedLately || batch.sizeBytes() > 0 || unsentBytes() > 0;
+            watchForIdleness(open, busy ? 0 : idleLooks + 1);
+          });
     }
   }
 }

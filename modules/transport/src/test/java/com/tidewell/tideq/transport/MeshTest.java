@@ -41,7 +41,13 @@ class MeshTest {
 
     TestNode(long cluster, int id) throws IOException {
       running.addAll(loops);
-      var mesh = new Mesh(cluster, id, loops, this, addresses::get);
+      var mesh =
+          new Mesh(
+              LinkSecurity.loopbackOnly(Bytes.utf8("cluster " + cluster)),
+              id,
+              loops,
+              this,
+              addresses::get);
       peers = mesh.peers(1);
       peers.listen(PORT, (_, message) -> received.add(message));
       peers.onLinkLost(lost::add);

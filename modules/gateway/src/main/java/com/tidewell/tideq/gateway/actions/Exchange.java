@@ -102,7 +102,7 @@ public final class Exchange {
     String host = http.headers().get(HttpHeaderNames.HOST, "");
     if (!HOST.matcher(host).matches())
       throw SqsError.INVALID_ADDRESS.because("The Host header is not valid.");
-    return "http://" + host;
+    return (http.isEncrypted() ? "https://" : "http://") + host;
   }
 
   /** Starts nothing for a client that has gone: it may have retried long ago. */

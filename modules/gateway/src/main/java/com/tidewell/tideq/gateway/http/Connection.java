@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -117,6 +118,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
             channel.alloc(), response, keepAlive, !head.method().equals(HttpMethod.HEAD));
     call = null;
     write(buffer, keepAlive ? Phase.IDLE : Phase.CLOSED);
+  }
+
+  boolean isEncrypted() {
+    return channel.pipeline().get(SslHandler.class) != null;
   }
 
   boolean isOverdue(long nowMillis) {

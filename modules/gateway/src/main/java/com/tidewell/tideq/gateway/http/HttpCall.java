@@ -48,6 +48,11 @@ public final class HttpCall {
     return mark < 0 ? "" : head.uri().substring(mark + 1);
   }
 
+  /** Whether the call came over TLS. */
+  public boolean isEncrypted() {
+    return connection.isEncrypted();
+  }
+
   public HttpHeaders headers() {
     return head.headers();
   }

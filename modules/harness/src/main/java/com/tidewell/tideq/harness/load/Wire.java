@@ -40,13 +40,15 @@ public final class Wire implements AutoCloseable {
 
   private record Pool(URI endpoint, Deque<Connection> idle) {}
 
-  private final Client client =
-      new Client(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
+  private final Client client;
   private final Map<Integer, Pool> pools = new TreeMap<>();
   private final Multiset<String> failures = ConcurrentHashMultiset.create();
   private final List<Integer> nodes;
 
   public Wire(ClusterFile cluster) {
+    client =
+        new Client(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4), cluster.trust());
     for (ClusterFile.Node node : cluster.nodes()) {
       pools.put(node.id(), new Pool(node.endpoint(), new ConcurrentLinkedDeque<>()));
     }

@@ -1,10 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.client.ClusterFile;
-import com.tidewell.tideq.client.Credentials;
-import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.server.NodeConfig;
-import com.tidewell.tideq.server.NodeProcess;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.server.YamlFiles;
 import java.io.IOException;
@@ -12,7 +9,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -48,6 +44,9 @@ final class ClusterOptions {
               + "). Peer ports are 1000 higher.")
   private @Nullable Integer port;
 
+  @Option(names = "--tls", description = "Use TLS on both ports even on loopback, as --hosts does.")
+  private boolean tls;
+
   Path clusterFile() {
     return dir.resolve("cluster.json");
   }
@@ -65,6 +64,7 @@ final class ClusterOptions {
   Hosts hostsFrom(Path file) throws IOException {
     UserException.require(
         nodes == null && port == null, "--hosts takes the place of --nodes and --port");
+    tls = true;
     return YamlFiles.read(file, Hosts.class);
   }
 
@@ -78,39 +78,26 @@ final class ClusterOptions {
             ? shards
             : Objects.requireNonNullElse(
                 hosts.shards(), Math.max(MIN_DEFAULT_SHARDS, SHARDS_PER_NODE * count));
-    var secret = NodeConfig.newSecret();
-    var founders =
-        IntStream.range(0, count).mapToObj(i -> hosts.nodes().get(i).member(i + 1)).toList();
-    var configs =
-        founders.stream()
-            .map(founder -> {
-              var host = hosts.nodes().get(founder.id() - 1);
-              return new NodeConfig(
-                  founder.id(),
-                  secret,
-                  shardCount,
-                  host.listenAddress(host.clientPort()),
-                  host.listenAddress(host.linkPort()),
-                  hosts.publicUrl(),
-                  host.memoryMb(),
-                  host.threads(),
-                  null,
-                  null,
-                  founders);
-            })
-            .toList();
-    for (var config : configs) NodeProcess.create(nodeDir(config.id()), config);
+    var founding = Founding.of(hosts, shardCount, tls);
+    // Every node's settings are checked before anything is written.
+    for (var host : hosts.nodes()) {
+      var _ = founding.config(1, host);
+    }
+    for (int id = 1; id <= count; id++)
+      founding.createNode(nodeDir(id), id, hosts.nodes().get(id - 1));
+    YamlFiles.create(Founding.fileBeside(clusterFile()), founding);
+    var authority = founding.authority().certificate();
+    Files.writeString(dir.resolve("ca.pem"), authority);
 
-    var admin = Gateway.adminKey(configs.getFirst().secretBytes());
     var entries =
-        founders.stream()
+        founding.founders().stream()
             .map(founder ->
                 new ClusterFile.Node(
                     founder.id(),
                     URI.create(founder.endpoint()),
                     nodeDir(founder.id()).toString(),
                     null));
-    var cluster = ClusterFile.of(new Credentials(admin.id(), admin.secret()), entries.toList());
+    var cluster = ClusterFile.of(founding.admin(), entries.toList()).withAuthority(authority);
     cluster.write(clusterFile());
     return cluster;
   }
@@ -121,7 +108,13 @@ final class ClusterOptions {
     var first = cluster.nodes().getFirst();
     requireSame("--nodes", nodes, cluster.nodes().size());
     requireSame("--port", port, first.endpoint().getPort());
-    requireSame("--shards", shards, NodeConfig.read(nodeDir(first.id())).shards());
+    var config = NodeConfig.read(nodeDir(first.id()));
+    requireSame("--shards", shards, config.shards());
+    UserException.require(
+        !tls || config.tlsOnLoopback(),
+        "the cluster in "
+            + dir
+            + " was made without --tls. Leave it out, or choose another --dir.");
     return cluster;
   }
 

@@ -7,13 +7,8 @@ import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -25,8 +20,6 @@ import picocli.CommandLine.Mixin;
     name = "dev",
     description = "Run a cluster on this machine, with a process for each node, until Ctrl-C.")
 final class DevCommand implements Callable<Integer> {
-  private static final Duration START_LIMIT = Duration.ofMinutes(3);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String FIRST_TENANT = "dev";
 
   @Mixin private ClusterOptions options = new ClusterOptions();
@@ -46,9 +39,9 @@ final class DevCommand implements Callable<Integer> {
       started.add(
           new ClusterFile.Node(node.id(), node.endpoint(), dir.toString(), children.start(dir)));
     }
-    awaitReady(cluster.endpoints());
+    Readiness.await(cluster.endpoints(), cluster.trust(), children);
 
-    try (var client = new BlockingClient(cluster.endpoints())) {
+    try (var client = new BlockingClient(cluster)) {
       if (cluster.tenant().isEmpty()) cluster = withFirstTenant(cluster, client);
       children.requireAlive();
       cluster.withNodes(started).write(options.clusterFile());
@@ -60,33 +53,6 @@ final class DevCommand implements Callable<Integer> {
         options.clusterFile());
     Thread.currentThread().join();
     return 0;
-  }
-
-  private void awaitReady(List<URI> endpoints) throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + START_LIMIT.toNanos();
-    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      for (var endpoint : endpoints) {
-        while (!isReady(http, endpoint)) {
-          children.requireAlive();
-          UserException.require(
-              System.nanoTime() < deadlineNanos,
-              endpoint + " is not ready; see the node.log beside each node.yaml");
-          Thread.sleep(POLL_INTERVAL);
-        }
-      }
-    }
-  }
-
-  private static boolean isReady(HttpClient http, URI endpoint) throws InterruptedException {
-    var request =
-        HttpRequest.newBuilder(endpoint.resolve("/health/ready"))
-            .timeout(Duration.ofSeconds(2))
-            .build();
-    try {
-      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   private static ClusterFile withFirstTenant(ClusterFile cluster, BlockingClient client) {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.UserException;
 import java.util.HashSet;
@@ -10,7 +11,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of a hosts file: where a new cluster's nodes are to run. */
-record Hosts(@Nullable Integer shards, @Nullable String publicUrl, List<Host> nodes) {
+record Hosts(
+    @Nullable Integer shards,
+    @Nullable String publicUrl,
+    boolean behindTlsProxy,
+    List<Host> nodes) {
   static final int DEFAULT_PORT = 9324;
   static final int PEER_PORT_OFFSET = 1000;
 
@@ -29,9 +34,13 @@ record Hosts(@Nullable Integer shards, @Nullable String publicUrl, List<Host> no
       @Nullable String zone,
       @Nullable String machine,
       @Nullable Integer memoryMb,
-      @Nullable Integer threads) {
+      @Nullable Integer threads,
+      @Nullable Long maxDiskMb) {
     Host {
       UserException.require(host != null && !host.isBlank(), "each node needs a host");
+      UserException.require(
+          InetAddresses.isInetAddress(host) || host.matches("[A-Za-z0-9][A-Za-z0-9.-]*"),
+          "host must be a name or an IP address, without a port, not '" + host + "'");
     }
 
     int clientPort() {
@@ -44,20 +53,18 @@ record Hosts(@Nullable Integer shards, @Nullable String publicUrl, List<Host> no
 
     /** A loopback node stays private. Any other may be known by an address that it does not own. */
     String listenAddress(int listenPort) {
-      return (host.equals(LOOPBACK) || host.equals("localhost") ? LOOPBACK : "0.0.0.0")
-          + ":"
-          + listenPort;
+      return NodeConfig.isLoopback(host) ? address(listenPort) : "0.0.0.0:" + listenPort;
     }
 
     String address(int atPort) {
       return HostAndPort.fromParts(host, atPort).toString();
     }
 
-    NodeConfig.Member member(int id) {
+    NodeConfig.Member member(int id, boolean https) {
       return new NodeConfig.Member(
           id,
           address(linkPort()),
-          "http://" + address(clientPort()),
+          (https ? "https://" : "http://") + address(clientPort()),
           zone,
           Objects.requireNonNullElse(machine, host));
     }
@@ -83,7 +90,7 @@ record Hosts(@Nullable Integer shards, @Nullable String publicUrl, List<Host> no
   static Hosts onLoopback(int count, int firstPort) {
     var nodes =
         IntStream.range(0, count)
-            .mapToObj(i -> new Host(LOOPBACK, firstPort + i, null, null, null, null, null));
-    return new Hosts(null, null, nodes.toList());
+            .mapToObj(i -> new Host(LOOPBACK, firstPort + i, null, null, null, null, null, null));
+    return new Hosts(null, null, false, nodes.toList());
   }
 }

@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
       DevCommand.class,
       InitCommand.class,
       NodeCommand.class,
+      JoinCommand.class,
       StatusCommand.class,
       TenantCommand.class,
       QueueCommand.class,
@@ -73,6 +74,10 @@ public final class Tideq implements ClusterSource {
     }
   }
 
+  Path clusterFile() {
+    return clusterFile;
+  }
+
   void save(ClusterFile cluster) throws IOException {
     cluster.write(clusterFile);
   }
@@ -83,7 +88,7 @@ public final class Tideq implements ClusterSource {
 
   JsonNode admin(String action, Object request, Duration timeout) {
     var cluster = cluster();
-    try (var client = new BlockingClient(cluster.endpoints(), timeout)) {
+    try (var client = new BlockingClient(cluster.endpoints(), cluster.trust(), timeout)) {
       return client.call(cluster.admin(), Actions.admin(action), request);
     }
   }

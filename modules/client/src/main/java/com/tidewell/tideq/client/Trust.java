@@ -1,0 +1,81 @@
+package com.tidewell.tideq.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/** Whose certificates an https endpoint may show: the system's authorities, and a cluster's own. */
+public final class Trust {
+  private final @Nullable String authority;
+  private @Nullable SslContext context;
+
+  /** Takes the cluster's authority as PEM text, if it has one. */
+  public Trust(@Nullable String authority) {
+    this.authority = authority;
+  }
+
+  /** For other HTTP clients. */
+  public TrustManagerFactory managers() {
+    try {
+      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init((KeyStore) null);
+      if (authority == null) return factory;
+      var trusted = new ArrayList<java.security.cert.Certificate>();
+      Collections.addAll(
+          trusted, ((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers());
+      trusted.addAll(
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(new ByteArrayInputStream(authority.getBytes(UTF_8))));
+      var store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (int i = 0; i < trusted.size(); i++)
+        store.setCertificateEntry("authority " + i, trusted.get(i));
+      factory.init(store);
+      return factory;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException(
+          "caCertificate is not a PEM certificate: " + e.getMessage(), e);
+    }
+  }
+
+  /** For the JDK's own clients. */
+  public SSLContext sslContext() {
+    try {
+      var jdk = SSLContext.getInstance("TLS");
+      jdk.init(null, managers().getTrustManagers(), null);
+      return jdk;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK has no TLS", e);
+    }
+  }
+
+  /** Made at first use, since loading TLS would slow every command that does not need it. */
+  synchronized SslContext nettyContext() {
+    try {
+      if (context == null) {
+        context =
+            SslContextBuilder.forClient()
+                .trustManager(managers())
+                .endpointIdentificationAlgorithm("HTTPS")
+                .build();
+      }
+      return context;
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package com.tidewell.tideq.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.tidewell.tideq.transport.LinkSecurity;
+import com.tidewell.tideq.transport.tls.ClientTls;
+import com.tidewell.tideq.transport.tls.Identity;
+import com.tidewell.tideq.transport.tls.PeerTls;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A node's certificates, and which of its ports use them. */
+public final class NodeTls {
+  private static final long REFRESH_SECONDS = 2;
+
+  private final NodeConfig config;
+  private final @Nullable ClientTls clients;
+  private final @Nullable PeerTls peers;
+
+  NodeTls(NodeConfig config, Path nodeDir) throws IOException {
+    this.config = config;
+    var certificate = certificateFile(nodeDir);
+    var key = keyFile(nodeDir);
+    peers = config.usesPeerTls() ? new PeerTls(authorityFile(nodeDir), certificate, key) : null;
+    if (config.certificateFile() != null) {
+      certificate = nodeDir.resolve(config.certificateFile());
+      key = nodeDir.resolve(requireNonNull(config.keyFile()));
+    }
+    clients = config.usesClientTls() ? new ClientTls(certificate, key) : null;
+  }
+
+  /** Writes the files with which a new node proves who it is, and knows its peers. */
+  public static void create(Path nodeDir, String authority, Identity node) throws IOException {
+    PrivateFiles.create(authorityFile(nodeDir), authority);
+    PrivateFiles.create(certificateFile(nodeDir), node.certificate());
+    PrivateFiles.create(keyFile(nodeDir), node.key());
+  }
+
+  LinkSecurity linkSecurity() {
+    return peers == null
+        ? LinkSecurity.loopbackOnly(config.secretBytes())
+        : LinkSecurity.withTls(config.secretBytes(), peers, config.tlsOnLoopback());
+  }
+
+  void secureClient(Channel channel) {
+    if (clients != null) clients.secure(channel);
+  }
+
+  /** Polls, because file watches miss the symbolic links that renewal tools swap. */
+  void followRenewals() {
+    if (clients == null && peers == null) return;
+    Runnable refresh =
+        () -> {
+          if (clients != null) clients.refresh();
+          if (peers != null) peers.refresh();
+        };
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("certificates").daemon().factory())
+            .scheduleWithFixedDelay(refresh, REFRESH_SECONDS, REFRESH_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private static Path authorityFile(Path nodeDir) {
+    return nodeDir.resolve("tls/ca.pem");
+  }
+
+  private static Path certificateFile(Path nodeDir) {
+    return nodeDir.resolve("tls/node.pem");
+  }
+
+  private static Path keyFile(Path nodeDir) {
+    return nodeDir.resolve("tls/node-key.pem");
+  }
+}

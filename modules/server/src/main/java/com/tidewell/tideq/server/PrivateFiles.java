@@ -1,0 +1,22 @@
+package com.tidewell.tideq.server;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Files that hold secrets. */
+final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Writes a new file that only its owner may read. */
+  static void create(Path file, String text) throws IOException {
+    Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, text, StandardOpenOption.SYNC);
+  }
+}

@@ -1,0 +1,114 @@
+package com.tidewell.tideq.server.cli;
+
+import com.google.common.net.HostAndPort;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.gateway.Gateway;
+import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.NodeProcess;
+import com.tidewell.tideq.server.NodeTls;
+import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.YamlFiles;
+import com.tidewell.tideq.transport.tls.Authority;
+import com.tidewell.tideq.transport.tls.Identity;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of {@code founding.yaml}: all that it takes to make a node of a cluster. It stays
+ * with the operator, so that no node can vouch for another.
+ */
+record Founding(
+    String secret,
+    int shards,
+    @Nullable String publicUrl,
+    boolean tlsOnLoopback,
+    boolean behindTlsProxy,
+    List<NodeConfig.Member> founders,
+    Identity authority) {
+  Founding {
+    UserException.require(
+        authority != null && authority.certificate() != null && authority.key() != null,
+        "authority must be the one that 'tideq init' wrote");
+  }
+
+  static Founding of(Hosts hosts, int shards, boolean tlsOnLoopback) throws IOException {
+    boolean https = tlsOnLoopback && !hosts.behindTlsProxy();
+    var founders =
+        IntStream.range(0, hosts.nodes().size())
+            .mapToObj(i -> hosts.nodes().get(i).member(i + 1, https));
+    return new Founding(
+        NodeConfig.newSecret(),
+        shards,
+        hosts.publicUrl(),
+        tlsOnLoopback,
+        hosts.behindTlsProxy(),
+        founders.toList(),
+        Authority.create().identity());
+  }
+
+  static Path fileBeside(Path clusterFile) {
+    return clusterFile.resolveSibling("founding.yaml");
+  }
+
+  static Founding readBeside(Path clusterFile) throws IOException {
+    var file = fileBeside(clusterFile);
+    UserException.require(
+        Files.exists(file),
+        file
+            + " does not exist. 'tideq init' wrote it beside cluster.json, and new nodes need it.");
+    return YamlFiles.read(file, Founding.class);
+  }
+
+  Credentials admin() {
+    var key = Gateway.adminKey(Bytes.wrap(Base64.getDecoder().decode(secret)));
+    return new Credentials(key.id(), key.secret());
+  }
+
+  NodeConfig config(int id, Hosts.Host host) {
+    var first = HostAndPort.fromString(founders.getFirst().peer()).getHost();
+    UserException.require(
+        NodeConfig.isLoopback(first) == NodeConfig.isLoopback(host.host()),
+        "%s and %s cannot reach each other. Put all nodes on loopback, or none."
+            .formatted(first, host.host()));
+    return new NodeConfig(
+        id,
+        secret,
+        shards,
+        host.listenAddress(host.clientPort()),
+        host.listenAddress(host.linkPort()),
+        publicUrl,
+        tlsOnLoopback,
+        behindTlsProxy,
+        /* certificateFile= */ null,
+        /* keyFile= */ null,
+        host.memoryMb(),
+        host.threads(),
+        host.maxDiskMb(),
+        /* replaceAfterSeconds= */ null,
+        founders);
+  }
+
+  /** Makes a node's directory: its settings, its certificate and an empty store. */
+  void createNode(Path nodeDir, int id, Hosts.Host host) throws IOException {
+    var names = new ArrayList<>(List.of(host.host(), "localhost", "127.0.0.1"));
+    if (publicUrl != null)
+      names.add(HostAndPort.fromString(URI.create(publicUrl).getHost()).getHost());
+    var identity = new Authority(authority).issue(id, names);
+    NodeProcess.create(nodeDir, config(id, host));
+    NodeTls.create(nodeDir, authority.certificate(), identity);
+  }
+
+  /** Leaves the secrets out. */
+  @Override
+  public String toString() {
+    return "founders " + founders;
+  }
+}

@@ -1,0 +1,141 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.UserException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    name = "join",
+    description = "Add a node to a running cluster. Replicas move to it once it runs.")
+final class JoinCommand extends Subcommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "HOST",
+      description = "The name or address at which nodes and clients reach it.")
+  private String address = "";
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "NODE_DIR",
+      description = "The directory to write.")
+  private Path dir = Path.of("");
+
+  @Option(names = "--port", description = "Its client port (default: " + Hosts.DEFAULT_PORT + ").")
+  private @Nullable Integer port;
+
+  @Option(
+      names = "--peer-port",
+      paramLabel = "PORT",
+      description = "Default: 1000 above the client port.")
+  private @Nullable Integer peerPort;
+
+  @Option(names = "--zone", paramLabel = "NAME", description = "Its zone, if nodes have zones.")
+  private @Nullable String zone;
+
+  @Option(names = "--machine", paramLabel = "NAME", description = "Default: the host.")
+  private @Nullable String machine;
+
+  @Option(names = "--memory-mb", paramLabel = "N", description = "The memory that it may use.")
+  private @Nullable Integer memoryMb;
+
+  @Option(
+      names = "--replaces",
+      paramLabel = "ID",
+      description = "Also drain this node, alive or dead.")
+  private @Nullable Integer replaces;
+
+  @Option(
+      names = "--start",
+      description = "Start it on this machine, in the background, and wait until it is ready.")
+  private boolean start;
+
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var cluster = tideq().cluster();
+    var founding = Founding.readBeside(tideq().clusterFile());
+    var host = new Hosts.Host(address, port, peerPort, zone, machine, memoryMb, null, null);
+    requireAdmissible(cluster, founding, host);
+
+    var added = admit(founding, host);
+    int id = added.path("id").asInt();
+    founding.createNode(dir, id, host);
+    var node =
+        new ClusterFile.Node(
+            id,
+            URI.create(added.path("endpoint").asString()),
+            dir.toAbsolutePath().normalize().toString(),
+            null);
+    record(cluster, node);
+    if (start) {
+      var children = new NodeChildren();
+      record(cluster, node.withPid(children.start(dir.toAbsolutePath())));
+      Readiness.await(List.of(node.endpoint()), cluster.trust(), children);
+    }
+    if (replaces != null) tideq().admin("DrainNode", Map.of("id", replaces));
+    output.print(added, _ -> whatNext(id));
+    return 0;
+  }
+
+  /** Finds what can be found before the cluster is told, since an ID is never taken back. */
+  private void requireAdmissible(ClusterFile cluster, Founding founding, Hosts.Host host)
+      throws IOException {
+    UserException.require(!Files.exists(NodeConfig.file(dir)), dir + " already holds a node");
+    UserException.require(
+        replaces == null || cluster.nodes().stream().anyMatch(node -> node.id() == replaces),
+        "--replaces: the cluster file has no node " + replaces);
+    UserException.require(
+        founding.admin().secretKey().equals(cluster.admin().secretKey()),
+        "founding.yaml and the cluster file belong to different clusters");
+    var _ = founding.config(1, host);
+    Files.createDirectories(dir);
+  }
+
+  private JsonNode admit(Founding founding, Hosts.Host host) {
+    var wanted = host.member(1, founding.config(1, host).usesClientTls()).toFounder();
+    return tideq()
+        .admin(
+            "AddNode",
+            Map.of(
+                "peer",
+                wanted.peer(),
+                "endpoint",
+                wanted.endpoint(),
+                "zone",
+                wanted.zone(),
+                "machine",
+                wanted.machine()));
+  }
+
+  private void record(ClusterFile cluster, ClusterFile.Node node) throws IOException {
+    tideq()
+        .save(cluster.withNodes(Stream.concat(cluster.nodes().stream(), Stream.of(node)).toList()));
+  }
+
+  private String whatNext(int id) {
+    var joined =
+        start
+            ? "Node %d has joined, and logs to %s.".formatted(id, dir.resolve("node.log"))
+            : "Added node %d. Put %s on %s, and run there:%n  tideq node --dir %s"
+                .formatted(id, dir, address, dir);
+    return replaces == null
+        ? joined
+        : "%s%nWhen 'tideq nodes list' shows node %d empty, run 'tideq nodes remove %d'."
+            .formatted(joined, replaces, replaces);
+  }
+}
