@@ -9,9 +9,6 @@ public interface Admin {
   /** Stands for the catalog where a shard is asked for. */
   int CATALOG = -1;
 
-  /** Creates a tenant with its first key, which names the account. The caller makes the secrets. */
-  CompletableFuture<AccessKey> createTenant(String name, AccessKey firstKey);
-
   CompletableFuture<Queue> queue(String tenant, String name);
 
   /** Asks every node, and reports those that do not answer as down. */

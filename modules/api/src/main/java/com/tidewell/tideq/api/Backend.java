@@ -3,4 +3,5 @@ package com.tidewell.tideq.api;
 import com.tidewell.tideq.base.Loop;
 
 /** All that the gateway needs of the cluster. Each loop of a node has its own. */
-public record Backend(Loop loop, Queues queues, Directory directory, Admin admin) {}
+public record Backend(
+    Loop loop, Queues queues, Directory directory, Tenants tenants, Admin admin) {}

@@ -6,12 +6,10 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog's keys and queues, from one loop. Futures complete on that loop, and fail with {@link
+ * The catalog's queues, from one loop. Futures complete on that loop, and fail with {@link
  * RefusedException}. A change holds on every node once its future has completed.
  */
 public interface Directory {
-  /** Answers from this node's copy if it can. Only a quorum can say NO_SUCH_KEY. */
-  CompletableFuture<AccessKey> key(String id);
 
   /**
    * Answers from this node's copy if it can, so the route may be stale until a shard has accepted a

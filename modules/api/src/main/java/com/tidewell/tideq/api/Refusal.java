@@ -12,5 +12,6 @@ public enum Refusal {
   DISK_FULL,
   OVERLOADED,
   /** No majority answered in time. The call may or may not have taken effect. */
-  UNAVAILABLE
+  UNAVAILABLE,
+  TOO_MANY_QUEUES
 }

@@ -30,7 +30,8 @@ public sealed interface Reply extends Encodable {
     PAST_LIMIT
   }
 
-  record Counts(long visible, long inFlight, long delayed, long oldestAgeMillis) implements Reply {}
+  record Counts(long visible, long inFlight, long delayed, long oldestAgeMillis, long storedBytes)
+      implements Reply {}
 
   /**
    * A page of a listing.

@@ -31,7 +31,7 @@ final class ReplyCodec {
       case Reply.Verdicts all -> out.choice(Kind.VERDICTS).list(all.verdicts(), Encoder::choice);
       case Reply.Counts counts -> {
         out.choice(Kind.COUNTS).number(counts.visible()).number(counts.inFlight());
-        out.number(counts.delayed()).number(counts.oldestAgeMillis());
+        out.number(counts.delayed()).number(counts.oldestAgeMillis()).number(counts.storedBytes());
       }
       case Reply.Listing page ->
           out.choice(Kind.LISTING)
@@ -50,7 +50,8 @@ final class ReplyCodec {
       case SENT -> new Reply.Sent(in.list(Decoder::number));
       case MESSAGES -> new Reply.Messages(in.list(Message::decode));
       case VERDICTS -> new Reply.Verdicts(in.list(each -> each.choice(VERDICTS)));
-      case COUNTS -> new Reply.Counts(in.number(), in.number(), in.number(), in.number());
+      case COUNTS ->
+          new Reply.Counts(in.number(), in.number(), in.number(), in.number(), in.number());
       case LISTING -> new Reply.Listing(in.list(ReplyCodec::listed), in.number());
       case REDRIVES -> new Reply.Redrives(in.list(Redrive::decode));
       case ADMITTED -> new Reply.Admitted(in.smallNumber());

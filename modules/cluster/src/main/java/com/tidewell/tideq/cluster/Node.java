@@ -7,6 +7,7 @@ import com.tidewell.tideq.cluster.control.LaneAdmin;
 import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.directory.TenantIndex;
 import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.hosting.LaneHost;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
@@ -49,6 +50,7 @@ public final class Node {
             spec.founders().stream().map(Founder::asMember).toList(),
             spec.shards());
     var index = QueueIndex.of(catalog);
+    var tenantIndex = new TenantIndex(catalog.tables());
     var posts =
         Post.connect(
             lanes.stream().map(Lane::loop).toList(), lanes.stream().map(Lane::peers).toList());
@@ -61,7 +63,7 @@ public final class Node {
       var router = new Router(post, catalog.topology(), heldBytes);
       post.loop().execute(router::start);
       hosts.add(new LaneHost(post, router, raft, catalog, index, cacheBytes));
-      directories.add(new LaneDirectory(post.loop(), catalog, index, router));
+      directories.add(new LaneDirectory(post.loop(), catalog, index, tenantIndex, router));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
     var control = new Control(home.loop(), home.peers(), catalog, hosting, spec.cpuMillis());
@@ -78,7 +80,12 @@ public final class Node {
     for (var directory : directories) {
       var loop = lanes.get(backends.size()).loop();
       backends.add(
-          new Backend(loop, directory.queues(), directory, new LaneAdmin(loop, catalog, control)));
+          new Backend(
+              loop,
+              directory.queues(),
+              directory,
+              directory.tenants(),
+              new LaneAdmin(loop, catalog, control)));
     }
     return new Node(catalog, hosting, backends);
   }

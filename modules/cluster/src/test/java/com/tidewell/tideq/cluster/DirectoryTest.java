@@ -6,7 +6,6 @@ import static com.tidewell.tideq.cluster.TestCluster.settings;
 import static com.tidewell.tideq.cluster.TestCluster.shardOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import java.util.ArrayList;
@@ -19,26 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class DirectoryTest {
-  @Test
-  void tenantIsKnownOnEveryNodeAndItsNameAndAccountAreTaken() {
-    var cluster = new TestCluster(1, 5, 5);
-    var key = new AccessKey("AK1", "secret", ACCOUNT);
-    cluster.on(4, node -> node.admin().createTenant("acme", key));
-
-    for (int id : cluster.running())
-      assertThat(cluster.<AccessKey>on(id, node -> node.directory().key("AK1"))).isEqualTo(key);
-    assertThat(cluster.refusal(5, node -> node.directory().key("AK2")))
-        .isEqualTo(Refusal.NO_SUCH_KEY);
-    assertThat(
-            cluster.refusal(
-                2, node -> node.admin().createTenant("acme", new AccessKey("AK2", "s", 8))))
-        .isEqualTo(Refusal.TENANT_EXISTS);
-    assertThat(
-            cluster.refusal(
-                2, node -> node.admin().createTenant("other", new AccessKey("AK2", "s", ACCOUNT))))
-        .isEqualTo(Refusal.TENANT_EXISTS);
-  }
-
   @Test
   void racingCreationsOfOneNameGiveOneQueue() {
     var cluster = new TestCluster(2, 5, 5);

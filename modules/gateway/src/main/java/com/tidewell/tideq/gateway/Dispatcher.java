@@ -1,8 +1,5 @@
 package com.tidewell.tideq.gateway;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
@@ -11,19 +8,22 @@ import com.tidewell.tideq.gateway.actions.Actions;
 import com.tidewell.tideq.gateway.actions.Context;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Refusals;
-import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.auth.SignatureChecker;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.HttpService;
 import com.tidewell.tideq.gateway.http.Response;
+import com.tidewell.tideq.gateway.tenancy.Applicant;
+import com.tidewell.tideq.gateway.tenancy.Callers;
+import com.tidewell.tideq.gateway.tenancy.Gate;
+import com.tidewell.tideq.gateway.tenancy.Pass;
+import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,17 +31,20 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher implements HttpService {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final long LOG_GAP_MILLIS = 1_000;
+  private static final int FORM_PEEK_BYTES = 64;
 
   private final Backend backend;
   private final Context context;
-  private final AccessKey adminKey;
+  private final Callers callers;
+  private final Gate gate;
   private final SignatureChecker signatures = new SignatureChecker();
   private long quietUntilMillis = Long.MIN_VALUE;
 
-  Dispatcher(GatewaySettings settings, Backend backend) {
+  Dispatcher(GatewaySettings settings, Backend backend, Usage usage) {
     this.backend = backend;
     context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
-    adminKey = Credentials.admin(settings.clusterSecret());
+    callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
+    gate = new Gate(backend.loop(), callers, usage);
   }
 
   @Override
@@ -79,8 +82,15 @@ final class Dispatcher implements HttpService {
   private void serveSigned(HttpCall call, Protocol protocol) {
     try {
       var signature = signatures.read(call, backend.loop().wallMillis());
-      key(signature.keyId())
-          .thenCompose(key -> run(call, protocol, signature, key))
+      var signed = new Signed(call, protocol, signature);
+      var caller = callers.known(signature.keyId());
+      if (caller != null) {
+        gate.arrive(caller, signed);
+        return;
+      }
+      callers
+          .find(signature.keyId())
+          .thenAccept(found -> gate.arrive(found, signed))
           .whenComplete((_, failure) -> {
             if (failure != null) fail(call, protocol, failure);
           });
@@ -89,19 +99,73 @@ final class Dispatcher implements HttpService {
     }
   }
 
-  private CompletableFuture<AccessKey> key(String id) {
-    return id.equals(adminKey.id()) ? completedFuture(adminKey) : backend.directory().key(id);
-  }
+  /** A request with a signature that has yet to be checked. */
+  private final class Signed implements Applicant {
+    private final HttpCall call;
+    private final Protocol protocol;
+    private final Signature signature;
 
-  private CompletableFuture<Void> run(
-      HttpCall call, Protocol protocol, Signature signature, AccessKey key) {
-    signatures.verify(call, signature, key.secret());
-    var request = protocol.parse(call);
-    var action = Actions.find(request, key.id().equals(adminKey.id()));
-    return action
-        .run(new Exchange(context, call, request, key.account(), signature))
-        .thenAccept(
-            result -> call.respond(protocol.success(request.action(), result, requestId())));
+    Signed(HttpCall call, Protocol protocol, Signature signature) {
+      this.call = call;
+      this.protocol = protocol;
+      this.signature = signature;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+    public void admit(Pass pass) {
+      try {
+        signatures.verify(call, signature, pass.caller().secret());
+        pass.begin();
+        var request = protocol.parse(call);
+        Actions.find(request, pass.caller().isAdmin())
+            .run(new Exchange(context, call, request, pass, signature))
+            .thenAccept(result -> {
+              pass.end(true);
+              call.respond(protocol.success(request.action(), result, requestId()));
+            })
+            .whenComplete((_, failure) -> {
+              if (failure != null) end(pass, failure);
+            });
+      } catch (RuntimeException | Error e) {
+        end(pass, e);
+      }
+    }
+
+    @Override
+    public int bodyBytes() {
+      return call.body().length();
+    }
+
+    @Override
+    public boolean looksLikeSend() {
+      if (protocol == Protocol.JSON)
+        return call.headers().get(Protocol.TARGET, "").startsWith("AmazonSQS.Send");
+      return call.body()
+          .slice(0, Math.min(bodyBytes(), FORM_PEEK_BYTES))
+          .asUtf8()
+          .contains("Action=Send");
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return call.isAbandoned();
+    }
+
+    @Override
+    public void discardBody() {
+      call.discardBody();
+    }
+
+    @Override
+    public void refuse(SqsException reason) {
+      fail(call, protocol, reason);
+    }
+
+    private void end(Pass pass, Throwable failure) {
+      pass.end(false);
+      fail(call, protocol, failure);
+    }
   }
 
   private void fail(HttpCall call, Protocol protocol, Throwable failure) {

@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.http.Connections;
 import com.tidewell.tideq.gateway.http.MemoryBudget;
+import com.tidewell.tideq.gateway.tenancy.Usage;
 import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,11 +17,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Gateway {
   private final GatewaySettings settings;
   private final MemoryBudget budget;
+  private final Usage usage;
   private final Map<Loop, Connections> loops = new ConcurrentHashMap<>();
 
   public Gateway(GatewaySettings settings) {
     this.settings = settings;
     budget = new MemoryBudget(settings.maxHeldBytes());
+    // The budget counts a body twice, so calls that wait can take half of it.
+    usage = new Usage(settings.maxHeldBytes() / 4);
   }
 
   /** Starts watching a loop for pauses, so that one before its first connection is noticed too. */
@@ -41,6 +45,7 @@ public final class Gateway {
   @CanIgnoreReturnValue
   private Connections connectionsOf(Backend backend) {
     return loops.computeIfAbsent(
-        backend.loop(), loop -> new Connections(loop, budget, new Dispatcher(settings, backend)));
+        backend.loop(),
+        loop -> new Connections(loop, budget, new Dispatcher(settings, backend, usage)));
   }
 }

@@ -29,8 +29,6 @@ final class FakeCatalog implements Directory, Admin {
   static final AccessKey TENANT = new AccessKey("TENANTKEY", "tenant-secret", 111122223333L);
   static final AccessKey STRANGER = new AccessKey("STRANGERKEY", "stranger-secret", 444455556666L);
 
-  private final Map<String, AccessKey> keys =
-      new HashMap<>(Map.of(TENANT.id(), TENANT, STRANGER.id(), STRANGER));
   private final Map<QueueName, Queue> current = new HashMap<>();
   private final Map<QueueName, Queue> staleCopy = new HashMap<>();
   private long lastSubject;
@@ -47,11 +45,6 @@ final class FakeCatalog implements Directory, Admin {
     boolean isCurrent = route.equals(current.get(QueueName.of(route)));
     if (!isCurrent) staleCopy.clear();
     return isCurrent;
-  }
-
-  @Override
-  public CompletableFuture<AccessKey> key(String id) {
-    return found(keys.get(id), Refusal.NO_SUCH_KEY);
   }
 
   @Override
@@ -112,12 +105,6 @@ final class FakeCatalog implements Directory, Admin {
             .sorted(Comparator.comparing(Queue::name))
             .limit(max)
             .toList());
-  }
-
-  @Override
-  public CompletableFuture<AccessKey> createTenant(String name, AccessKey firstKey) {
-    keys.put(firstKey.id(), firstKey);
-    return completedFuture(firstKey);
   }
 
   @Override

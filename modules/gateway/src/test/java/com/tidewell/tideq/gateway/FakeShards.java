@@ -86,7 +86,7 @@ final class FakeShards implements Queues {
       case Call.ChangeVisibility change ->
           new Reply.Verdicts(Collections.nCopies(change.changes().size(), Reply.Verdict.OK));
       case Call.FindDeadLetter _ -> new Reply.Messages(List.of());
-      case Call.Count _ -> new Reply.Counts(messages.size(), 0, 0, 0);
+      case Call.Count _ -> new Reply.Counts(messages.size(), 0, 0, 0, 0);
       case Call.StartRedrive _, Call.CancelRedrive _, Call.ListRedrives _ ->
           new Reply.Redrives(List.of());
       default -> new Reply.Done();

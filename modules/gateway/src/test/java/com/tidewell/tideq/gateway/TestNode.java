@@ -27,9 +27,10 @@ final class TestNode {
 
   final ManualLoop loop = new ManualLoop();
   final FakeCatalog catalog = new FakeCatalog();
+  final FakeTenants tenants = new FakeTenants();
   final FakeShards shards = new FakeShards(catalog);
 
-  private final Backend backend = new Backend(loop, shards, catalog, catalog);
+  private final Backend backend = new Backend(loop, shards, catalog, tenants, catalog);
   private final Gateway gateway;
 
   TestNode() {

@@ -42,7 +42,8 @@ final class Inspection {
                   view.visible().count(view.lastSequence()),
                   view.inFlight().count(),
                   view.delayedCount(),
-                  ageMillis));
+                  ageMillis,
+                  stores.stream().heldBytes(view.subject())));
         });
   }
 

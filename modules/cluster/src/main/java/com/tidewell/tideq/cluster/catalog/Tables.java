@@ -1,12 +1,14 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.catalog.Table.Codec;
 import com.tidewell.tideq.cluster.placement.Placement;
 import java.util.List;
+import java.util.NavigableMap;
 
 /**
  * All that the catalog holds. A table's number is the first byte of its keys, and never changes.
@@ -20,11 +22,11 @@ public final class Tables {
   /** Each tenant's account, by the tenant's name. */
   public final Table<String, Long> tenants = new Table<>(1, TEXT, NUMBER);
 
-  /** Each account's tenant, which keeps two tenants from sharing an account. */
-  public final Table<Long, String> accounts = new Table<>(2, NUMBER, TEXT);
+  public final Table<Long, Tenant> accounts =
+      new Table<>(2, NUMBER, new Codec<>(Encoder::value, Tenant::decode));
 
-  public final Table<String, AccessKey> keys =
-      new Table<>(3, TEXT, new Codec<>(Encoder::value, AccessKey::decode));
+  public final Table<String, TenantKey> keys =
+      new Table<>(3, TEXT, new Codec<>(Encoder::value, TenantKey::decode));
 
   public final Table<QueueName, QueueEntry> queues =
       new Table<>(
@@ -50,6 +52,13 @@ public final class Tables {
 
   private final List<Table<?, ?>> all =
       List.of(tenants, accounts, keys, queues, members, placements, losses, salvages);
+
+  /** The account's queues whose names sort after that one. */
+  public NavigableMap<QueueName, QueueEntry> queuesOf(long account, String afterName) {
+    return queues
+        .sorted()
+        .subMap(new QueueName(account, afterName), false, new QueueName(account + 1, ""), false);
+  }
 
   /** An entry of a table that only a newer build knows is skipped. */
   void show(Entry entry) {

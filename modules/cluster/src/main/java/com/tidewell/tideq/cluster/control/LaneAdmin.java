@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.control;
 
-import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Member;
@@ -35,49 +34,6 @@ public final class LaneAdmin implements Admin {
     this.control = control;
     roster = new Roster(catalog);
     repairs = new Repairs(catalog, control);
-  }
-
-  @Override
-  public CompletableFuture<AccessKey> createTenant(String name, AccessKey firstKey) {
-    return Job.start(loop, job -> createTenant(job, name, firstKey));
-  }
-
-  /** Tenants are never renamed, so what even an old copy shows of them is true. */
-  private void createTenant(Job<AccessKey> job, String name, AccessKey key) {
-    long asOf = catalog.revision();
-    var account = tables.tenants.get(name);
-    if (account != null
-        || tables.accounts.get(key.account()) != null
-        || tables.keys.get(key.id()) != null) {
-      // This very key is there if an earlier attempt's answer was lost.
-      catalog.sync(
-          job,
-          () -> {
-            if (key.equals(tables.keys.get(key.id()))
-                && name.equals(tables.accounts.get(key.account()))) {
-              job.succeed(key);
-            } else {
-              job.refuse(Refusal.TENANT_EXISTS);
-            }
-          });
-      return;
-    }
-    var edits =
-        List.of(
-            tables.tenants.put(name, key.account()),
-            tables.accounts.put(key.account(), name),
-            tables.keys.put(key.id(), key));
-    catalog.write(
-        job,
-        asOf,
-        edits,
-        revision -> {
-          if (revision == 0) {
-            createTenant(job, name, key);
-          } else {
-            job.succeed(key);
-          }
-        });
   }
 
   @Override

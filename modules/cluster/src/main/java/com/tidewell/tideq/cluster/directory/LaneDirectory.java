@@ -1,11 +1,10 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Queues;
-import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
@@ -18,17 +17,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog's keys and queues, and calls under their routes, for one loop. */
+/** The catalog's queues, and calls under their routes, for one loop. */
 public final class LaneDirectory implements Directory {
   private final Loop loop;
   private final Catalog catalog;
   private final Tables tables;
   private final QueueIndex index;
+  private final TenantIndex tenantIndex;
+  private final Router router;
+  private final LaneTenants tenants;
   private final Routes routes;
   private final QueueChanges changes;
   private final Queues queues;
 
-  public LaneDirectory(Loop loop, Catalog catalog, QueueIndex index, Router router) {
+  public LaneDirectory(
+      Loop loop, Catalog catalog, QueueIndex index, TenantIndex tenantIndex, Router router) {
+    this.tenantIndex = tenantIndex;
+    this.router = router;
+    tenants = new LaneTenants(loop, catalog, tenantIndex);
     this.loop = loop;
     this.catalog = catalog;
     this.tables = catalog.tables();
@@ -38,6 +44,7 @@ public final class LaneDirectory implements Directory {
         new QueueChanges(
             loop,
             catalog,
+            tenantIndex,
             routes,
             new ShardPicker(loop, router, index, catalog.topology().shards()));
     queues = new RoutedQueues(loop, router, routes);
@@ -47,29 +54,15 @@ public final class LaneDirectory implements Directory {
     return queues;
   }
 
+  public Tenants tenants() {
+    return tenants;
+  }
+
   /** Call it once a node, on the home loop. */
   public void startReconciler() {
     new Reconciler(loop, catalog, index, changes).round();
-  }
-
-  @Override
-  public CompletableFuture<AccessKey> key(String id) {
-    var known = tables.keys.get(id);
-    if (known != null) return CompletableFuture.completedFuture(known);
-    return Job.start(
-        loop,
-        job ->
-            catalog.syncUnless(
-                job,
-                () -> tables.keys.get(id) != null,
-                _ -> {
-                  var key = tables.keys.get(id);
-                  if (key == null) {
-                    job.refuse(Refusal.NO_SUCH_KEY);
-                  } else {
-                    job.succeed(key);
-                  }
-                }));
+    new Reaper(loop, catalog, tenantIndex, changes).round();
+    new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }
 
   @Override

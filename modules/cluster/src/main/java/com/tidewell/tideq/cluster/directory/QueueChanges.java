@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
@@ -31,10 +32,12 @@ final class QueueChanges {
   private final Loop loop;
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
+  private final TenantIndex tenants;
   private final Routes routes;
   private final ShardPicker picker;
 
-  QueueChanges(Loop loop, Catalog catalog, Routes routes, ShardPicker picker) {
+  QueueChanges(Loop loop, Catalog catalog, TenantIndex tenants, Routes routes, ShardPicker picker) {
+    this.tenants = tenants;
     this.loop = loop;
     this.catalog = catalog;
     this.queues = catalog.tables().queues;
@@ -51,7 +54,7 @@ final class QueueChanges {
     long asOf = catalog.revision();
     var entry = queues.get(name);
     Runnable again = () -> create(job, name, settings, true);
-    if (entry == null) {
+    if (entry == null && hasRoomForQueue(name.account())) {
       picker.pick(
           job,
           shard -> {
@@ -70,11 +73,21 @@ final class QueueChanges {
           });
     } else if (!current) {
       catalog.sync(job, again);
+    } else if (entry == null) {
+      job.refuse(Refusal.TOO_MANY_QUEUES);
     } else if (entry.phase() == QueueEntry.Phase.SETTLED) {
       job.succeed(entry.queue());
     } else {
       finish(job, entry, again);
     }
+  }
+
+  /** Creations that race each other can pass the quota, since no counter is contended for. */
+  private boolean hasRoomForQueue(long account) {
+    var tenant = catalog.tables().accounts.get(account);
+    return tenant == null
+        || (tenant.state() != Tenant.State.REMOVED
+            && tenants.queuesOf(account) < tenant.quotas().queues());
   }
 
   /** The copy must have been brought up to date since the call began, as for {@link #delete}. */

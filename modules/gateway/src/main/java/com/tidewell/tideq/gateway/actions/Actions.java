@@ -10,54 +10,69 @@ import java.util.function.Function;
 /** The operations, by name. */
 public final class Actions {
   private static final Map<String, Action> SQS =
-      Map.ofEntries(
-          onQueue("SendMessage", Permission.SEND, SendEntry.ACTION::single),
-          onQueue("SendMessageBatch", Permission.SEND, SendEntry.ACTION::batch),
-          onQueue("ReceiveMessage", Permission.RECEIVE, exchange -> new Receiving(exchange)::run),
-          onQueue("DeleteMessage", Permission.DELETE, ReceiptEntry.DELETE::single),
-          onQueue("DeleteMessageBatch", Permission.DELETE, ReceiptEntry.DELETE::batch),
-          onQueue(
-              "ChangeMessageVisibility", Permission.CHANGE_VISIBILITY, ReceiptEntry.CHANGE::single),
-          onQueue(
-              "ChangeMessageVisibilityBatch",
-              Permission.CHANGE_VISIBILITY,
-              ReceiptEntry.CHANGE::batch),
-          onQueue("ListMessages", Permission.RECEIVE, Peeking::list),
-          onQueue("GetMessage", Permission.RECEIVE, Peeking::get),
-          onQueue("PurgeQueue", Permission.PURGE, QueueActions::purge),
-          onQueue("GetQueueAttributes", Permission.GET_ATTRIBUTES, SettingsActions::getAttributes),
-          onQueue(
-              "ListDeadLetterSourceQueues",
-              Permission.LIST_SOURCES,
-              QueueListings::deadLetterSources),
-          named("CreateQueue", QueueActions::create),
-          named("GetQueueUrl", QueueActions::getUrl),
-          named("DeleteQueue", QueueActions::delete),
-          named("ListQueues", QueueListings::queues),
-          named("SetQueueAttributes", SettingsActions::setAttributes),
-          named("TagQueue", SettingsActions::tag),
-          named("UntagQueue", SettingsActions::untag),
-          named("ListQueueTags", SettingsActions::listTags),
-          named("AddPermission", SettingsActions::addPermission),
-          named("RemovePermission", SettingsActions::removePermission),
-          named("StartMessageMoveTask", MoveTasks::start),
-          named("ListMessageMoveTasks", MoveTasks::list),
-          named("CancelMessageMoveTask", MoveTasks::cancel));
+      Guards.forTenants(
+          Map.ofEntries(
+              onQueue("SendMessage", Permission.SEND, SendEntry.ACTION::single),
+              onQueue("SendMessageBatch", Permission.SEND, SendEntry.ACTION::batch),
+              onQueue(
+                  "ReceiveMessage", Permission.RECEIVE, exchange -> new Receiving(exchange)::run),
+              onQueue("DeleteMessage", Permission.DELETE, ReceiptEntry.DELETE::single),
+              onQueue("DeleteMessageBatch", Permission.DELETE, ReceiptEntry.DELETE::batch),
+              onQueue(
+                  "ChangeMessageVisibility",
+                  Permission.CHANGE_VISIBILITY,
+                  ReceiptEntry.CHANGE::single),
+              onQueue(
+                  "ChangeMessageVisibilityBatch",
+                  Permission.CHANGE_VISIBILITY,
+                  ReceiptEntry.CHANGE::batch),
+              onQueue("ListMessages", Permission.RECEIVE, Peeking::list),
+              onQueue("GetMessage", Permission.RECEIVE, Peeking::get),
+              onQueue("PurgeQueue", Permission.PURGE, QueueActions::purge),
+              onQueue(
+                  "GetQueueAttributes", Permission.GET_ATTRIBUTES, SettingsActions::getAttributes),
+              onQueue(
+                  "ListDeadLetterSourceQueues",
+                  Permission.LIST_SOURCES,
+                  QueueListings::deadLetterSources),
+              named("CreateQueue", QueueActions::create),
+              named("GetQueueUrl", QueueActions::getUrl),
+              named("DeleteQueue", QueueActions::delete),
+              named("ListQueues", QueueListings::queues),
+              named("SetQueueAttributes", SettingsActions::setAttributes),
+              named("TagQueue", SettingsActions::tag),
+              named("UntagQueue", SettingsActions::untag),
+              named("ListQueueTags", SettingsActions::listTags),
+              named("AddPermission", SettingsActions::addPermission),
+              named("RemovePermission", SettingsActions::removePermission),
+              named("StartMessageMoveTask", MoveTasks::start),
+              named("ListMessageMoveTasks", MoveTasks::list),
+              named("CancelMessageMoveTask", MoveTasks::cancel)));
 
   private static final Map<String, Action> ADMIN =
-      Map.ofEntries(
-          named("CreateTenant", AdminActions::createTenant),
-          named("Status", AdminActions::status),
-          named("QueueInfo", AdminActions::queueInfo),
-          named("NodeInfo", AdminActions::nodeInfo),
-          named("ListNodes", NodeActions::list),
-          named("AddNode", NodeActions::add),
-          named("DrainNode", NodeActions::drain),
-          named("UndrainNode", NodeActions::undrain),
-          named("RemoveNode", NodeActions::remove),
-          named("CanStopNode", NodeActions::canStop),
-          named("VerifyShard", NodeActions::verify),
-          named("AcceptLoss", NodeActions::acceptLoss));
+      Guards.forAdmin(
+          Map.ofEntries(
+              named("CreateTenant", TenantActions::create),
+              named("ListTenants", TenantActions::list),
+              named("DescribeTenant", TenantActions::describe),
+              named("SuspendTenant", TenantActions::suspend),
+              named("ResumeTenant", TenantActions::resume),
+              named("RemoveTenant", TenantActions::remove),
+              named("SetQuotas", TenantActions::setQuotas),
+              named("CreateKey", TenantActions::createKey),
+              named("RotateKey", TenantActions::rotateKey),
+              named("RevokeKey", TenantActions::revokeKey),
+              named("Status", AdminActions::status),
+              named("QueueInfo", AdminActions::queueInfo),
+              named("NodeInfo", AdminActions::nodeInfo),
+              named("ListNodes", NodeActions::list),
+              named("AddNode", NodeActions::add),
+              named("DrainNode", NodeActions::drain),
+              named("UndrainNode", NodeActions::undrain),
+              named("RemoveNode", NodeActions::remove),
+              named("CanStopNode", NodeActions::canStop),
+              named("VerifyShard", NodeActions::verify),
+              named("AcceptLoss", NodeActions::acceptLoss)));
 
   private Actions() {}
 

@@ -5,33 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.gateway.auth.Credentials;
-import com.tidewell.tideq.gateway.settings.QueueName;
-import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
 import java.util.concurrent.CompletableFuture;
 
 /** What operators can do with the admin key. These exist only in JSON. */
 final class AdminActions {
   private AdminActions() {}
-
-  static CompletableFuture<Result> createTenant(Exchange exchange) {
-    String name = exchange.params().text("name");
-    if (!QueueName.isWord(name))
-      throw Params.invalid("name", "It has from 1 to 80 letters, digits, hyphens and underscores.");
-    String accountId = exchange.params().optionalText("accountId");
-    long account = accountId == null ? Credentials.newAccount() : QueueName.parseAccount(accountId);
-    if (account <= 0)
-      throw Params.invalid("accountId", "It must be twelve digits, not all of them zero.");
-    return admin(exchange)
-        .createTenant(name, Credentials.forTenant(account))
-        .thenApply(key ->
-            out -> {
-              out.text("accessKey", key.id());
-              out.text("secretKey", key.secret());
-              out.text("accountId", QueueName.accountId(key.account()));
-            });
-  }
 
   static CompletableFuture<Result> status(Exchange exchange) {
     return admin(exchange)

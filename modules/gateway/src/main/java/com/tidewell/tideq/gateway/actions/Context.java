@@ -7,6 +7,7 @@ import com.tidewell.tideq.gateway.auth.Crypto;
 import com.tidewell.tideq.gateway.message.DedupKeys;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
+import com.tidewell.tideq.gateway.tenancy.Vault;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public record Context(
     MessageIds ids,
     Handles handles,
     DedupKeys keys,
+    Vault vault,
     MessageDigest md5,
     MessageDigest sha256) {
   public static Context of(Backend backend, Bytes clusterSecret, @Nullable String publicUrl) {
@@ -26,6 +28,7 @@ public record Context(
         new MessageIds(clusterSecret),
         new Handles(clusterSecret),
         new DedupKeys(clusterSecret),
+        new Vault(clusterSecret),
         Crypto.md5(),
         Crypto.sha256());
   }

@@ -13,6 +13,8 @@ import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.tenancy.Caller;
+import com.tidewell.tideq.gateway.tenancy.Pass;
 import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
@@ -29,17 +31,19 @@ public final class Exchange {
   private final Context context;
   private final HttpCall http;
   private final ApiRequest request;
+  private final Pass pass;
   private final long account;
   private final Signature signature;
   private final long startMillis;
   private @Nullable Invocation invocation;
 
   public Exchange(
-      Context context, HttpCall http, ApiRequest request, long account, Signature signature) {
+      Context context, HttpCall http, ApiRequest request, Pass pass, Signature signature) {
     this.context = context;
     this.http = http;
     this.request = request;
-    this.account = account;
+    this.pass = pass;
+    this.account = pass.caller().account();
     this.signature = signature;
     startMillis = context.backend().loop().nowMillis();
   }
@@ -58,6 +62,23 @@ public final class Exchange {
 
   Params params() {
     return request.params();
+  }
+
+  Caller caller() {
+    return pass.caller();
+  }
+
+  String path() {
+    return http.path();
+  }
+
+  /** Throws if the key is limited to queues with other names. */
+  void checkPrefix(QueueName name) {
+    var scope = caller().scope();
+    if (!scope.covers(name.name())) {
+      throw SqsError.ACCESS_DENIED.because(
+          "This key is limited to queues whose names start with " + scope.prefix());
+    }
   }
 
   /** The caller's. */
@@ -93,6 +114,7 @@ public final class Exchange {
   QueueName ownQueueName() {
     var name = queueName();
     if (name.account() != account) throw QueueName.notFound();
+    checkPrefix(name);
     return name;
   }
 
@@ -108,9 +130,21 @@ public final class Exchange {
   /** Starts nothing for a client that has gone: it may have retried long ago. */
   <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
     if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
+    if (call instanceof Call.Send && pass.isFull(queue.account())) {
+      return failedFuture(
+          SqsError.OVER_LIMIT.because(
+              "The queue's owner has reached its quota of stored bytes. Receives and deletes still work."));
+    }
+    pass.reachesShard();
     var reply = context.backend().queues().call(queue, part, call);
-    if (call instanceof Call.Receive) http.onAbandon(() -> reply.cancel(false));
-    return reply;
+    if (!(call instanceof Call.Receive receive)) return reply;
+    http.onAbandon(() -> reply.cancel(false));
+    if (receive.waitMillis() == 0) return reply;
+    pass.parks();
+    return reply.thenApply(messages -> {
+      pass.checkStanding();
+      return messages;
+    });
   }
 
   /** Succeeds on every part or fails. */

@@ -26,8 +26,12 @@ final class MoveTasks {
     var params = exchange.params();
     var source = named(params, "SourceArn");
     int perSecond = params.integer("MaxNumberOfMessagesPerSecond", 1, MAX_PER_SECOND, 0);
-    if (params.bytesOrEmpty("DestinationArn").length() == 0)
-      return start(exchange, source, null, perSecond);
+    if (params.bytesOrEmpty("DestinationArn").length() == 0) {
+      if (exchange.caller().scope().prefix().isEmpty())
+        return start(exchange, source, null, perSecond);
+      throw SqsError.ACCESS_DENIED.because(
+          "A key with a prefix must give a DestinationArn, since messages may have come from any queue.");
+    }
     var destination = named(params, "DestinationArn");
     if (destination.equals(source)
         || QueueName.isFifo(destination.name()) != QueueName.isFifo(source.name())) {
@@ -129,7 +133,7 @@ final class MoveTasks {
       if (task.status() == Redrive.Status.RUNNING)
         out.text("TaskHandle", handle(exchange, queue, task.id()));
       out.text("SourceArn", QueueName.of(queue).arn(exchange.region()));
-      if (destination != null)
+      if (destination != null && exchange.caller().scope().covers(destination.name()))
         out.text("DestinationArn", QueueName.of(destination).arn(exchange.region()));
       if (task.perSecond() > 0) out.number("MaxNumberOfMessagesPerSecond", task.perSecond());
       out.number("ApproximateNumberOfMessagesMoved", task.moved());

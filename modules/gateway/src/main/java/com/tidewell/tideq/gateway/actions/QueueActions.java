@@ -23,6 +23,7 @@ final class QueueActions {
           "QueueName",
           "A name has from 1 to 80 letters, digits, hyphens and underscores, and ends with .fifo exactly if FifoQueue is true.");
     }
+    exchange.checkPrefix(name);
     var tags = params.textMap(params.has("tags") ? "tags" : "Tags");
     var editor = new SettingsEditor(name, SettingsEditor.defaults(fifo)).set(attributes).tag(tags);
     var result = urlOf(exchange, name);

@@ -26,9 +26,16 @@ final class QueueListings {
     if (prefix.length() > QueueName.MAX_LENGTH)
       throw Params.invalid("QueueNamePrefix", "It is longer than any queue's name.");
     var page = Page.read(exchange, exchange.account());
+    var scope = exchange.caller().scope();
+    if (!scope.covers(prefix) && !scope.prefix().startsWith(prefix))
+      return completedFuture(_ -> {});
     return exchange
         .directory()
-        .list(exchange.account(), prefix, page.afterName(), page.size() + 1)
+        .list(
+            exchange.account(),
+            scope.covers(prefix) ? prefix : scope.prefix(),
+            page.afterName(),
+            page.size() + 1)
         .thenApply(queues ->
             out -> {
               if (!queues.isEmpty()) page.write(out, "QueueUrls", queues);
@@ -44,12 +51,15 @@ final class QueueListings {
             .thenApply(sources -> out -> page.write(out, "queueUrls", sources));
   }
 
-  /** The queues that send their dead letters to the target: all, or at least {@code enough}. */
+  /**
+   * The queues within the key's prefix that send their dead letters to the target: all, or at least
+   * {@code enough}.
+   */
   static CompletableFuture<List<Queue>> sourcesOf(
       Exchange exchange, Queue target, String afterName, int enough) {
     return exchange
         .directory()
-        .list(target.account(), "", afterName, Limits.MAX_PAGE_SIZE)
+        .list(target.account(), exchange.caller().scope().prefix(), afterName, Limits.MAX_PAGE_SIZE)
         .thenCompose(queues -> {
           var found = queues.stream().filter(queue -> isSource(queue, target)).toList();
           if (found.size() >= enough || queues.size() < Limits.MAX_PAGE_SIZE)

@@ -25,6 +25,8 @@ public final class Refusals {
       case TOO_MANY_IN_FLIGHT ->
           SqsError.OVER_LIMIT.because(
               "The queue has too many messages in flight. Delete some first.");
+      case TOO_MANY_QUEUES ->
+          SqsError.OVER_LIMIT.because("The tenant has reached its quota of queues.");
       case DISK_FULL ->
           SqsError.UNAVAILABLE.because(
               "The queue's shard is out of disk space. Receives and deletes still work.");

@@ -61,6 +61,7 @@ final class Routes {
 
   private static <T> CompletableFuture<T> run(
       Exchange exchange, QueueName name, OnRoute<T> step, int tries) {
+    exchange.checkPrefix(name);
     return exchange
         .directory()
         .queue(name.account(), name.name())

@@ -22,7 +22,7 @@ import java.util.function.BiFunction;
 
 /** Reading and changing a queue's attributes, tags and permissions. */
 final class SettingsActions {
-  private static final Reply.Counts NO_COUNTS = new Reply.Counts(0, 0, 0, 0);
+  private static final Reply.Counts NO_COUNTS = new Reply.Counts(0, 0, 0, 0, 0);
 
   private SettingsActions() {}
 
@@ -128,6 +128,7 @@ final class SettingsActions {
         a.visible() + b.visible(),
         a.inFlight() + b.inFlight(),
         a.delayed() + b.delayed(),
-        Math.max(a.oldestAgeMillis(), b.oldestAgeMillis()));
+        Math.max(a.oldestAgeMillis(), b.oldestAgeMillis()),
+        a.storedBytes() + b.storedBytes());
   }
 }

@@ -72,6 +72,13 @@ public final class HttpCall {
     onAbandon = task;
   }
 
+  /** Gives the memory back early, for a call that is going to be refused. */
+  public void discardBody() {
+    body = NO_BODY;
+    size = 0;
+    release();
+  }
+
   public void respond(Response response) {
     release();
     if (!abandoned) connection.respond(response, head);

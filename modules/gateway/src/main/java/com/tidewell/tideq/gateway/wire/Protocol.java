@@ -103,7 +103,7 @@ public enum Protocol {
             + ";"
             + error.fault()
             + "\r\n"
-            + (error == SqsError.UNAVAILABLE ? RETRY_HEADERS : "");
+            + (error == SqsError.UNAVAILABLE || error == SqsError.THROTTLED ? RETRY_HEADERS : "");
     return new Response(error.status(), headers, buffer -> writeError(buffer, failure, requestId));
   }
 

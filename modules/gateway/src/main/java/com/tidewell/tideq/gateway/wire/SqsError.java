@@ -16,6 +16,7 @@ public enum SqsError {
   INVALID_ATTRIBUTE_NAME(400, "InvalidAttributeName"),
   INVALID_ATTRIBUTE_VALUE(400, "InvalidAttributeValue"),
   OVER_LIMIT(403, "OverLimit"),
+  THROTTLED(403, "RequestThrottled"),
   RESOURCE_NOT_FOUND(404, "ResourceNotFoundException"),
   INVALID_ADDRESS(404, "InvalidAddress"),
   TENANT_EXISTS(400, "TenantExists"),

@@ -82,7 +82,7 @@ public final class History {
   }
 
   void counted(TestQueue queue, Answer<Reply.Counts> answer) {
-    var counts = answer.ok() ? answer.get() : new Reply.Counts(0, 0, 0, 0);
+    var counts = answer.ok() ? answer.get() : new Reply.Counts(0, 0, 0, 0, 0);
     add(
         new Event.Count(
             call(queue, answer), counts.visible(), counts.inFlight(), counts.delayed()));

@@ -1,0 +1,49 @@
+package com.tidewell.tideq.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's tenants and keys, from one loop. Futures behave as those of {@link Directory}, but
+ * a change reaches other nodes only as their copies follow the catalog.
+ */
+public interface Tenants {
+  /** A key, and whose it is. */
+  record Access(Tenant tenant, TenantKey key) {}
+
+  record Details(Tenant tenant, int queues, List<TenantKey> keys) {}
+
+  /** Rises once this node's copy shows any change of a tenant or a key. */
+  long version();
+
+  /** As far as this node's copy knows. */
+  @Nullable Access known(String keyId);
+
+  /** As far as this node's copy knows. */
+  @Nullable Tenant withAccount(long account);
+
+  /** Answers from this node's copy if it can. Only a quorum can say NO_SUCH_KEY. */
+  CompletableFuture<Access> find(String keyId);
+
+  CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey);
+
+  /** Those whose names sort after {@code afterName}. */
+  CompletableFuture<List<Tenant>> list(String afterName, int max);
+
+  CompletableFuture<Details> describe(String name);
+
+  /** Applies the change to the current entry, until that leaves it as it is. */
+  CompletableFuture<Tenant> update(String name, UnaryOperator<Tenant> change);
+
+  /** Frees the name and revokes every key. The queues are deleted in the background. */
+  CompletableFuture<Tenant> remove(String name);
+
+  CompletableFuture<TenantKey> addKey(TenantKey key);
+
+  /** Adds a key, and in the same step sets when another of that tenant's expires. */
+  CompletableFuture<TenantKey> rotateKey(TenantKey key, String oldId, long oldExpiresSeconds);
+
+  CompletableFuture<TenantKey> revokeKey(String keyId);
+}

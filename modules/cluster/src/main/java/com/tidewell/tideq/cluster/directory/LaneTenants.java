@@ -1,0 +1,237 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's tenants and keys, for one loop.
+ *
+ * <p>A change looks at the tables, writes if they do not show it yet, and looks again. So a write
+ * whose answer was lost is not made twice. Every change rewrites the tenant's own entry, which
+ * makes racing changes of one tenant conflict.
+ */
+public final class LaneTenants implements Tenants {
+  private static final int MAX_KEYS = 100;
+
+  private final Loop loop;
+  private final Catalog catalog;
+  private final Tables tables;
+  private final TenantIndex index;
+
+  public LaneTenants(Loop loop, Catalog catalog, TenantIndex index) {
+    this.loop = loop;
+    this.catalog = catalog;
+    this.tables = catalog.tables();
+    this.index = index;
+  }
+
+  @Override
+  public long version() {
+    return index.version();
+  }
+
+  @Override
+  public @Nullable Access known(String keyId) {
+    var key = tables.keys.get(keyId);
+    if (key == null) return null;
+    var tenant = withAccount(key.account());
+    return tenant == null ? null : new Access(tenant, key);
+  }
+
+  @Override
+  public @Nullable Tenant withAccount(long account) {
+    var tenant = tables.accounts.get(account);
+    return tenant == null || tenant.state() == Tenant.State.REMOVED ? null : tenant;
+  }
+
+  @Override
+  public CompletableFuture<Access> find(String keyId) {
+    return Job.start(
+        loop,
+        job ->
+            catalog.syncUnless(
+                job,
+                () -> known(keyId) != null,
+                _ -> {
+                  var access = known(keyId);
+                  if (access == null) {
+                    job.refuse(Refusal.NO_SUCH_KEY);
+                  } else {
+                    job.succeed(access);
+                  }
+                }));
+  }
+
+  @Override
+  public CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey) {
+    return synced(job -> create(job, tenant, firstKey));
+  }
+
+  private void create(Job<Tenant> job, Tenant tenant, TenantKey key) {
+    long asOf = catalog.revision();
+    if (key.equals(tables.keys.get(key.id()))) {
+      job.succeed(tenant);
+    } else if (tables.tenants.get(tenant.name()) != null || withAccount(tenant.account()) != null) {
+      job.refuse(Refusal.TENANT_EXISTS);
+    } else if (index.queuesOf(tenant.account()) > 0) {
+      job.reject(
+          "The queues of the account's last tenant are still being deleted. Try again later.");
+    } else {
+      var edits =
+          List.of(
+              tables.tenants.put(tenant.name(), tenant.account()), tables.keys.put(key.id(), key));
+      write(job, asOf, tenant, edits, () -> create(job, tenant, key));
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<Tenant>> list(String afterName, int max) {
+    return synced(job ->
+        job.succeed(
+            tables.tenants.sorted().tailMap(afterName, false).values().stream()
+                .flatMap(account -> Optional.ofNullable(withAccount(account)).stream())
+                .limit(max)
+                .toList()));
+  }
+
+  @Override
+  public CompletableFuture<Details> describe(String name) {
+    return named(
+        name,
+        (job, tenant) ->
+            job.succeed(
+                new Details(tenant, index.queuesOf(tenant.account()), keysOf(tenant.account()))));
+  }
+
+  @Override
+  public CompletableFuture<Tenant> update(String name, UnaryOperator<Tenant> change) {
+    return named(name, (job, tenant) -> update(job, tenant.account(), change));
+  }
+
+  void update(Job<Tenant> job, long account, UnaryOperator<Tenant> change) {
+    long asOf = catalog.revision();
+    var tenant = withAccount(account);
+    if (tenant == null) {
+      job.refuse(Refusal.NO_SUCH_TENANT);
+    } else if (change.apply(tenant).equals(tenant)) {
+      job.succeed(tenant);
+    } else {
+      write(job, asOf, change.apply(tenant), List.of(), () -> update(job, account, change));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Tenant> remove(String name) {
+    return named(name, this::remove);
+  }
+
+  private void remove(Job<Tenant> job, Tenant tenant) {
+    long asOf = catalog.revision();
+    var removed = tenant.with(Tenant.State.REMOVED);
+    var current = withAccount(tenant.account());
+    if (current == null || !current.name().equals(tenant.name())) {
+      job.succeed(removed);
+      return;
+    }
+    var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
+    keysOf(tenant.account()).forEach(key -> edits.add(tables.keys.remove(key.id())));
+    write(job, asOf, removed, edits, () -> remove(job, tenant));
+  }
+
+  @Override
+  public CompletableFuture<TenantKey> addKey(TenantKey key) {
+    return synced(job -> addKey(job, key, null, TenantKey.NEVER));
+  }
+
+  @Override
+  public CompletableFuture<TenantKey> rotateKey(
+      TenantKey key, String oldId, long oldExpiresSeconds) {
+    return synced(job -> addKey(job, key, oldId, oldExpiresSeconds));
+  }
+
+  private void addKey(
+      Job<TenantKey> job, TenantKey key, @Nullable String oldId, long oldExpiresSeconds) {
+    long asOf = catalog.revision();
+    var tenant = withAccount(key.account());
+    var old = oldId == null ? null : tables.keys.get(oldId);
+    var keys = keysOf(key.account());
+    var expired =
+        keys.stream().filter(each -> each.expiresSeconds() <= key.createdSeconds()).toList();
+    if (keys.contains(key)) {
+      job.succeed(key);
+    } else if (tenant == null) {
+      job.refuse(Refusal.NO_SUCH_TENANT);
+    } else if (oldId != null && (old == null || expired.contains(old))) {
+      job.reject("The key %s has expired or been revoked.", oldId);
+    } else if (keys.size() - expired.size() >= MAX_KEYS) {
+      job.reject("A tenant can have %d keys. Revoke one first.", MAX_KEYS);
+    } else {
+      var edits = new ArrayList<>(List.of(tables.keys.put(key.id(), key)));
+      if (old != null) edits.add(tables.keys.put(old.id(), old.expiringBy(oldExpiresSeconds)));
+      expired.forEach(each -> edits.add(tables.keys.remove(each.id())));
+      write(job, asOf, tenant, edits, () -> addKey(job, key, oldId, oldExpiresSeconds));
+    }
+  }
+
+  @Override
+  public CompletableFuture<TenantKey> revokeKey(String keyId) {
+    return synced(job -> {
+      var key = tables.keys.get(keyId);
+      if (key == null) {
+        job.reject("There is no key %s.", keyId);
+      } else {
+        revokeKey(job, key);
+      }
+    });
+  }
+
+  private void revokeKey(Job<TenantKey> job, TenantKey key) {
+    long asOf = catalog.revision();
+    if (tables.keys.get(key.id()) == null) {
+      job.succeed(key);
+    } else {
+      catalog.write(job, asOf, List.of(tables.keys.remove(key.id())), _ -> revokeKey(job, key));
+    }
+  }
+
+  private List<TenantKey> keysOf(long account) {
+    return tables.keys.sorted().values().stream().filter(key -> key.account() == account).toList();
+  }
+
+  private void write(Job<?> job, long asOf, Tenant tenant, List<Edit> others, Runnable lookAgain) {
+    var edits = new ArrayList<>(others);
+    edits.addFirst(tables.accounts.put(tenant.account(), tenant));
+    catalog.write(job, asOf, edits, _ -> lookAgain.run());
+  }
+
+  private <T> CompletableFuture<T> synced(Consumer<Job<T>> step) {
+    return Job.start(loop, job -> catalog.sync(job, () -> step.accept(job)));
+  }
+
+  private <T> CompletableFuture<T> named(String name, BiConsumer<Job<T>, Tenant> step) {
+    return synced(job -> {
+      var account = tables.tenants.get(name);
+      var tenant = account == null ? null : withAccount(account);
+      if (tenant == null) {
+        job.refuse(Refusal.NO_SUCH_TENANT);
+      } else {
+        step.accept(job, tenant);
+      }
+    });
+  }
+}

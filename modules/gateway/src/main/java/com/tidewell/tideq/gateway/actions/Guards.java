@@ -1,0 +1,77 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import java.util.Map;
+import java.util.Set;
+
+/** Says which right each SQS action needs, and which actions are audited. */
+final class Guards {
+  private static final Set<String> SENDING = Set.of("SendMessage", "SendMessageBatch");
+  private static final Set<String> RECEIVING =
+      Set.of(
+          "ReceiveMessage",
+          "DeleteMessage",
+          "DeleteMessageBatch",
+          "ChangeMessageVisibility",
+          "ChangeMessageVisibilityBatch",
+          "ListMessages",
+          "GetMessage");
+
+  /** Any key may call these, since libraries do before they send or receive. */
+  private static final Set<String> LOOKING =
+      Set.of(
+          "GetQueueUrl",
+          "GetQueueAttributes",
+          "ListQueues",
+          "ListQueueTags",
+          "ListDeadLetterSourceQueues");
+
+  private static final Set<String> DESTROYING = Set.of("PurgeQueue", "DeleteQueue");
+
+  /** Admin actions that change nothing. Any other is audited. */
+  private static final Set<String> READING =
+      Set.of(
+          "Status",
+          "QueueInfo",
+          "NodeInfo",
+          "ListNodes",
+          "CanStopNode",
+          "ListTenants",
+          "DescribeTenant");
+
+  private Guards() {}
+
+  /** An action that is listed nowhere here needs the right to manage. */
+  static Map<String, Action> forTenants(Map<String, Action> actions) {
+    return Map.copyOf(
+        Maps.transformEntries(
+            actions,
+            (name, action) -> {
+              if (LOOKING.contains(name)) return action;
+              if (SENDING.contains(name)) return needing(Scope.Right.SEND, action);
+              if (RECEIVING.contains(name)) return needing(Scope.Right.RECEIVE, action);
+              var managing = needing(Scope.Right.MANAGE, action);
+              return DESTROYING.contains(name) ? Audit.of(managing) : managing;
+            }));
+  }
+
+  static Map<String, Action> forAdmin(Map<String, Action> actions) {
+    return Map.copyOf(
+        Maps.transformEntries(
+            actions, (name, action) -> READING.contains(name) ? action : Audit.of(action)));
+  }
+
+  private static Action needing(Scope.Right right, Action action) {
+    return exchange -> {
+      if (exchange.caller().scope().rights().contains(right)) return action.run(exchange);
+      throw SqsError.ACCESS_DENIED.because(
+          exchange.action()
+              + " needs a key with the right to "
+              + Ascii.toLowerCase(right.name())
+              + ".");
+    };
+  }
+}

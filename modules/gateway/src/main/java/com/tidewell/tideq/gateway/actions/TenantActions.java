@@ -1,0 +1,202 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.tidewell.tideq.api.Quotas;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.settings.Limits;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** What operators can do to tenants, their keys and their quotas. */
+final class TenantActions {
+  private static final int DEFAULT_GRACE_SECONDS = 3_600;
+  private static final int MAX_REQUESTS_PER_SECOND = 100_000_000;
+
+  private TenantActions() {}
+
+  static CompletableFuture<Result> create(Exchange exchange) {
+    String name = exchange.params().text("name");
+    if (!QueueName.isWord(name))
+      throw Params.invalid("name", "It has from 1 to 80 letters, digits, hyphens and underscores.");
+    String accountId = exchange.params().optionalText("accountId");
+    long account = accountId == null ? Credentials.newAccount() : QueueName.parseAccount(accountId);
+    if (account <= 0)
+      throw Params.invalid("accountId", "It must be twelve digits, not all of them zero.");
+    return issue(
+        exchange,
+        account,
+        Scope.ALL,
+        key -> tenants(exchange).create(new Tenant(name, account), key));
+  }
+
+  static CompletableFuture<Result> list(Exchange exchange) {
+    int max = exchange.params().integer("max", 1, Limits.MAX_PAGE_SIZE, Limits.MAX_PAGE_SIZE);
+    return tenants(exchange)
+        .list(Strings.nullToEmpty(exchange.params().optionalText("after")), max)
+        .thenApply(page ->
+            out ->
+                out.structures(
+                    "tenants", "tenant", page.stream().map(TenantActions::show).toList()));
+  }
+
+  static CompletableFuture<Result> describe(Exchange exchange) {
+    return tenants(exchange)
+        .describe(exchange.params().text("name"))
+        .thenApply(details ->
+            out -> {
+              show(details.tenant()).write(out);
+              out.number("queueCount", details.queues());
+              out.structures(
+                  "keys", "key", details.keys().stream().map(TenantActions::show).toList());
+            });
+  }
+
+  static CompletableFuture<Result> suspend(Exchange exchange) {
+    return update(exchange, tenant -> tenant.with(Tenant.State.SUSPENDED));
+  }
+
+  static CompletableFuture<Result> resume(Exchange exchange) {
+    return update(exchange, tenant -> tenant.with(Tenant.State.ACTIVE));
+  }
+
+  static CompletableFuture<Result> remove(Exchange exchange) {
+    return tenants(exchange).remove(exchange.params().text("name")).thenApply(TenantActions::show);
+  }
+
+  static CompletableFuture<Result> setQuotas(Exchange exchange) {
+    var params = exchange.params();
+    UnaryOperator<Quotas> change =
+        old ->
+            new Quotas(
+                params.integer(
+                    "requestsPerSecond", 1, MAX_REQUESTS_PER_SECOND, old.requestsPerSecond()),
+                params.integer("connections", 1, Integer.MAX_VALUE, old.connections()),
+                params.integer("queues", 0, Integer.MAX_VALUE, old.queues()),
+                params.integer("storedMb", 0, Integer.MAX_VALUE, old.storedMb()));
+    // A bad value is refused here, since the change itself must not throw.
+    var _ = change.apply(Quotas.DEFAULT);
+    return update(exchange, tenant -> tenant.with(change.apply(tenant.quotas())));
+  }
+
+  static CompletableFuture<Result> createKey(Exchange exchange) {
+    var scope = scope(exchange.params());
+    return tenants(exchange)
+        .describe(exchange.params().text("tenant"))
+        .thenCompose(details ->
+            issue(exchange, details.tenant().account(), scope, tenants(exchange)::addKey));
+  }
+
+  static CompletableFuture<Result> rotateKey(Exchange exchange) {
+    String oldId = exchange.params().text("accessKey");
+    int grace =
+        exchange.params().integer("graceSeconds", 0, Integer.MAX_VALUE, DEFAULT_GRACE_SECONDS);
+    return tenants(exchange)
+        .find(oldId)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                Refusals.is(failure, Refusal.NO_SUCH_KEY)
+                    ? new RejectedException("There is no key " + oldId + ".")
+                    : failure))
+        .thenCompose(old ->
+            issue(
+                exchange,
+                old.key().account(),
+                old.key().scope(),
+                key -> tenants(exchange).rotateKey(key, oldId, key.createdSeconds() + grace)));
+  }
+
+  static CompletableFuture<Result> revokeKey(Exchange exchange) {
+    return tenants(exchange)
+        .revokeKey(exchange.params().text("accessKey"))
+        .thenApply(TenantActions::show);
+  }
+
+  /** The one answer that holds a secret. */
+  private static CompletableFuture<Result> issue(
+      Exchange exchange,
+      long account,
+      Scope scope,
+      Function<TenantKey, CompletableFuture<?>> store) {
+    var clear = Credentials.forTenant(account);
+    var context = exchange.context();
+    var key = context.vault().seal(clear, scope, context.backend().loop().wallMillis() / 1000);
+    return store
+        .apply(key)
+        .thenApply(_ -> {
+          Audit.keyIssued(key);
+          return out -> {
+            out.text("accessKey", clear.id());
+            out.text("secretKey", clear.secret());
+            out.text("accountId", QueueName.accountId(account));
+          };
+        });
+  }
+
+  private static Scope scope(Params params) {
+    String prefix = Strings.nullToEmpty(params.optionalText("prefix"));
+    if (!prefix.isEmpty() && !QueueName.isValid(prefix))
+      throw Params.invalid("prefix", "No queue's name can start with it.");
+    if (!params.has("rights")) return new Scope(Scope.ALL.rights(), prefix);
+    var names = Set.copyOf(params.texts("rights"));
+    var rights = Scope.ALL.rights().stream().filter(right -> names.contains(word(right))).toList();
+    if (rights.isEmpty() || rights.size() != names.size())
+      throw Params.invalid("rights", "It lists one or more of send, receive and manage.");
+    return new Scope(rights, prefix);
+  }
+
+  private static CompletableFuture<Result> update(Exchange exchange, UnaryOperator<Tenant> change) {
+    return tenants(exchange)
+        .update(exchange.params().text("name"), change)
+        .thenApply(TenantActions::show);
+  }
+
+  private static Result show(Tenant tenant) {
+    return out -> {
+      out.text("name", tenant.name());
+      out.text("accountId", QueueName.accountId(tenant.account()));
+      out.text("state", word(tenant.state()));
+      out.bool("full", tenant.full());
+      out.structure(
+          "quotas",
+          quotas -> {
+            quotas.number("requestsPerSecond", tenant.quotas().requestsPerSecond());
+            quotas.number("connections", tenant.quotas().connections());
+            quotas.number("queues", tenant.quotas().queues());
+            quotas.number("storedMb", tenant.quotas().storedMb());
+          });
+    };
+  }
+
+  private static Result show(TenantKey key) {
+    return out -> {
+      out.text("accessKey", key.id());
+      out.texts("rights", "right", key.scope().rights().stream().map(TenantActions::word).toList());
+      out.text("prefix", key.scope().prefix());
+      out.number("createdSeconds", key.createdSeconds());
+      if (key.expiresSeconds() != TenantKey.NEVER)
+        out.number("expiresSeconds", key.expiresSeconds());
+    };
+  }
+
+  private static String word(Enum<?> constant) {
+    return Ascii.toLowerCase(constant.name());
+  }
+
+  private static Tenants tenants(Exchange exchange) {
+    return exchange.context().backend().tenants();
+  }
+}

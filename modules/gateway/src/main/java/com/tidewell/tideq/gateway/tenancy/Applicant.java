@@ -1,0 +1,21 @@
+package com.tidewell.tideq.gateway.tenancy;
+
+import com.tidewell.tideq.gateway.wire.SqsException;
+
+/** A request whose body has been neither hashed nor parsed. It is either admitted or refused. */
+public interface Applicant {
+  int bodyBytes();
+
+  /** A guess from the head, which decides only the order within a tenant's line. */
+  boolean looksLikeSend();
+
+  boolean isAbandoned();
+
+  /** Must check the signature before {@link Pass#begin}, and lead to {@link Pass#end}. */
+  void admit(Pass pass);
+
+  /** It is going to be refused, so its memory can go. */
+  void discardBody();
+
+  void refuse(SqsException reason);
+}

@@ -1,0 +1,86 @@
+package com.tidewell.tideq.gateway.tenancy;
+
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The keys that one loop has met, with their secrets opened, so that a call needs one look-up. */
+public final class Callers {
+  private static final int MAX_KEPT = 65_536;
+
+  private final Tenants tenants;
+  private final Vault vault;
+  private final Usage usage;
+  private final Caller admin;
+  private final Map<String, Caller> byKeyId = new HashMap<>();
+  private final Map<Long, Share> shares = new HashMap<>();
+
+  public Callers(Tenants tenants, Bytes clusterSecret, Usage usage) {
+    this.tenants = tenants;
+    this.usage = usage;
+    vault = new Vault(clusterSecret);
+    var key = Credentials.admin(clusterSecret);
+    var access = new Tenants.Access(new Tenant("", key.account()), vault.seal(key, Scope.ALL, 0));
+    admin = new Caller(access, key.secret(), shareOf(key.account()), 0);
+  }
+
+  /** Null if this node's copy of the catalog lacks the key. Then {@link #find} decides. */
+  public @Nullable Caller known(String keyId) {
+    long version = tenants.version();
+    var kept = byKeyId.get(keyId);
+    if (kept != null && kept.version == version) return kept;
+    if (keyId.equals(admin.keyId())) return admin;
+    var access = tenants.known(keyId);
+    if (access == null) {
+      byKeyId.remove(keyId);
+      return null;
+    }
+    var caller =
+        make(
+            access,
+            kept != null && kept.key.equals(access.key())
+                ? kept.secret()
+                : vault.open(access.key()),
+            version);
+    if (byKeyId.size() >= MAX_KEPT) byKeyId.clear();
+    byKeyId.put(keyId, caller);
+    return caller;
+  }
+
+  public CompletableFuture<Caller> find(String keyId) {
+    long version = tenants.version();
+    return tenants.find(keyId).thenApply(access -> make(access, vault.open(access.key()), version));
+  }
+
+  /** Throws unless the key still works, as far as this node's copy knows. */
+  void checkStanding(Caller earlier, long wallMillis) {
+    var caller = earlier.version == tenants.version() ? earlier : known(earlier.keyId());
+    if (caller == null || caller.key.expiresSeconds() <= wallMillis / 1000) {
+      throw SqsError.UNKNOWN_KEY.because("The access key has expired or been revoked.");
+    }
+    if (caller.tenant.state() != Tenant.State.ACTIVE) {
+      throw SqsError.ACCESS_DENIED.because("The tenant is suspended.");
+    }
+  }
+
+  boolean isFull(Caller caller, long ownerAccount) {
+    var owner =
+        ownerAccount == caller.account() ? caller.tenant : tenants.withAccount(ownerAccount);
+    return owner != null && owner.full();
+  }
+
+  private Caller make(Tenants.Access access, String secret, long version) {
+    return new Caller(access, secret, shareOf(access.key().account()), version);
+  }
+
+  private Share shareOf(long account) {
+    return shares.computeIfAbsent(account, _ -> new Share(usage.meterOf(account)));
+  }
+}

@@ -1,0 +1,83 @@
+package com.tidewell.tideq.gateway.tenancy;
+
+/** One call's way through the {@link Gate}. */
+public final class Pass {
+  /** A body of this size costs about as much again as a call without one. */
+  private static final int BYTES_PER_WEIGHT = 16 << 10;
+
+  final Caller caller;
+  final Applicant applicant;
+  final int weight;
+
+  /** When it arrived, and later when it began. */
+  long sinceMillis;
+
+  boolean isSend;
+
+  /** The limiter's round in which it began. */
+  long round;
+
+  /** Whether its signature was good, so that the tenant has paid for it. */
+  boolean charged;
+
+  private final Gate gate;
+  private boolean ended;
+  private boolean busy;
+  private boolean timed;
+
+  Pass(Gate gate, Caller caller, Applicant applicant, long nowMillis) {
+    this.gate = gate;
+    this.caller = caller;
+    this.applicant = applicant;
+    weight = 1 + applicant.bodyBytes() / BYTES_PER_WEIGHT;
+    sinceMillis = nowMillis;
+  }
+
+  public Caller caller() {
+    return caller;
+  }
+
+  /**
+   * Charges the tenant, now that the signature has been checked. Throws if the key may not call.
+   */
+  public void begin() {
+    checkStanding();
+    if (caller.isAdmin()) return;
+    charged = true;
+    busy = true;
+    gate.began(this);
+  }
+
+  /** Throws if the key has stopped working, as it may have during a long poll. */
+  public void checkStanding() {
+    gate.checkStanding(caller);
+  }
+
+  /** Whether the account has reached its quota of stored bytes. */
+  public boolean isFull(long account) {
+    return gate.isFull(caller, account);
+  }
+
+  /** The call is going to a shard, so the time that it takes says how loaded the cluster is. */
+  public void reachesShard() {
+    timed = true;
+  }
+
+  /** The call may wait for a message. That is no load, and the time that it takes says nothing. */
+  public void parks() {
+    release(false);
+  }
+
+  /** Safe to repeat, and to call without {@link #begin}. */
+  public void end(boolean succeeded) {
+    release(timed && succeeded);
+    if (charged && !ended) caller.share.meter.end();
+    ended = true;
+  }
+
+  private void release(boolean sample) {
+    if (!busy) return;
+    busy = false;
+    gate.released(this, sample);
+  }
+}

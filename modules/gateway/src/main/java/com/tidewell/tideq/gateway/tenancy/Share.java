@@ -1,0 +1,55 @@
+package com.tidewell.tideq.gateway.tenancy;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One tenant on one loop: its calls under way, and its line of those that wait. */
+final class Share {
+  /** Receives and deletes go first, but a tenant's empty polls must not shut out its own sends. */
+  private static final int MOST_AHEAD_OF_A_SEND = 15;
+
+  final Usage.Meter meter;
+
+  /** The weight of its calls under way. */
+  int busy;
+
+  /** The weight that it has been served beyond its turns. */
+  int debt;
+
+  private final ArrayDeque<Pass> sends = new ArrayDeque<>(0);
+  private final ArrayDeque<Pass> others = new ArrayDeque<>(0);
+  private int aheadOfSend;
+
+  Share(Usage.Meter meter) {
+    this.meter = meter;
+  }
+
+  int waiting() {
+    return sends.size() + others.size();
+  }
+
+  void add(Pass pass) {
+    (pass.isSend ? sends : others).add(pass);
+  }
+
+  Pass next() {
+    if (sends.isEmpty() || (!others.isEmpty() && aheadOfSend++ < MOST_AHEAD_OF_A_SEND))
+      return others.remove();
+    aheadOfSend = 0;
+    return sends.remove();
+  }
+
+  /** Takes the newest send out of the line, if there is one. */
+  @Nullable Pass lastSend() {
+    return sends.pollLast();
+  }
+
+  /** Moves the calls that arrived by then to the list. */
+  void expire(long arrivedByMillis, List<Pass> expired) {
+    for (var line : List.of(sends, others)) {
+      while (!line.isEmpty() && line.peek().sinceMillis <= arrivedByMillis)
+        expired.add(line.remove());
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package com.tidewell.tideq.gateway.tenancy;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What tenants are using of one node. Safe for any thread. */
+public final class Usage {
+  private final Map<Long, Meter> meters = new ConcurrentHashMap<>();
+  private final AtomicLong waitingBytes = new AtomicLong();
+  private final long maxWaitingBytes;
+
+  /** Calls that wait for their turn may hold that much memory. */
+  public Usage(long maxWaitingBytes) {
+    this.maxWaitingBytes = maxWaitingBytes;
+  }
+
+  Meter meterOf(long account) {
+    return meters.computeIfAbsent(account, _ -> new Meter());
+  }
+
+  boolean hasRoomToWait() {
+    return waitingBytes.get() < maxWaitingBytes;
+  }
+
+  void addWaiting(long bytes) {
+    waitingBytes.addAndGet(bytes);
+  }
+
+  /** One tenant's calls. A second's worth of its rate may come at once. */
+  static final class Meter {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+    /** When the calls so far would have been made, had they kept to the rate. */
+    private final AtomicLong paidUntilNanos = new AtomicLong(Long.MIN_VALUE / 2);
+
+    private final AtomicInteger calls = new AtomicInteger();
+
+    boolean isOverRate(long nowMillis) {
+      return paidUntilNanos.get() - nowMillis * NANOS_PER_MILLI >= NANOS_PER_SECOND;
+    }
+
+    int calls() {
+      return calls.get();
+    }
+
+    void begin(long nowMillis, int requestsPerSecond) {
+      long costNanos = NANOS_PER_SECOND / requestsPerSecond;
+      paidUntilNanos.accumulateAndGet(
+          nowMillis * NANOS_PER_MILLI, (paid, now) -> Math.max(paid, now) + costNanos);
+      calls.incrementAndGet();
+    }
+
+    void end() {
+      calls.decrementAndGet();
+    }
+  }
+}

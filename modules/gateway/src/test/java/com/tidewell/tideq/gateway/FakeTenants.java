@@ -1,0 +1,115 @@
+package com.tidewell.tideq.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.gateway.tenancy.Vault;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Tenants and keys in memory. Changes other than creation are tested against the real catalog. */
+final class FakeTenants implements Tenants {
+  private final Vault vault = new Vault(TestNode.SECRET);
+  private final Map<Long, Tenant> tenants = new HashMap<>();
+  private final Map<String, TenantKey> keys = new HashMap<>();
+  private long version;
+
+  FakeTenants() {
+    for (var key : List.of(FakeCatalog.TENANT, FakeCatalog.STRANGER)) {
+      tenants.put(key.account(), new Tenant(key.id(), key.account()));
+      put(key, Scope.ALL);
+    }
+  }
+
+  void put(AccessKey key, Scope scope) {
+    keys.put(key.id(), vault.seal(key, scope, 0));
+    version++;
+  }
+
+  void change(AccessKey key, UnaryOperator<Tenant> change) {
+    tenants.compute(key.account(), (_, tenant) -> change.apply(tenant));
+    version++;
+  }
+
+  @Override
+  public long version() {
+    return version;
+  }
+
+  @Override
+  public @Nullable Access known(String keyId) {
+    var key = keys.get(keyId);
+    return key == null ? null : new Access(tenants.get(key.account()), key);
+  }
+
+  @Override
+  public @Nullable Tenant withAccount(long account) {
+    return tenants.get(account);
+  }
+
+  @Override
+  public CompletableFuture<Access> find(String keyId) {
+    var access = known(keyId);
+    return access == null ? refused(Refusal.NO_SUCH_KEY) : completedFuture(access);
+  }
+
+  @Override
+  public CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey) {
+    tenants.put(tenant.account(), tenant);
+    keys.put(firstKey.id(), firstKey);
+    version++;
+    return completedFuture(tenant);
+  }
+
+  @Override
+  public CompletableFuture<List<Tenant>> list(String afterName, int max) {
+    return refused(Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<Details> describe(String name) {
+    return refused(Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<Tenant> update(String name, UnaryOperator<Tenant> change) {
+    return refused(Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<Tenant> remove(String name) {
+    return refused(Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<TenantKey> addKey(TenantKey key) {
+    return refused(Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<TenantKey> rotateKey(
+      TenantKey key, String oldId, long oldExpiresSeconds) {
+    return refused(Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<TenantKey> revokeKey(String keyId) {
+    version++;
+    return completedFuture(keys.remove(keyId));
+  }
+
+  private static <T> CompletableFuture<T> refused(Refusal refusal) {
+    return failedFuture(new RefusedException(refusal));
+  }
+}
