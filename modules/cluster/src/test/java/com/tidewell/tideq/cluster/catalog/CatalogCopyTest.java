@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Tenant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -49,7 +50,7 @@ class CatalogCopyTest {
   }
 
   private void put(long account, String name) {
-    write(machine.revision(), tables.accounts.put(account, name));
+    write(machine.revision(), tables.accounts.put(account, new Tenant(name, account)));
   }
 
   private void remove(long account) {
@@ -75,7 +76,7 @@ class CatalogCopyTest {
 
   @Test
   void lateWriteCannotBringBackAKeyThatCameAndWent() {
-    var creation = tables.accounts.put(1L, "acme");
+    var creation = tables.accounts.put(1L, new Tenant("acme", 1));
     assertThat(write(0, creation)).isTrue();
     remove(1);
     assertThat(write(0, creation)).isFalse();
@@ -97,7 +98,7 @@ class CatalogCopyTest {
 
     catchUp();
 
-    assertThat(tables.accounts.sorted()).isEqualTo(Map.of(1L, "kept", 3L, "new"));
+    assertThat(tables.accounts.sorted()).isEqualTo(Map.of(1L, new Tenant("kept", 1), 3L, new Tenant("new", 3)));
   }
 
   @Test
@@ -111,7 +112,7 @@ class CatalogCopyTest {
 
     disk.cutPower();
     boot(false);
-    assertThat(tables.accounts.get(0L)).isEqualTo("removed");
+    assertThat(tables.accounts.get(0L)).isEqualTo(new Tenant("removed", 0));
     assertThat(copy.wholeRevision()).isZero();
     catchUp();
 
