@@ -1,9 +1,9 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import com.tidewell.tideq.api.Tenant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
@@ -98,7 +98,8 @@ class CatalogCopyTest {
 
     catchUp();
 
-    assertThat(tables.accounts.sorted()).isEqualTo(Map.of(1L, new Tenant("kept", 1), 3L, new Tenant("new", 3)));
+    assertThat(tables.accounts.sorted())
+        .isEqualTo(Map.of(1L, new Tenant("kept", 1), 3L, new Tenant("new", 3)));
   }
 
   @Test
