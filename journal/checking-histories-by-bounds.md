@@ -46,6 +46,12 @@ Each rule has a bad history that trips it, and most have a tricky good one that 
    stale. We could answer 503 whenever a retry is refused, but the SDK's next try would get the same
    refusal, so an application would see no difference. We changed the checker and stated the edge in
    `docs/guarantees.md`. A refused change that frees the *next* owner's message is still caught.
+4. **A FIFO delete was refused, and then took effect.** Seed 3 showed a message lost, once the
+   workload had bulk in it. The first try had proposed the delete before the timeout ended, and sat
+   uncommitted behind a stalled disk. The node's retry found the timeout over and said so after a
+   barrier, which does not wait for pending entries. Then the first try committed. "Lapsed" was the
+   one refusal that rested on a clock and not on the log. It is now written before it is answered.
+   Had we answered finding 3 by distrusting every refusal, this would have passed unseen.
 
 ## The rig
 - A cut link holds its bytes and delivers them late, or drops them on a reset. Closing the sockets

@@ -21,8 +21,10 @@ public final class DataDirectory {
   private final Path dir;
   private final Path backup;
   private final Report report;
+  private final Runnable onDamage;
 
-  DataDirectory(Path dir, Report report) {
+  DataDirectory(Path dir, Report report, Runnable onDamage) {
+    this.onDamage = onDamage;
     this.dir = dir;
     this.report = report;
     backup = dir.resolveSibling("backup");
@@ -97,6 +99,7 @@ public final class DataDirectory {
   /** Aims at bytes that are not zero, as most of a preallocated file holds nothing yet. */
   private void damage(String part, String what, RandomGenerator random, Damage damage)
       throws IOException {
+    onDamage.run();
     for (Path path : filesIn(dir.resolve(part))) {
       byte[] bytes = Files.readAllBytes(path);
       long used = offsetsInUse(bytes).count();

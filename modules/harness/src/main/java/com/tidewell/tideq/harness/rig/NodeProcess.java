@@ -7,18 +7,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One node. If its process ends without being killed, the run fails. */
+/**
+ * One node. If its process ends without being killed, the run fails, with one exception: a node
+ * that meets damaged pages while running stops, and repairs them when its supervisor starts it
+ * again.
+ */
 public final class NodeProcess {
-  private static final int LOG_LINES_SHOWN = 25;
+  private static final int LOG_LINES_SHOWN = 60;
+
+  private static final Pattern STOPPED_BY_DAMAGE =
+      Pattern.compile("(?is)stops at once.*(corrupt|damage|checksum)");
 
   private final int id;
   private final Path dir;
   private final Path log;
   private final Shim shim;
   private final Report report;
-  private volatile @Nullable Process process;
+  private @Nullable Process process;
+  private volatile boolean mayMeetDamage;
 
   NodeProcess(int id, Path dir, Path shimLibrary, Report report) throws IOException {
     this.id = id;
@@ -34,11 +43,11 @@ public final class NodeProcess {
 
   /** Damage it only while the node is down. */
   public DataDirectory data() {
-    return new DataDirectory(dir.resolve("data"), report);
+    return new DataDirectory(dir.resolve("data"), report, () -> mayMeetDamage = true);
   }
 
   /** Starts the node unless it is running, and does not wait for it to serve. */
-  public void start() throws IOException {
+  public synchronized void start() throws IOException {
     if (process != null) {
       return;
     }
@@ -53,10 +62,22 @@ public final class NodeProcess {
     Thread.startVirtualThread(() -> exited(started.onExit().join()));
   }
 
-  private void exited(Process ended) {
-    if (ended.equals(process)) {
-      report.abort(
-          "node %d exited with status %d:\n%s".formatted(id, ended.exitValue(), logTail()));
+  private synchronized void exited(Process ended) {
+    if (!ended.equals(process)) {
+      return;
+    }
+    String tail = logTail();
+    if (!mayMeetDamage || !STOPPED_BY_DAMAGE.matcher(tail).find()) {
+      report.abort("node %d exited with status %d:\n%s".formatted(id, ended.exitValue(), tail));
+      return;
+    }
+    report.say("node %d has stopped at the damage done to it", id);
+    mayMeetDamage = false;
+    process = null;
+    try {
+      start();
+    } catch (IOException e) {
+      report.fail(e);
     }
   }
 
@@ -70,7 +91,7 @@ public final class NodeProcess {
     }
   }
 
-  public void kill() {
+  public synchronized void kill() {
     Process running = process;
     if (running != null) {
       report.say("kill node %d", id);
@@ -89,7 +110,7 @@ public final class NodeProcess {
     signal("CONT");
   }
 
-  private void signal(String name) throws IOException {
+  private synchronized void signal(String name) throws IOException {
     Commands.run("sh", "-c", "kill -" + name + " " + requireNonNull(process).pid());
   }
 
@@ -114,7 +135,7 @@ public final class NodeProcess {
   }
 
   /** The memory that the process occupies, from Linux's {@code /proc}. */
-  public long residentMb() throws IOException {
+  public synchronized long residentMb() throws IOException {
     Path status = Path.of("/proc", Long.toString(requireNonNull(process).pid()), "status");
     return Files.readAllLines(status).stream()
         .filter(line -> line.startsWith("RssAnon:"))
