@@ -34,6 +34,8 @@ import tools.jackson.databind.JsonNode;
       JoinCommand.class,
       StatusCommand.class,
       TenantCommand.class,
+      KeyCommand.class,
+      QuotaCommand.class,
       QueueCommand.class,
       NodesCommand.class,
       ShardCommand.class,

@@ -1,0 +1,58 @@
+#!/usr/bin/env bash
+# Goodput at three times capacity, and a quiet tenant's latency beside a flood of ten times capacity.
+# usage: benchmarks/flood.sh
+#
+# The three nodes get one loop and one core each, so that a generator can outrun them.
+#
+#   NODE_CPUS    the nodes' cores ("0 1 2")
+#   LOAD_CPUS    the generators' cores, as taskset takes them (all from the fourth on)
+#   DURATION     the seconds measured in each step (15)
+#   QUIET_RATE   the quiet tenant's messages a second (200)
+#   CONNECTIONS  the most that the flood opens (6000)
+set -euo pipefail
+source "$(dirname "$0")/lib/cluster.sh"
+read -ra node_cpus <<<"${NODE_CPUS:-0 1 2}"
+duration=${DURATION:-15}
+warmup=8
+
+load() {
+  taskset -c "${LOAD_CPUS:-3-$(($(nproc) - 1))}" "$root/bin/tideq" --cluster "$cluster_dir/cluster.json" \
+    bench --keys-dir "$cluster_dir/keys" --json --tenants 1 --queues 20 --duration "${duration}s" "$@" \
+    2>>"$cluster_dir/bench.log"
+}
+
+# usage: flood TIMES_CAPACITY [bench options]
+flood() {
+  load --name flood --threads 4 --rate "$(($1 * capacity))" --connections "${CONNECTIONS:-6000}" "${@:2}"
+}
+
+quiet() {
+  load --name quiet --threads 1 --rate "${QUIET_RATE:-200}" --warmup "${warmup}s"
+}
+
+show() {
+  jq -r --arg step "$1" --argjson capacity "$capacity" '"\($step): \(.messagesPerSecond) messages/s'`
+    `' (\(100 * .messagesPerSecond / $capacity | round)% of capacity), send p50 \(.sendMillis.p50) ms,'`
+    `' p99 \(.sendMillis.p99) ms, failed attempts \(.failedAttempts)"'
+}
+
+TIDEQ_JAVA_OPTS="-XX:ActiveProcessorCount=2 ${TIDEQ_JAVA_OPTS:-}" start_cluster
+# Compiled code first: on one core the compiler would take minutes to catch up.
+load --name flood --threads 4 --warmup "${warmup}s" >/dev/null
+index=0
+for pid in $(node_pids); do
+  taskset -apc "${node_cpus[index++]}" "$pid" >/dev/null
+done
+
+closed=$(load --name flood --threads 4 --warmup "${warmup}s" --window 512)
+capacity=$(jq .messagesPerSecond <<<"$closed")
+show "closed loop" <<<"$closed"
+flood 3 --warmup "${warmup}s" | show "3 times capacity"
+quiet | show "quiet tenant alone"
+
+# The flood starts before the quiet tenant's measurement, and ends after it.
+duration=$((duration + warmup)) flood 10 --warmup 4s >"$cluster_dir/flood.json" &
+flood_pid=$!
+quiet | show "quiet tenant beside the flood"
+wait "$flood_pid"
+show "flood of 10 times capacity" <"$cluster_dir/flood.json"

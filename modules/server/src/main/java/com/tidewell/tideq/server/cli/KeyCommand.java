@@ -1,0 +1,85 @@
+package com.tidewell.tideq.server.cli;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "key", description = "Manage tenants' access keys.")
+final class KeyCommand extends Subcommand {
+  @Command(description = "Give a tenant another key, and print it. A secret is shown only once.")
+  void create(
+      @Parameters(paramLabel = "TENANT") String tenant,
+      @Option(
+              names = "--rights",
+              split = ",",
+              paramLabel = "RIGHT",
+              defaultValue = "send,receive,manage",
+              description = "What it may do (${DEFAULT-VALUE}).")
+          List<String> rights,
+      @Option(
+              names = "--prefix",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              description = "Only on queues whose names start with this.")
+          String prefix,
+      @Mixin Output output) {
+    output.print(
+        tideq().admin("CreateKey", Map.of("tenant", tenant, "rights", rights, "prefix", prefix)),
+        KeyCommand::issued);
+  }
+
+  @Command(description = "List a tenant's keys.")
+  void list(@Parameters(paramLabel = "TENANT") String tenant, @Mixin Output output) {
+    output.print(tideq().admin("DescribeTenant", Map.of("name", tenant)), KeyCommand::table);
+  }
+
+  @Command(description = "Print a new key with the same limits, and let the old one expire.")
+  void rotate(
+      @Parameters(paramLabel = "ACCESS_KEY") String accessKey,
+      @Option(
+              names = "--grace-seconds",
+              paramLabel = "N",
+              defaultValue = "3600",
+              description = "How long the old key goes on working (${DEFAULT-VALUE}).")
+          int graceSeconds,
+      @Mixin Output output) {
+    output.print(
+        tideq().admin("RotateKey", Map.of("accessKey", accessKey, "graceSeconds", graceSeconds)),
+        KeyCommand::issued);
+  }
+
+  @Command(description = "Stop a key from working, for good.")
+  void revoke(@Parameters(paramLabel = "ACCESS_KEY") String accessKey, @Mixin Output output) {
+    output.print(
+        tideq().admin("RevokeKey", Map.of("accessKey", accessKey)), _ -> "Revoked " + accessKey);
+  }
+
+  static Table issued(JsonNode key) {
+    return new Table("Account ID", key.path("accountId").asString())
+        .row("Access key", key.path("accessKey").asString())
+        .row("Secret key", key.path("secretKey").asString());
+  }
+
+  static Table table(JsonNode tenant) {
+    var table = new Table("ACCESS KEY", "RIGHTS", "PREFIX", "CREATED", "EXPIRES");
+    for (var key : tenant.path("keys")) {
+      table.row(
+          key.path("accessKey").asString(),
+          key.path("rights").valueStream().map(JsonNode::asString).collect(Collectors.joining(",")),
+          key.path("prefix").asString(),
+          time(key.path("createdSeconds")),
+          time(key.path("expiresSeconds")));
+    }
+    return table;
+  }
+
+  private static String time(JsonNode seconds) {
+    return seconds.isMissingNode() ? "never" : Instant.ofEpochSecond(seconds.asLong()).toString();
+  }
+}
