@@ -1,4 +1,6 @@
 package com.tidewell.tideq.cluster;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,7 +53,11 @@ final class TestCluster {
 
   final Simulation simulation;
   final SimNetwork network;
-  private final int shards;
+  
+/** How many messages each node has sent to each other. */
+final Multiset<List<Integer>> messages = HashMultiset.create();
+
+private final int shards;
   private final List<Founder> founders;
   private final Map<Integer, Machine> machines = new TreeMap<>();
 
@@ -95,8 +101,7 @@ final class TestCluster {
     return machines.keySet().stream().filter(id -> process(id).isRunning()).toList();
   }
 
-  void awaitReady() {
-    simulation.runUntil(() ->
+  void awaitReady() { eventually(60_000, () ->
         running().stream()
             .allMatch(id -> node(id) != null && node(id).backend(0).admin().isReady()));
   }
@@ -151,11 +156,15 @@ final class TestCluster {
                       .map(loop ->
                           new Lane(
                               loop,
-                              new DialledPeers(
-                                  host.peers(loop),
-                                  peer -> machine.node.peerAddress(peer) != null)))
+                              new DialledPeers(host.peers(loop), peer -> dial(machine, id, peer))))
                       .toList());
         });
+  }
+
+  private boolean dial(Machine machine, int from, int to) {
+    if (machine.node.peerAddress(to) == null) return false;
+    messages.add(List.of(from, to));
+    return true;
   }
 
   /** Begins a call on the node's second loop, so that it has to cross to the home loop. */
