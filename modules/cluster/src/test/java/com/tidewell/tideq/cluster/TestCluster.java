@@ -1,9 +1,9 @@
 package com.tidewell.tideq.cluster;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
@@ -53,11 +53,11 @@ final class TestCluster {
 
   final Simulation simulation;
   final SimNetwork network;
-  
-/** How many messages each node has sent to each other. */
-final Multiset<List<Integer>> messages = HashMultiset.create();
 
-private final int shards;
+  /** How many messages each node has sent to each other. */
+  final Multiset<List<Integer>> messages = HashMultiset.create();
+
+  private final int shards;
   private final List<Founder> founders;
   private final Map<Integer, Machine> machines = new TreeMap<>();
 
@@ -101,9 +101,12 @@ private final int shards;
     return machines.keySet().stream().filter(id -> process(id).isRunning()).toList();
   }
 
-  void awaitReady() { eventually(60_000, () ->
-        running().stream()
-            .allMatch(id -> node(id) != null && node(id).backend(0).admin().isReady()));
+  void awaitReady() {
+    eventually(
+        60_000,
+        () ->
+            running().stream()
+                .allMatch(id -> node(id) != null && node(id).backend(0).admin().isReady()));
   }
 
   void kill(int... ids) {

@@ -1,0 +1,40 @@
+# Moving replicas
+
+## The problem
+
+A shard is two groups that must stay on the same nodes. Its stream may take hours to copy and its state seconds. Any node may
+crash at any step, including the one that plans.
+
+## What we built
+
+A placement names the replicas, who is joining and who is leaving. That is all the state that a move has. The catalog's leader sends it
+to the shard's nodes again and again; each group's leader compares it with its members and takes one step. A node obeys only if its own copy shows
+the same placement. The alternative, a stored list of steps, was only reasoned about: it needs a recovery path for each step.
+
+## The order of the steps
+
+The first plan was: add, promote when caught up, remove. Working through it showed a hole. The state group would promote at once and then have four
+voters, one of them dead, for the hours that the stream takes. It would need all three others, so the move would make things worse.
+
+So the new node stays a learner until it has caught up in both groups. Then a dead node is removed before the promotion, and a live one after it.
+
+## Balance
+
+- Replicas move only from a node to one with at least two fewer, which lowers the sum of squares, so balancing cannot flap.
+- The same rule for leads gets stuck when each neighbour has just one fewer. Leads are therefore passed along chains, found breadth-first.
+  Growing from 9 nodes to 27 ends with exactly 12 replicas and 4 leads on each (`PlannerTest`).
+- With zones of 334, 333 and 333 nodes the first placement is not quite even, and the planner makes 12 moves. We left that.
+- Counts, not measured load: we had no measurements to tune against, and a planner that follows load needs damping. This is the main gap.
+
+## Replacing the dead
+
+The catalog's leader being unable to reach a node proves little, so the node's shard leaders must have lost it too. A tenth of the nodes, or a whole zone,
+is likelier to be a network or power fault that will end, and rebuilding that much would load the survivors just when they carry the most.
+
+## Evidence
+
+`MembershipTest` cuts the power of one or two nodes at eight random moments while one node joins and another drains. 400 seeds passed
+(`-Dseeds=400`; 20 run by default).
+
+On real processes, all on one busy machine, at 2,000 messages a second with 100,000 held: three nodes grew to six, then one was killed, drained and removed.
+Two runs had no failed attempt, and no message lost or duplicated. The longest stalls were 196 and 172 ms.
