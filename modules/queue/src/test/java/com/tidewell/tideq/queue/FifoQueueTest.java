@@ -63,6 +63,19 @@ class FifoQueueTest {
   }
 
   @Test
+  void deleteIsNotRefusedAsLapsedWhileItsEarlierAttemptCanStillWin() {
+    queue.sendToGroup(1, List.of("1"));
+    var message = queue.receiveOne(1);
+    simulation.runFor(900);
+    shards.nodes.ids().forEach(node -> shards.nodes.disk(node).stall(500));
+    queue.start(new Call.Delete(List.of(TestQueue.receipt(message))), _ -> {});
+    simulation.runFor(200);
+
+    assertThat(queue.delete(message)).isEqualTo(Verdict.OK);
+    assertThat(queue.drain()).isEmpty();
+  }
+
+  @Test
   void replayDoesNotOvertakeAHeadThatAnotherWorkerHolds() {
     queue.sendToGroup(1, List.of("1", "2"));
     queue.call(new Call.Receive(2, 1, 0, 77, true));

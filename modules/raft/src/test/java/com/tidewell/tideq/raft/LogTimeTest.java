@@ -48,6 +48,26 @@ class LogTimeTest {
   }
 
   @Story
+  void timeDoesNotLeapToTheClockOfALeaderThatWasCutOff(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 1);
+    int old = trio.leader();
+    trio.nodes.isolate(old);
+    trio.write(2, 2);
+    long stampedMillis = trio.replica(trio.leader()).appliedTimeMillis();
+    long stampedAtMillis = trio.simulation.nowMillis();
+    trio.nodes.heal();
+    trio.read(old);
+
+    Trio.FOUNDERS.forEach(trio.nodes::restart);
+    trio.write(3, 3);
+
+    long passedMillis = trio.simulation.nowMillis() - stampedAtMillis;
+    assertThat(trio.replica(trio.leader()).timeMillis() - stampedMillis)
+        .isLessThan(passedMillis + 5);
+  }
+
+  @Story
   void commandThatArrivesAfterItsDeadlineIsNeverApplied(long seed) {
     var trio = new Trio(seed);
     int leader = trio.leader();

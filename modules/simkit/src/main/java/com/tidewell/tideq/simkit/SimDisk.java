@@ -39,6 +39,7 @@ public final class SimDisk {
   private long crashAtStep = -1;
   private boolean crashCutsPower;
   private boolean failNextSync;
+  private boolean stopsOnFailure;
 
   public SimDisk(Simulation simulation) {
     this.simulation = simulation;
@@ -91,8 +92,17 @@ public final class SimDisk {
     crashCutsPower = cutPower;
   }
 
+  /** Also of a failure of the next sync. */
   public void cancelCrash() {
     crashAtStep = -1;
+    failNextSync = false;
+  }
+
+  /**
+   * From now on a failed write or sync ends the process, as it ends a real node, and not the test.
+   */
+  public void stopOnFailure() {
+    stopsOnFailure = true;
   }
 
   public void failNextSync() {
@@ -213,7 +223,13 @@ public final class SimDisk {
   void checkSync() {
     if (!failNextSync) return;
     failNextSync = false;
-    throw new UncheckedIOException(new IOException("simulated failure of fsync"));
+    fail("simulated failure of fsync");
+  }
+
+  void fail(String why) {
+    if (!stopsOnFailure || user == null) throw new UncheckedIOException(new IOException(why));
+    user.kill();
+    throw new Crashed();
   }
 
   private void loseUnflushedPages() {

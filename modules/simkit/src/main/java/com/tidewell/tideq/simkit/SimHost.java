@@ -125,7 +125,7 @@ public final class SimHost {
 
     @Override
     public boolean isCongested(int to) {
-      return false;
+      return network.isCongested(node, to);
     }
 
     private void enqueue(Map<Integer, List<Parcel>> channel, int to, int port, Encodable message) {

@@ -5,8 +5,6 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
 import com.tidewell.tideq.base.disk.PageDatabase;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -142,9 +140,7 @@ final class SimMount implements Disk {
     public void write(long position, ByteBuffer data) {
       step();
       long growth = position + data.remaining() - file.usedBytes();
-      if (growth > 0 && growth > freeBytes()) {
-        throw new UncheckedIOException(new IOException("no space left on the simulated disk"));
-      }
+      if (growth > 0 && growth > freeBytes()) disk.fail("no space left on the simulated disk");
       file.write(Math.toIntExact(position), data);
     }
 

@@ -34,6 +34,7 @@ public final class SimNetwork {
   private final Simulation simulation;
   private final Map<Integer, SimHost> hosts = new TreeMap<>();
   private final Set<Link> cuts = new HashSet<>();
+  private final Set<Link> congested = new HashSet<>();
   private final Map<Link, Long> extraMillis = new HashMap<>();
 
   /** When the last batch of each ordered channel arrives. */
@@ -73,10 +74,20 @@ public final class SimNetwork {
     extraMillis.put(new Link(from, to), millis);
   }
 
-  /** Ends all cuts and delays. The weather stays. */
+  /** Has {@code from} told that too much waits for {@code to}. Nothing is lost. */
+  public void congest(int from, int to) {
+    congested.add(new Link(from, to));
+  }
+
+  /** Ends all cuts, delays and congestion. The weather stays. */
   public void heal() {
     cuts.clear();
+    congested.clear();
     extraMillis.clear();
+  }
+
+  boolean isCongested(int from, int to) {
+    return congested.contains(new Link(from, to));
   }
 
   void carry(SimHost from, int node, boolean urgent, List<Parcel> parcels) {

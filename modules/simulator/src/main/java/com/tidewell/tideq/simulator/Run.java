@@ -86,6 +86,7 @@ final class Run {
    */
   private void outliveTheWindows() {
     var reuseKeys = workload.keysToReuse();
+    if (dice.oneIn(2)) nemesis.loseOneNode();
     lull(dice.between(260_000, 340_000));
     storm();
     lull(SECOND_LULL_MILLIS);

@@ -32,7 +32,9 @@ class SimulationTest {
             "losses of data",
             "refused DISK_FULL",
             "Delete REFUSED",
-            "Purge OK");
+            "Purge OK",
+            "redriven deliveries",
+            "messages seen to expire");
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simulator.world.Dice;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** A message to send. Its body begins with the key by which the history knows it. */
 record Letter(long key, Call.Outgoing outgoing) {
@@ -16,12 +17,20 @@ record Letter(long key, Call.Outgoing outgoing) {
         key, new Call.Outgoing(dedupKey, delaySeconds, (long) group << 32, Bytes.wrap(body)));
   }
 
+  static Letter plain(long key, Dice dice) {
+    return write(key, newDedupKey(dice), 0, 0, dice);
+  }
+
   static DedupKey newDedupKey(Dice dice) {
     return new DedupKey(dice.random().nextLong(), dice.random().nextLong(), 0);
   }
 
   static long keyIn(Bytes body) {
     return body.asBuffer().getLong();
+  }
+
+  Call.Send alone() {
+    return new Call.Send(List.of(outgoing));
   }
 
   int group() {

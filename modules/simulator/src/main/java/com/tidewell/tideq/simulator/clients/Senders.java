@@ -14,9 +14,6 @@ final class Senders {
   /** So that even a slow resend ends inside the five minutes of its dedup key. */
   private static final long RESEND_NANOS = 295_000_000_000L;
 
-  /** More could overload the smallest node, and a calm client expects no refusal. */
-  private static final int CALM_BYTES = 32 << 10;
-
   /** Some of a queue's messages that go in one call. */
   record Batch(TestQueue queue, List<Letter> letters, long firstNanos) {}
 
@@ -25,7 +22,6 @@ final class Senders {
   private final List<Batch> sent = new ArrayList<>();
   private final List<Batch> acknowledged = new ArrayList<>();
   private long lastKey;
-  private int unansweredBytes;
 
   Senders(Client client) {
     this.client = client;
@@ -65,10 +61,6 @@ final class Senders {
 
   private void attempt(Batch batch) {
     if (client.world().nowNanos() - batch.firstNanos > RESEND_NANOS) return;
-    int bytes =
-        batch.letters.stream().mapToInt(letter -> letter.outgoing().payload().length()).sum();
-    if (!client.wire().flaky && unansweredBytes + bytes > CALM_BYTES) return;
-    unansweredBytes += bytes;
     var call = new Call.Send(batch.letters.stream().map(Letter::outgoing).toList());
     client
         .wire()
@@ -76,7 +68,6 @@ final class Senders {
             batch.queue.name(),
             call,
             answer -> {
-              unansweredBytes -= bytes;
               client.history().sent(batch.queue, batch.letters, answer);
               if (answer.ok()) acknowledged.add(batch);
               else if (client.wire().flaky && !dice.oneIn(4))

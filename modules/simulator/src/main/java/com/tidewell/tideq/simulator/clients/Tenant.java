@@ -3,6 +3,7 @@ package com.tidewell.tideq.simulator.clients;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
@@ -34,29 +35,40 @@ final class Tenant {
     wire = client.wire();
   }
 
-  /** For a healthy cluster. */
+  /** Creates a queue that the history follows. */
   @CanIgnoreReturnValue
   TestQueue declare(String name, boolean fifo, @Nullable TestQueue deadLetters) {
     int receives = deadLetters == null ? 0 : client.dice().between(1, 3);
-    var settings =
-        settings(
-            fifo, deadLetters == null ? null : new Rules.DeadLetter(deadLetters.part(), receives));
+    var part =
+        create(
+            name,
+            rules(
+                fifo,
+                deadLetters == null ? null : new Rules.DeadLetter(deadLetters.part(), receives)));
+    int target = deadLetters == null ? Event.Queue.NONE : deadLetters.id();
+    var queue = new TestQueue(new Event.Queue(queues.size(), name, fifo, target, receives), part);
+    queues.add(queue);
+    client.history().add(queue.declared());
+    return queue;
+  }
+
+  /** For a healthy cluster. */
+  @CanIgnoreReturnValue
+  Part create(String name, Rules rules) {
     Answer<Queue> answer =
         client
             .world()
             .simulation
             .await(done ->
                 wire.ask(
-                    backend -> backend.directory().create(Wire.ACCOUNT, name, settings), done));
+                    backend -> backend.directory().create(Wire.ACCOUNT, name, settings(rules)),
+                    done));
     require(answer.ok(), "a healthy cluster creates a queue", answer);
-    int target = deadLetters == null ? Event.Queue.NONE : deadLetters.id();
-    var queue =
-        new TestQueue(
-            new Event.Queue(queues.size(), name, fifo, target, receives),
-            answer.get().parts().getFirst());
-    queues.add(queue);
-    client.history().add(queue.declared());
-    return queue;
+    return answer.get().parts().getFirst();
+  }
+
+  static Rules rules(boolean fifo, Rules.@Nullable DeadLetter deadLetter) {
+    return new Rules(fifo, RETENTION_SECONDS, MAX_IN_FLIGHT, deadLetter);
   }
 
   List<TestQueue> queues() {
@@ -86,10 +98,9 @@ final class Tenant {
     if (busy) return;
     busy = true;
     var name = "passing-" + names;
-    var letter = Letter.write(0, Letter.newDedupKey(client.dice()), 0, 0, client.dice());
-    var send = new Call.Send(List.of(letter.outgoing()));
+    var send = Letter.plain(0, client.dice()).alone();
     wire.ask(
-        backend -> backend.directory().create(Wire.ACCOUNT, name, settings(false, null)),
+        backend -> backend.directory().create(Wire.ACCOUNT, name, settings(rules(false, null))),
         step(_ ->
             wire.call(
                 name,
@@ -105,7 +116,7 @@ final class Tenant {
 
   /** Deletes the queues whose fate is unknown. For a healthy cluster. */
   void tidyUp() {
-    client.world().demand("a queue passes through", 60_000, () -> !busy);
+    client.world().demand("a queue passes through", Workload.PATIENCE_MILLIS, () -> !busy);
     for (int i = 0; i <= names; i++) {
       var name = "passing-" + i;
       wire.ask(backend -> backend.directory().delete(Wire.ACCOUNT, name), _ -> {});
@@ -150,8 +161,7 @@ final class Tenant {
                 .thenApply(_ -> route));
   }
 
-  private static QueueSettings settings(boolean fifo, Rules.@Nullable DeadLetter deadLetter) {
-    var rules = new Rules(fifo, RETENTION_SECONDS, MAX_IN_FLIGHT, deadLetter);
+  private static QueueSettings settings(Rules rules) {
     return new QueueSettings(rules, 30, 0, 0, 1 << 20, new TreeMap<>(), new TreeMap<>());
   }
 

@@ -28,7 +28,8 @@ final class Wire {
   /** The gateway drops unread what has waited through a longer pause. */
   private static final long MAX_UNREAD_NANOS = 10_000_000_000L;
 
-  private static final int ROUTE_TRIES = 4;
+  private static final int TRIES = 6;
+  private static final int BACK_OFF_MILLIS = 50;
 
   private final World world;
   private final Dice dice;
@@ -52,7 +53,7 @@ final class Wire {
 
   /** Makes a call on the named queue through any node, which follows changes of its route. */
   <R extends Reply> void call(String queue, Call<R> call, Consumer<Answer<R>> done) {
-    ask(backend -> route(backend, queue, call, ROUTE_TRIES), done);
+    ask(backend -> route(backend, queue, call, TRIES), done);
   }
 
   /** Goes through any node that listens, and waits for one if there is none. */
@@ -75,16 +76,28 @@ final class Wire {
     }
   }
 
-  private static <R extends Reply> CompletableFuture<R> route(
+  /**
+   * A calm client also waits out back pressure, as an SDK would. With buffers this small, one large
+   * message can cause it in a healthy cluster.
+   */
+  private <R extends Reply> CompletableFuture<R> route(
       Backend backend, String name, Call<R> call, int tries) {
     return backend
         .directory()
         .queue(ACCOUNT, name)
         .thenCompose(queue -> backend.queues().call(queue, queue.parts().getFirst(), call))
-        .exceptionallyCompose(failure ->
-            tries > 1 && refusalIn(failure) == Refusal.STALE_ROUTE
-                ? route(backend, name, call, tries - 1)
-                : CompletableFuture.failedFuture(failure));
+        .exceptionallyCompose(failure -> {
+          var refusal = refusalIn(failure);
+          boolean waits = refusal == Refusal.OVERLOADED && !flaky;
+          if (tries == 1 || !(waits || refusal == Refusal.STALE_ROUTE))
+            return CompletableFuture.failedFuture(failure);
+          var waited = new CompletableFuture<Boolean>();
+          backend
+              .loop()
+              .schedule(
+                  waits ? dice.between(1, 2 * BACK_OFF_MILLIS) : 0, () -> waited.complete(true));
+          return waited.thenCompose(_ -> route(backend, name, call, tries - 1));
+        });
   }
 
   private static @Nullable Refusal refusalIn(@Nullable Throwable failure) {

@@ -7,16 +7,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** The queues of a run, and a mix of calls on them that the seed picks. */
 public final class Workload {
   private static final int MOST_OPEN_ATTEMPTS = 60;
-  private static final long PATIENCE_MILLIS = 120_000;
+  static final long PATIENCE_MILLIS = 120_000;
 
   private final World world;
   private final Dice dice;
   private final History history;
   private final Wire wire;
+  private final Client client;
   private final Senders senders;
   private final Workers workers;
   private final Inspectors inspectors;
@@ -26,6 +28,7 @@ public final class Workload {
   private final List<Runnable> actions = new ArrayList<>();
 
   private final int busyGapMicros;
+  private @Nullable Redrives redrives;
   private int gapMicros;
   private int generation;
 
@@ -34,7 +37,7 @@ public final class Workload {
     this.history = history;
     dice = world.dice;
     wire = new Wire(world);
-    var client = new Client(world, dice, wire, history);
+    client = new Client(world, dice, wire, history);
     senders = new Senders(client);
     workers = new Workers(client);
     inspectors = new Inspectors(client);
@@ -53,7 +56,13 @@ public final class Workload {
       serve(tenant.declare("jobs", fifo, dead), dice.between(8, 20));
       weigh(dice.between(0, 4), () -> workers.work(dead));
       weigh(2, () -> inspectors.count(dead, () -> {}));
+      weigh(1, () -> inspectors.list(dead));
     }
+    if (dice.oneIn(4)) {
+      redrives = new Redrives(client, tenant);
+      weigh(30, redrives::act);
+    }
+    if (dice.oneIn(4)) weigh(8, new Expiry(client, tenant)::act);
     weigh(dice.between(2, 12), senders::resend);
     weigh(dice.between(2, 12), workers::useOldReceipt);
     weigh(dice.between(0, 2), tenant::passThrough);
@@ -99,6 +108,7 @@ public final class Workload {
   /** Empties every queue. Dead-letter queues were declared first, and so go last. */
   public void drain() {
     tenant.tidyUp();
+    if (redrives != null) redrives.drain();
     for (var queue : tenant.queues().reversed()) {
       var empty = new AtomicBoolean();
       world.demand(

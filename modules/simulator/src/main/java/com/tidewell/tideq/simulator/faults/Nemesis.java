@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.faults;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
@@ -27,6 +28,7 @@ public final class Nemesis {
     outages = new Outages(world);
     partitions = new Partitions(world, history);
     var loss = new DataLoss(world, partitions, this::mendAll);
+    var operator = new Operator(world);
     var all =
         List.of(
             new Fault("kill", outages::kill),
@@ -39,6 +41,10 @@ public final class Nemesis {
             new Fault("full disk", outages::fillDisk),
             new Fault("clock jump", outages::jumpClock),
             new Fault("split leaders", outages::moveLead),
+            new Fault("orderly restart", operator::restart),
+            new Fault("drained node", operator::drain),
+            new Fault("new node", _ -> operator.grow()),
+            new Fault("congestion", partitions::congest),
             new Fault("isolation", partitions::isolate),
             new Fault("deaf node", partitions::deafen),
             new Fault("mute node", partitions::mute),
@@ -71,6 +77,7 @@ public final class Nemesis {
   }
 
   /** Cuts one node off until all is mended, and returns it. */
+  @CanIgnoreReturnValue
   public int loseOneNode() {
     var victim = dice.anyOf(world.machines());
     world.trace.say("fault", "%s is lost for now", victim);

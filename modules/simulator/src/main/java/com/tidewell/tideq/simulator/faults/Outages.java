@@ -39,7 +39,8 @@ final class Outages {
   /** The step may fall in the recovery from an earlier crash. */
   void crashAtDiskStep(Machine victim) {
     if (dice.oneIn(3)) victim.kill();
-    victim.disk().crashAfter(dice.anyScale(60) - 1, dice.oneIn(2));
+    if (dice.oneIn(5)) victim.disk().failNextSync();
+    else victim.disk().crashAfter(dice.anyScale(60) - 1, dice.oneIn(2));
     victim.start();
     world.simulation.afterMillis(
         dice.between(100, 2_000),
@@ -65,11 +66,16 @@ final class Outages {
     world.simulation.afterMillis(duration(), () -> restoreLatency(victim));
   }
 
-  /** Another program takes all but a part of the node's reserve. */
+  /** Another program takes a part of the node's reserve, or now and then all of it. */
   void fillDisk(Machine victim) {
     long reserve = world.shape.storage().reserveBytes();
-    victim.disk().leaveFree(reserve * dice.between(50, 130) / 100);
-    world.simulation.afterMillis(dice.between(1_000, 8_000), victim.disk()::freeUp);
+    victim.disk().leaveFree(reserve * dice.between(dice.oneIn(4) ? 0 : 50, 130) / 100);
+    world.simulation.afterMillis(
+        dice.between(1_000, 8_000),
+        () -> {
+          victim.disk().freeUp();
+          victim.start();
+        });
   }
 
   void jumpClock(Machine victim) {

@@ -34,7 +34,10 @@ final class Partitions {
   }
 
   void isolateUntilHealed(Machine victim) {
-    network.isolate(victim.id());
+    for (int other = 1; other <= world.shape.joiner(); other++) {
+      network.cut(victim.id(), other);
+      network.cut(other, victim.id());
+    }
     isolatedNanos.putIfAbsent(victim.id(), world.nowNanos());
   }
 
@@ -73,6 +76,12 @@ final class Partitions {
     int millis = dice.between(20, 400);
     world.machines().forEach(other -> network.delay(other.id(), victim.id(), millis));
     healLater();
+  }
+
+  /** Tells senders of bulk to hold back, as a full socket buffer would. */
+  void congest(Machine victim) {
+    world.machines().forEach(other -> network.congest(other.id(), victim.id()));
+    lag(victim);
   }
 
   void foulWeather() {

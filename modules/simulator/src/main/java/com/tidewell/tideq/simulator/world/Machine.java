@@ -20,6 +20,7 @@ public final class Machine {
     var formatter = new SimProcess(world.simulation);
     NodeStorage.format(disk.mount(formatter));
     formatter.kill();
+    disk.stopOnFailure();
   }
 
   public int id() {

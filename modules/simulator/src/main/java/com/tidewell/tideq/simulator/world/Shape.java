@@ -28,6 +28,11 @@ public record Shape(
         raft);
   }
 
+  /** The ID of the one node that may join later. */
+  public int joiner() {
+    return nodes + 1;
+  }
+
   private static StorageSettings drawStorage(Dice dice) {
     var tiny = StorageSettings.tiny();
     return new StorageSettings(

@@ -36,8 +36,13 @@ public final class World {
 
   public void found() {
     trace.say("run", "%s", shape);
-    for (int id = 1; id <= shape.nodes(); id++) machines.add(new Machine(id, this));
-    machines.forEach(Machine::start);
+    while (machines.size() < shape.nodes()) addMachine();
+  }
+
+  public void addMachine() {
+    var machine = new Machine(machines.size() + 1, this);
+    machines.add(machine);
+    machine.start();
   }
 
   public List<Machine> machines() {

@@ -1,0 +1,68 @@
+package com.tidewell.tideq.simulator.clients;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Rules;
+
+/**
+ * Sends to a queue that nobody reads, and sees that retention takes each message, but never early.
+ */
+final class Expiry {
+  private static final String QUEUE = "pings";
+  private static final long SLACK_NANOS = 20_000_000;
+
+  private final Client client;
+  private final int retentionSeconds;
+
+  Expiry(Client client, Tenant tenant) {
+    this.client = client;
+    retentionSeconds = client.dice().between(1, 4);
+    tenant.create(QUEUE, new Rules(false, retentionSeconds, 1, null));
+  }
+
+  void act() {
+    client
+        .wire()
+        .call(
+            QUEUE,
+            Letter.plain(0, client.dice()).alone(),
+            sent -> {
+              if (!sent.ok()) return;
+              long keptUntilNanos =
+                  sent.startNanos() + retentionSeconds * 1_000_000_000L - SLACK_NANOS;
+              var get = new Call.Get(sent.get().sequences().getFirst());
+              client
+                  .world()
+                  .simulation
+                  .afterMillis(
+                      client.dice().between(0, 1_000 * retentionSeconds + 2_000),
+                      () -> look(get, keptUntilNanos));
+            });
+  }
+
+  private void look(Call.Get get, long keptUntilNanos) {
+    client
+        .wire()
+        .call(
+            QUEUE,
+            get,
+            first -> {
+              if (!first.ok() || !first.get().messages().isEmpty()) return;
+              if (first.endNanos() < keptUntilNanos)
+                throw new AssertionError("retention: a message expired early: " + first);
+              client.world().trace.count("messages seen to expire", 1);
+              client.within(
+                  1_000,
+                  () ->
+                      client
+                          .wire()
+                          .call(
+                              QUEUE,
+                              get,
+                              second -> {
+                                if (!History.messages(second).isEmpty())
+                                  throw new AssertionError(
+                                      "retention: a message came back: " + second);
+                              }));
+            });
+  }
+}
