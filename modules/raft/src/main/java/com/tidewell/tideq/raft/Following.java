@@ -46,9 +46,9 @@ final class Following {
   }
 
   void onHeartbeat(int leader, Heartbeat heartbeat) {
+    if (heartbeat.round() >= round) core.anyDiskFull = heartbeat.anyDiskFull();
     round = Math.max(round, heartbeat.round());
     core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);
-    core.anyDiskFull = heartbeat.anyDiskFull();
     group.sendUrgent(leader, ack());
     learnCommit(heartbeat.commit());
     log.forgetUpTo(heartbeat.heldByAll());

@@ -81,7 +81,7 @@ final class Progress {
     if (incarnation != ack.incarnation() || ack.trust().compareTo(trust) < 0) trust = ack.trust();
     incarnation = ack.incarnation();
     silentTicks = 0;
-    diskFull = ack.diskFull();
+    if (ack.round() >= round) diskFull = ack.diskFull();
     round = Math.max(round, ack.round());
     syncedIndex = Math.max(syncedIndex, ack.synced());
     while (!inFlight.isEmpty() && inFlight.element().lastIndex <= syncedIndex) {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +31,15 @@ final class ColdReads {
 
   private final Disk disk;
   private final long logId;
+  private final LongConsumer onBadSegment;
   private final List<Loop> workers = new ArrayList<>();
   private final AtomicInteger turn = new AtomicInteger();
   private final LongAdder reads = new LongAdder();
   private final LongAdder failures = new LongAdder();
 
-  ColdReads(Disk disk, long logId, int workerCount) {
+  /** The listener hears of each failed read, on the thread that made it. */
+  ColdReads(Disk disk, long logId, int workerCount, LongConsumer onBadSegment) {
+    this.onBadSegment = onBadSegment;
     this.disk = disk;
     this.logId = logId;
     for (int i = 0; i < workerCount; i++) workers.add(disk.newWorker("log-reader-" + i));
@@ -92,6 +96,7 @@ final class ColdReads {
       LOG.warn("Cannot read {}: {}", Segments.name(reader.number()), e.getMessage());
     }
     failures.increment();
+    onBadSegment.accept(reader.number());
     return null;
   }
 

@@ -37,10 +37,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
     room = new Room(disk, settings, buffer, segments, recovered.pages());
     reclaimer = new Reclaimer(settings, housekeeper, buffer, segments, groups, room);
     recovered.groups().forEach((id, saved) -> reclaimer.count(id, saved.liveBytes));
+    reclaimer.findDamage(segment -> !segments.isWhole(segment, logId));
     checkpointer =
         new Checkpointer(settings, syncWaits(housekeeper), buffer, recovered, groups, reclaimer);
     writer.afterEachSync(checkpointer::noteSync);
-    var coldReads = new ColdReads(disk, logId, settings.readers());
+    var coldReads = new ColdReads(disk, logId, settings.readers(), reclaimer::noteDamage);
     shared = new Group.Shared(settings, buffer, coldReads, recovered.pages(), checkpointer, room);
   }
 
@@ -116,7 +117,8 @@ public final class NodeStorage implements Storage, AutoCloseable {
         shared.coldReads().reads(),
         shared.coldReads().failures(),
         reclaimer.freedSegments(),
-        reclaimer.evacuatedBytes());
+        reclaimer.evacuatedBytes(),
+        reclaimer.damagedSegments());
   }
 
   /** Closes the disk. Stop the groups' loops first. What is not yet synced may be lost. */

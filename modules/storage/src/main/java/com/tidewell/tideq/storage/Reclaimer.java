@@ -12,15 +12,22 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Frees dead segments, and has the survivors of mostly dead ones copied out. It knows only what
- * durable checkpoints say, so a segment outlives the checkpoint that switches to the copies. It
- * runs on the housekeeping worker.
+ * Frees dead segments, and has the survivors of mostly dead or damaged ones copied out. It knows
+ * only what durable checkpoints say, so a segment outlives the checkpoint that switches to the
+ * copies. It runs on the housekeeping worker.
  */
 final class Reclaimer {
+  private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
   private static final double SPARSE_SHARE = 0.25;
   private static final double SPARSE_SHARE_WHEN_SHORT = 0.8;
 
@@ -40,6 +47,9 @@ final class Reclaimer {
 
   /** By segment, then by group. Zeros are left out. */
   private final Map<Long, Int2LongMap> liveBytes = new HashMap<>();
+
+  /** Evacuated however full they are, since that is what repairs their bodies from peers. */
+  private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
 
   private final Long2LongMap lastTriedMillis = new Long2LongOpenHashMap();
   private final AtomicLong totalLiveBytes = new AtomicLong();
@@ -79,6 +89,26 @@ final class Reclaimer {
     }
   }
 
+  /** Looks at the segments that hold survivors. Otherwise only the slow scrub would find a loss. */
+  void findDamage(LongPredicate isDamaged) {
+    for (long segment : liveBytes.keySet()) {
+      if (isDamaged.test(segment)) damaged.add(segment);
+    }
+    if (!damaged.isEmpty())
+      LOG.warn(
+          "{} log segments are missing or cut short, and will be repaired from peers",
+          damaged.size());
+  }
+
+  /** Safe for any thread. A segment that has merely been freed is forgotten again. */
+  void noteDamage(long segment) {
+    damaged.add(segment);
+  }
+
+  int damagedSegments() {
+    return damaged.size();
+  }
+
   void checkpointed(long logStart, List<GroupCut> cuts) {
     cuts.forEach(cut -> count(cut.group().id(), cut.liveBytes()));
     firstUncoveredSegment = Addresses.segment(logStart);
@@ -109,6 +139,7 @@ final class Reclaimer {
       lastTriedMillis.remove(segment.number());
       freedSegments.increment();
     }
+    damaged.removeIf(segment -> segment < firstUncoveredSegment && !liveBytes.containsKey(segment));
     segments.trimSpares(spareBytesWanted());
     room.measure();
   }
@@ -136,11 +167,15 @@ final class Reclaimer {
     return idle || room.isShort() ? settings.segmentBytes() : 2 * settings.checkpointBytes();
   }
 
-  /** Takes the emptiest segments first, up to one segment's worth of survivors a tick. */
+  /**
+   * Takes damaged segments and then the emptiest, up to one segment's worth of survivors a tick.
+   */
   private void startEvacuation() {
     long budgetBytes = Math.min(settings.segmentBytes(), room.bytes() / 2);
     var moves = new ArrayDeque<Move>();
-    for (var sparse : sparseSegments()) {
+    var mending = nextToMend();
+    if (mending != null) budgetBytes = mending.liveBytes;
+    for (var sparse : mending != null ? List.of(mending) : sparseSegments()) {
       budgetBytes -= sparse.liveBytes;
       if (budgetBytes < 0) break;
       lastTriedMillis.put(sparse.segment, worker.nowMillis());
@@ -154,6 +189,24 @@ final class Reclaimer {
     evacuateNext(moves);
   }
 
+  private @Nullable Sparse nextToMend() {
+    long oldMillis = worker.nowMillis() - settings.evacuateAfterMillis();
+    for (long segment : damaged.headSet(firstUncoveredSegment)) {
+      long live = liveBytes(segment);
+      if (live <= room.bytes() / 2 && !wasTriedSince(segment, oldMillis))
+        return new Sparse(segment, live);
+    }
+    return null;
+  }
+
+  private boolean wasTriedSince(long segment, long millis) {
+    return lastTriedMillis.getOrDefault(segment, millis) > millis;
+  }
+
+  private long liveBytes(long segment) {
+    return owners(segment).values().longStream().sum();
+  }
+
   private List<Sparse> sparseSegments() {
     boolean pressed = room.isShort();
     double share = pressed ? SPARSE_SHARE_WHEN_SHORT : SPARSE_SHARE;
@@ -161,8 +214,8 @@ final class Reclaimer {
     var sparse = new ArrayList<Sparse>();
     for (var segment : unwanted()) {
       if (!pressed && segment.sinceMillis() > oldMillis) continue;
-      if (lastTriedMillis.getOrDefault(segment.number(), oldMillis) > oldMillis) continue;
-      long live = owners(segment.number()).values().longStream().sum();
+      if (wasTriedSince(segment.number(), oldMillis)) continue;
+      long live = liveBytes(segment.number());
       if (live > 0 && live <= share * segment.bytes())
         sparse.add(new Sparse(segment.number(), live));
     }

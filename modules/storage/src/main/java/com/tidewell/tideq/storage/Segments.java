@@ -98,6 +98,17 @@ final class Segments {
     }
   }
 
+  /** Whether the file is there, and as long as it was made. It reads only files of an odd size. */
+  boolean isWhole(long number, long logId) {
+    var segment = inUse.get(number);
+    if (segment == null) return false;
+    if (segment.bytes == settings.segmentBytes()) return true;
+    try (var reader = new SegmentReader(disk, logId, number)) {
+      var first = reader.header(Addresses.start(number));
+      return first != null && segment.bytes >= first.fileBytes();
+    }
+  }
+
   Collection<Segment> newestFirst() {
     return inUse.descendingMap().values();
   }

@@ -9,6 +9,8 @@ package com.tidewell.tideq.storage;
  * @param roomBytes what may still be stored, the reserve included
  * @param failedReads cold reads of records that were damaged or freed
  * @param evacuatedBytes the survivors that groups were asked to copy
+ * @param damagedSegments those known to be bad or missing whose survivors are not yet safe
+ *     elsewhere
  */
 public record StorageStats(
     long writtenBytes,
@@ -26,4 +28,5 @@ public record StorageStats(
     long coldReads,
     long failedReads,
     long freedSegments,
-    long evacuatedBytes) {}
+    long evacuatedBytes,
+    int damagedSegments) {}

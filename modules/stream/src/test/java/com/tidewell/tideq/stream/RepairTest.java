@@ -49,6 +49,23 @@ class RepairTest {
     cluster.assertHoldsIntact(damaged, ORDERS, 2_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostOrTruncatedFileIsRepairedWithoutWaitingForTheScrub(boolean truncated) {
+    cluster.appendAll(ORDERS, 1, 2_000);
+    int damaged = leave(cluster.follower());
+    var disk = cluster.nodes.disk(damaged);
+    if (truncated) disk.truncate(disk.files("log").get(5), 9_000);
+    else disk.delete(disk.files("log").get(5));
+
+    cluster.nodes.restart(damaged);
+    assertThat(cluster.nodes.storage(damaged).stats().damagedSegments()).isOne();
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.nodes.storage(damaged).stats().damagedSegments()).isZero();
+    cluster.assertHoldsIntact(damaged, ORDERS, 2_000);
+  }
+
   @Test
   void aBodyThatIsBadEverywhereIsNeitherServedNorForgotten() {
     cluster.appendAll(ORDERS, 1, 1);

@@ -24,6 +24,9 @@ final class DataLoss {
   private final Runnable mendAll;
   private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
 
+  /** The one node whose bits may flip, or 0. A flip lies hidden until its body is read. */
+  private int rotting;
+
   DataLoss(World world, Partitions partitions, Runnable mendAll) {
     this.world = world;
     this.partitions = partitions;
@@ -44,7 +47,7 @@ final class DataLoss {
   }
 
   void damage(Machine victim) {
-    strike(victim, true, _ -> damage(victim.disk()));
+    strike(victim, true, _ -> damageFile(victim));
   }
 
   /** Stops every node and starts it from a copy of its directory. */
@@ -52,7 +55,7 @@ final class DataLoss {
     if (!becomesSound()) return;
     world.machines().forEach(Machine::kill);
     for (var machine : world.machines()) {
-      machine.disk().copyFrom(machine.disk().image());
+      machine.tamper().copyFrom(machine.disk().image());
       machine.start();
     }
   }
@@ -68,7 +71,7 @@ final class DataLoss {
     world.simulation.runFor(dice.between(200, 2_000));
     world.trace.say("fault", "%s loses data, with %s as the bystander", victim, bystander);
     world.trace.count("losses of data", 1);
-    victim.kill();
+    victim.tamper();
     loss.accept(backup != null && dice.oneIn(2) ? backup : fresh);
     if (needsWitness) {
       victim.start();
@@ -86,13 +89,21 @@ final class DataLoss {
 
   private boolean becomesSound() {
     mendAll.run();
-    return world.comesTrue(SOUND_WITHIN_MILLIS, world::isSound);
+    return world.comesTrue(
+        SOUND_WITHIN_MILLIS,
+        () -> world.isSound() && world.machines().stream().allMatch(DataLoss::isRepaired));
   }
 
-  private void damage(SimDisk disk) {
+  private static boolean isRepaired(Machine machine) {
+    return machine.boot().storage().stats().damagedSegments() == 0;
+  }
+
+  private void damageFile(Machine victim) {
+    var disk = victim.disk();
     var file = dice.anyOf(disk.files(dice.oneIn(10) ? "identity" : "log"));
     int position = dice.random().nextInt(Math.max(1, disk.usedBytes(file)));
-    int kind = dice.between(0, 6);
+    if (rotting == 0) rotting = victim.id();
+    int kind = dice.between(0, rotting == victim.id() ? 6 : 2);
     world.trace.say("fault", "damage of kind %d to %s at %d", kind, file, position);
     switch (kind) {
       case 0 -> disk.truncate(file, position);

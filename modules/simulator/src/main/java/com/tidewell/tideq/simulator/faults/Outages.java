@@ -40,7 +40,7 @@ final class Outages {
   void crashAtDiskStep(Machine victim) {
     if (dice.oneIn(3)) victim.kill();
     if (dice.oneIn(5)) victim.disk().failNextSync();
-    else victim.disk().crashAfter(dice.anyScale(60) - 1, dice.oneIn(2));
+    else victim.disk().crashAfter(dice.anyScale(200) - 1, dice.oneIn(2));
     victim.start();
     world.simulation.afterMillis(
         dice.between(100, 2_000),

@@ -3,6 +3,7 @@ package com.tidewell.tideq.simulator.world;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,7 @@ public final class Machine {
   private final World world;
   private final SimDisk disk;
   private final List<Boot> boots = new ArrayList<>();
+  private boolean tampered;
 
   Machine(int id, World world) {
     this.id = id;
@@ -40,6 +42,13 @@ public final class Machine {
     boot().process().kill();
   }
 
+  /** Kills the node, for a fault after which its disk need not be found sound. */
+  public SimDisk tamper() {
+    kill();
+    tampered = true;
+    return disk;
+  }
+
   /** Starts the node unless it is alive. An armed crash may end it again during its recovery. */
   public void start() {
     if (!boots.isEmpty() && boot().process().isAlive()) return;
@@ -48,6 +57,14 @@ public final class Machine {
     process.onDeath(() -> world.trace.say("node", "%d dies", id));
     try {
       var storage = NodeStorage.open(disk.mount(process), world.shape.storage());
+      if (!tampered
+          && (storage.condition() != Storage.Condition.SOUND
+              || storage.stats().damagedSegments() > 0)) {
+        // Peers would repair it, and so hide the bug until all nodes met it at once.
+        throw new AssertionError(
+            "a crash damaged a disk: %s is %s, %s"
+                .formatted(this, storage.condition(), storage.stats()));
+      }
       boots.add(new Boot(id, process, storage, world.shape, world.network));
     } catch (SimDisk.Crashed _) {
       world.trace.count("crashes during recovery", 1);
