@@ -35,6 +35,7 @@ public record NodeConfig(
     @Nullable Integer memoryMb,
     @Nullable Integer threads,
     @Nullable Long maxDiskMb,
+    boolean bufferedWrites,
     @Nullable Integer replaceAfterSeconds,
     List<Member> founders) {
 

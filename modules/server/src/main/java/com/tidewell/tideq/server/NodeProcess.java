@@ -133,7 +133,8 @@ public final class NodeProcess {
   }
 
   private static StorageSettings storageSettings(NodeConfig config) {
-    var settings = StorageSettings.of(config.memoryBytes());
+    var settings =
+        StorageSettings.of(config.memoryBytes()).withDirectWrites(!config.bufferedWrites());
     return config.maxDiskMb() == null
         ? settings
         : settings.withMaxDiskBytes(config.maxDiskMb() << 20);

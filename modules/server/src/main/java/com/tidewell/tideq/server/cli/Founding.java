@@ -92,6 +92,7 @@ record Founding(
         host.memoryMb(),
         host.threads(),
         host.maxDiskMb(),
+        /* bufferedWrites= */ false,
         /* replaceAfterSeconds= */ null,
         founders);
   }
