@@ -21,7 +21,7 @@ So the new node stays a learner until it has caught up in both groups. Then a de
 ## Balance
 
 - Replicas move only from a node to one with at least two fewer, which lowers the sum of squares, so balancing cannot flap.
-- The same rule for leads gets stuck when each neighbour has just one fewer. Leads are therefore passed along chains, found breadth-first.
+- The same rule for leads can get stuck, when each neighbour has just one fewer (reasoned, not seen). Leads are therefore passed along chains, found breadth-first.
   Growing from 9 nodes to 27 ends with exactly 12 replicas and 4 leads on each (`PlannerTest`).
 - With zones of 334, 333 and 333 nodes the first placement is not quite even, and the planner makes 12 moves. We left that.
 - Counts, not measured load: we had no measurements to tune against, and a planner that follows load needs damping. This is the main gap.
@@ -30,6 +30,11 @@ So the new node stays a learner until it has caught up in both groups. Then a de
 
 The catalog's leader being unable to reach a node proves little, so the node's shard leaders must have lost it too. A tenth of the nodes, or a whole zone,
 is likelier to be a network or power fault that will end, and rebuilding that much would load the survivors just when they carry the most.
+
+## A trap
+
+Adding a node to `founders` on every node looks like the way to grow. It would change the first placement, and each node would take its replicas for
+strays and delete them. A node now stores a fingerprint of the first placement and refuses to start under another, and nodes compare theirs.
 
 ## Evidence
 

@@ -11,6 +11,7 @@ import com.tidewell.tideq.cluster.directory.TenantIndex;
 import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.hosting.LaneHost;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
+import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.routing.Post;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.raft.RaftNode;
@@ -23,10 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a cluster: all of it but its disk, its sockets and HTTP. Safe for any thread. */
 public final class Node {
-  /** The parts of the node's memory that held calls, and the shards' caches, may take. */
+  /** The part of the node's memory that held calls may take. */
   private static final int HELD_CALLS_DIVISOR = 8;
-
-  private static final int CACHES_DIVISOR = 16;
 
   private final Catalog catalog;
   private final Hosting hosting;
@@ -55,14 +54,14 @@ public final class Node {
         Post.connect(
             lanes.stream().map(Lane::loop).toList(), lanes.stream().map(Lane::peers).toList());
     long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / lanes.size();
-    long cacheBytes = spec.memoryBytes() / CACHES_DIVISOR / spec.shardsPerNode();
+    var sizes = ShardSizes.of(spec.memoryBytes() / spec.shardsPerNode());
 
     var hosts = new ArrayList<LaneHost>();
     var directories = new ArrayList<LaneDirectory>();
     for (var post : posts) {
       var router = new Router(post, catalog.topology(), heldBytes);
       post.loop().execute(router::start);
-      hosts.add(new LaneHost(post, router, raft, catalog, index, cacheBytes));
+      hosts.add(new LaneHost(post, router, raft, catalog, index, sizes));
       directories.add(new LaneDirectory(post.loop(), catalog, index, tenantIndex, router));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);

@@ -214,7 +214,7 @@ class LossTest {
     assertThat(acceptLoss(Admin.CATALOG)).containsExactly(4);
     assertThat(acceptLoss(shardOf(old))).containsExactly(4);
 
-    cluster.eventually(30_000, () -> !cluster.lookUp(6, "jobs").parts().equals(old.parts()));
+    cluster.eventually(30_000, () -> !cluster.lookUp(5, "jobs").parts().equals(old.parts()));
     assertThat(cluster.drain(5, cluster.lookUp(5, "jobs"))).containsExactly("job");
   }
 

@@ -248,6 +248,42 @@ class MembershipTest {
   }
 
   @Test
+  void nodeWhoseFoundersWereEditedRefusesToStartAndKeepsItsData() {
+    var cluster = new TestCluster(42, 3, 4);
+    var traffic = new Traffic(cluster);
+    var founders = cluster.founders;
+    cluster.simulation.runFor(500);
+
+    cluster.founders = IntStream.rangeClosed(1, 4).mapToObj(id -> founder(id, "")).toList();
+    assertThatThrownBy(
+            () -> {
+              cluster.start(1);
+              cluster.simulation.runFor(100);
+            })
+        .hasMessageContaining("they never change");
+
+    cluster.founders = founders;
+    cluster.start(1);
+    cluster.kill(2);
+    traffic.stopAndCheck();
+  }
+
+  @Test
+  void newNodeWithOtherFoundersIsIgnored() {
+    var cluster = new TestCluster(43, 3, 4);
+    var traffic = new Traffic(cluster);
+    cluster.simulation.runFor(500);
+
+    cluster.founders = IntStream.rangeClosed(1, 4).mapToObj(id -> founder(id, "")).toList();
+    cluster.start(4);
+    cluster.simulation.runFor(15_000);
+
+    assertThat(cluster.node(4).backend(0).admin().isReady()).isFalse();
+    cluster.kill(4);
+    traffic.stopAndCheck();
+  }
+
+  @Test
   void senselessChangesAreRejectedWithAReason() {
     var cluster = new TestCluster(39, 3, 1);
 

@@ -58,7 +58,7 @@ final class TestCluster {
   final Multiset<List<Integer>> messages = HashMultiset.create();
 
   private final int shards;
-  private final List<Founder> founders;
+  List<Founder> founders;
   private final Map<Integer, Machine> machines = new TreeMap<>();
 
   TestCluster(long seed, int nodes, int shards) {

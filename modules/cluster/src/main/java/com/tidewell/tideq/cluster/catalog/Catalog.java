@@ -80,6 +80,7 @@ public final class Catalog {
   /** Loads the copy, and keeps it current from then on. Call it first, on the home loop. */
   public void start(Storage storage) {
     copy = new CatalogCopy(storage, home, tables);
+    copy().checkFounding(topology.fingerprint());
     copy().load();
     feed = new Feed(home, contact, copy(), restMillis, () -> wantedRevision, this::wake);
     borrowing =

@@ -21,6 +21,7 @@ final class CatalogCopy {
   private static final int ENTRIES_TABLE = 16;
   private static final int POSITION_TABLE = 17;
   private static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
+  private static final Bytes FOUNDING_KEY = Bytes.wrap(new byte[] {1});
 
   private final Tables tables;
   private final GroupStorage storage;
@@ -46,6 +47,21 @@ final class CatalogCopy {
     storage = nodeStorage.attach(GROUP, loop);
     entries = storage.pages(ENTRIES_TABLE);
     position = storage.pages(POSITION_TABLE);
+  }
+
+  /**
+   * Under another first placement, the node would take its replicas for strays and found others.
+   */
+  void checkFounding(long fingerprint) {
+    var given = new Encoder(Long.BYTES).fixed64(fingerprint).toBytes();
+    var stored = position.get(FOUNDING_KEY);
+    if (stored == null) {
+      position.put(FOUNDING_KEY, given);
+      storage.checkpoint(() -> {});
+    } else if (!stored.equals(given)) {
+      throw new IllegalStateException(
+          "founders or shards are not those that this node's data was written with. Put them back: they never change. Nodes are added with 'tideq join'.");
+    }
   }
 
   void load() {

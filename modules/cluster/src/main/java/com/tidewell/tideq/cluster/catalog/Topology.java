@@ -1,7 +1,9 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.placement.FirstPlacement;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -22,6 +24,7 @@ public final class Topology implements Exchange.AddressBook {
   private final NavigableMap<Integer, Member> founders = new TreeMap<>();
   private final List<Placement> first;
   private final Tables tables;
+  private final long fingerprint;
 
   /** The addresses of nodes that the copy was too old to know when they called, or were named. */
   private final Map<Integer, String> hearsay = new ConcurrentSkipListMap<>();
@@ -30,6 +33,15 @@ public final class Topology implements Exchange.AddressBook {
     founders.forEach(founder -> this.founders.put(founder.id(), founder));
     this.first = FirstPlacement.of(founders, shards);
     this.tables = tables;
+    fingerprint =
+        Hashing.farmHashFingerprint64()
+            .hashBytes(new Encoder(64).list(first).toBytes().asBuffer())
+            .asLong();
+  }
+
+  @Override
+  public long fingerprint() {
+    return fingerprint;
   }
 
   public int shards() {

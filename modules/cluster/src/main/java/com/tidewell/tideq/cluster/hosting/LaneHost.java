@@ -13,7 +13,6 @@ import com.tidewell.tideq.queue.QueueEngine;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.state.ReplicatedStateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
-import com.tidewell.tideq.stream.StreamSettings;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -28,7 +27,7 @@ public final class LaneHost {
   private final RaftNode raft;
   private final Catalog catalog;
   private final QueueIndex index;
-  private final long cacheBytesPerShard;
+  private final ShardSizes sizes;
 
   /** By shard. Other threads may look at what is here. */
   final SortedMap<Integer, Hosted> hosted = new ConcurrentSkipListMap<>();
@@ -41,14 +40,14 @@ public final class LaneHost {
       RaftNode raft,
       Catalog catalog,
       QueueIndex index,
-      long cacheBytesPerShard) {
+      ShardSizes sizes) {
     this.index = index;
     this.loop = post.loop();
     this.post = post;
     this.router = router;
     this.raft = raft;
     this.catalog = catalog;
-    this.cacheBytesPerShard = cacheBytesPerShard;
+    this.sizes = sizes;
   }
 
   Loop loop() {
@@ -104,9 +103,9 @@ public final class LaneHost {
   private Hosted startShard(int shard, List<Integer> founders) {
     var streamHost = raft.host(Groups.stream(shard), loop, post.peers(), founders);
     var stateHost = raft.host(Groups.state(shard), loop, post.peers(), founders);
-    var stream = new ReplicatedStream(streamHost, StreamSettings.ofHeap(cacheBytesPerShard));
-    var state = new ReplicatedStateStore(stateHost);
-    var engine = new QueueEngine(shard, loop, stream, state, router.courier());
+    var stream = new ReplicatedStream(streamHost, sizes.stream());
+    var state = new ReplicatedStateStore(stateHost, sizes.statePages());
+    var engine = new QueueEngine(shard, loop, stream, state, router.courier(), sizes.engine());
     var door = new ShardHost(shard, post, engine, state.replica(), catalog.topology());
     door.start();
     var local = new LocalShard(shard, loop, stream, state, engine);

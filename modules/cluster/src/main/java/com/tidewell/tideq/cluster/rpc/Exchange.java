@@ -6,12 +6,16 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Questions and answers between nodes, on one port. It belongs to one loop.
@@ -34,8 +38,11 @@ public final class Exchange {
     void handle(int fromNode, Q question, Consumer<A> answer);
   }
 
-  /** The addresses that this node knows. */
+  /** What this node knows of the cluster. */
   public interface AddressBook {
+    /** Equal on all nodes that were given the same founders and number of shards. */
+    long fingerprint();
+
     @Nullable String peerAddress(int node);
 
     void hearOf(int node, String address);
@@ -43,6 +50,7 @@ public final class Exchange {
 
   private record Open(int node, Loop.Timer timer, Consumer<@Nullable Decoder> done) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final int ANSWER = 0;
 
   private final Loop loop;
@@ -50,6 +58,7 @@ public final class Exchange {
   private final int port;
   private final AddressBook addresses;
   private final Map<Integer, Handler<Decoder, Encodable>> handlers = new HashMap<>();
+  private final Set<Integer> misfits = new HashSet<>();
   private final Map<Long, Open> open = new LinkedHashMap<>();
 
   public Exchange(Loop loop, Peers peers, int port, AddressBook addresses) {
@@ -82,7 +91,11 @@ public final class Exchange {
     open.put(
         id, new Open(node, timer, in -> done.accept(in == null ? null : method.answer.apply(in))));
     var address = Objects.requireNonNullElse(addresses.peerAddress(peers.self()), "");
-    send(node, method.code, id, out -> out.text(address).value(question));
+    send(
+        node,
+        method.code,
+        id,
+        out -> out.fixed64(addresses.fingerprint()).text(address).value(question));
   }
 
   private void send(int node, int code, long id, Encodable body) {
@@ -95,6 +108,11 @@ public final class Exchange {
     long id = in.fixed64();
     if (code == ANSWER) {
       close(id, in);
+      return;
+    }
+    if (in.fixed64() != addresses.fingerprint()) {
+      if (misfits.add(from))
+        LOG.error("Ignoring node {}: its founders or shards differ from this node's", from);
       return;
     }
     var address = in.text();

@@ -1,0 +1,14 @@
+package com.tidewell.tideq.cluster.control;
+
+import com.tidewell.tideq.cluster.Garbage;
+import com.tidewell.tideq.cluster.placement.Placement;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  @Test
+  void anyBytesAreReadBackOrRefusedAsMalformed() {
+    Garbage.assertReadBackOrRefused(Report::decode);
+    Garbage.assertReadBackOrRefused(Orders.Compared::decode);
+    Garbage.assertReadBackOrRefused(Placement::decode);
+  }
+}

@@ -1,0 +1,12 @@
+package com.tidewell.tideq.cluster.routing;
+
+import com.tidewell.tideq.cluster.Garbage;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  @Test
+  void anyBytesAreReadBackOrRefusedAsMalformed() {
+    Garbage.assertReadBackOrRefused(ToShard::decode);
+    Garbage.assertReadBackOrRefused(FromShard::decode);
+  }
+}
