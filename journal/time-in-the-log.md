@@ -32,3 +32,6 @@ All were reasoned about. Only the last was built.
 Log time runs slow, never fast: by a failover's length plus up to 100 ms, and by up to a minute when
 a whole idle group restarts. A message then appears late. The random simulation checks that time
 never falls in the log, and that it ends no more than a heartbeat ahead of the simulated clock.
+
+The whole-cluster simulator later showed that time could still leap, by way of a cut-off leader's
+saved reading. See [what the simulator found](what-the-simulator-found.md).

@@ -82,9 +82,14 @@ final class Outages {
     victim.boot().process().jumpWallClock(dice.random().nextLong(-1L << 30, 1L << 30));
   }
 
-  /** Parts the leaders of a shard's two groups, until steering brings them together again. */
+  /** Parts the leaders of a shard's two groups, and again whenever steering unites them. */
   void moveLead(Machine heir) {
     int group = dice.anyOf(world.groups());
+    for (int tries = dice.anyScale(30); tries > 0; tries--)
+      world.simulation.afterMillis(100L * (tries - 1), () -> moveLead(group, heir));
+  }
+
+  private void moveLead(int group, Machine heir) {
     world
         .leader(group)
         .ifPresent(leader ->

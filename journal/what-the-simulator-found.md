@@ -1,0 +1,49 @@
+# What the simulator found
+
+## The problem
+
+Raft, storage, the stream and the engine each had a simulation of their own, and all passed. None
+crossed the seams: a router that retries, an engine that reads Raft's clock, a repair that depends on
+how storage notices damage. The whole-cluster simulator was written without having written any of
+those, from their interfaces.
+
+## Choices
+
+These were reasoned about, not measured against alternatives.
+
+- **Clients call `Backend`, below HTTP.** Netty cannot run on simulated time. The clients' `Wire`
+  copies the two gateway rules that safety rests on: follow a stale route, and drop a request that
+  has waited through a 10 s pause.
+- **The judge is the harness's checker,** which knows only the contract. It excuses whatever an
+  unanswered call could explain, so the clients retry every purge and delete until it is answered.
+- **Redrives and retention keep their own accounts.** A history cannot follow a message that changes
+  its ID or leaves without a call.
+- **Each seed has 2 to 14 draws from the kinds of fault.** The first bug below needed an isolation
+  and then a full restart within a second, which an even mix of all kinds seldom gives.
+- **Faults end by themselves.** If they only piled up, most of a run would have no majority.
+
+## Bugs in the product
+
+| Seeds | What clients saw | Cause | Fix |
+|---|---|---|---|
+| 5 of the first 1,000 | A 2 s lease ended after 1.69 s. A 1 s delay ended after 0.93 s. | A cut-off leader's clock runs on, while its successor starts from the last heartbeat. The old leader saved its reading, later led again, and went on from the higher of that and the newest entry. Time leapt past the successor's leases. | A reading carries its term, and counts only beside an entry of that term. |
+| 2 of the first 1,000 | A FIFO delete was refused as lapsed, and the message never came back. | The first attempt, made in time, sat uncommitted on a stalled disk. The router's retry was refused after a barrier, which does not wait for pending entries. Then the first committed. The fault harness met this on real processes in the same minutes. | A refusal that rests on the time is settled by a swap. |
+| 1 of the next 7,000 | Six messages could be counted but never received. | Three nodes in turn lost a cold segment or its end, and then one lost its pages. None of the first three raised a sign: repair waited for the scrub, which reads at most 1 MiB in 10 s. | A missing or short segment is found at start, any other at its first failed read, and it is evacuated at once. |
+| 1 of the next 7,000 | Sends were refused 2.5 s after the disks had room again. | By our reading of the trace, a straggling message overwrote a newer report on a full disk. | Reports from earlier rounds are ignored. |
+
+The third is past the fault model, since all three copies were hit within five seconds. It still
+counts: with a large backlog the three faults could have been days apart, with every node reporting
+itself healthy. The simulator now waits for known damage to be repaired before it strikes again, and
+flips bits on one node only. A flipped bit still lies hidden until a read or the scrub meets it.
+
+Raft's own simulation checked that log time never falls and is never ahead of real time. The first
+bug broke neither: after an outage log time is far behind, and has room to leap. Only a check in the
+client's terms saw it.
+
+## Mistakes in the simulator
+
+- It tidied up a queue that one of its own clients was still using (10 of the first 100 seeds).
+- It demanded that no call be refused in a healthy cluster (7 of 8,000 seeds). With a 32 KiB log
+  buffer, one 20 KB message is back pressure. The first correction, a cap on unanswered bytes, rested
+  on a wrong guess that the router's budget was refusing. Clients now wait out `OVERLOADED` up to
+  five times, as an SDK would.
