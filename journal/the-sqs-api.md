@@ -29,27 +29,6 @@ that we tried minds.
   The price: a dead letter keeps an ID that names its old place, so finding it by ID is a scan.
 - **Another tenant's queue does not exist.** `AccessDenied` would tell a stranger which names are in use.
 
-## Reading a body
-A profile of one node at 12,000 messages a second (JFR, 2,254 samples of Java code, a busy machine)
-put 43% in the gateway. Digests were 6%, and JSON escapes 12%: a body that is itself JSON has an
-escaped quote every few bytes, and each is a mispredicted branch.
-
-Microseconds of CPU to parse a request with a 4 KB body, best of 7 loops of 20,000. The machine was busy, so these are rough.
-
-| Way | JSON body | No escapes |
-|---|---|---|
-| Jackson's tree, then the `String`'s bytes | 9.6 to 10.9 | 3.1 to 3.4 |
-| Jackson passes over the string, then we unescape it in place | 12.8 | 2.3 |
-| The same, eight bytes at a time between escapes | 10.8 | 3.7 |
-| We unescape it aside and blank it, then Jackson passes over it (kept) | 7.3 to 7.8 | 2.7 to 3.2 |
-
-The wrong guess was that avoiding a `String` must be faster. Our first reader lost to the obvious
-code, because it met every escape twice. Our own escaper for answers took 5.1 against Jackson's 6.7
-on JSON bodies and 2.5 against 2.0 without escapes, which did not pay for its code.
-
-Not tried: storing the body still escaped, which would save the work on both sides for JSON clients.
-The payload's format byte leaves room for it.
-
 ## Bugs that tests found
 - **A new connection's first request was sometimes never answered.** Every SDK test passed, since the
   SDKs retried, but one took 30.2 s and one 61.6 s: the read timeouts of Java and boto3. A channel was

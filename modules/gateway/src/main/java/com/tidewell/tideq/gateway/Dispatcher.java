@@ -12,6 +12,7 @@ import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.auth.SignatureChecker;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.HttpService;
+import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.tenancy.Applicant;
 import com.tidewell.tideq.gateway.tenancy.Callers;
@@ -21,7 +22,6 @@ import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
@@ -57,7 +57,7 @@ final class Dispatcher implements HttpService {
   }
 
   @Override
-  public Response refusal(HttpHeaders headers, Trouble trouble) {
+  public Response refusal(RequestHead headers, Trouble trouble) {
     var error =
         switch (trouble) {
           case MALFORMED ->

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,10 +52,33 @@ class ConnectionTest {
   }
 
   @Test
-  void aFloodOfPipelinedRequestsClosesItsConnection() {
-    node.shards.holding = true;
-    var socket = node.connect().write(node.request("SendMessage", SEND) + HEALTH.repeat(1_000));
-    assertThat(socket.channel().isOpen()).isFalse();
+  void aChunkedBodyIsPutTogether() {
+    var head =
+        TestNode.head("/")
+            .putHeader("X-Amz-Target", "AmazonSQS.SendMessage")
+            .putHeader("Transfer-Encoding", "chunked");
+    String request =
+        node.sign(FakeCatalog.TENANT, head, Bytes.utf8(SEND.replace('\'', '"')).toArray());
+    int start = request.indexOf("\r\n\r\n") + 4;
+    String rest = request.substring(start + 10);
+    var socket =
+        node.connect()
+            .write(
+                request.substring(0, start)
+                    + "A\r\n"
+                    + request.substring(start, start + 10)
+                    + "\r");
+    socket.write("\n%x\r\n%s\r\n0\r\n\r\n".formatted(rest.length(), rest) + HEALTH);
+
+    assertThat(socket.read().status()).isEqualTo(200);
+    assertThat(socket.read().body()).isEqualTo("ready\n");
+  }
+
+  @Test
+  void aLongHeadIsServedAndAnEndlessOneRefused() {
+    assertThat(node.call("SendMessage", SEND, "X-Note", "x".repeat(20_000)).status())
+        .isEqualTo(200);
+    assertThat(node.exchange("GET /" + "x".repeat(40_000)).status()).isEqualTo(400);
   }
 
   @Test
@@ -111,6 +135,12 @@ class ConnectionTest {
   @ValueSource(
       strings = {
         "not http\r\n\r\n",
+        "POST / HTTP/1.1\nHost: x\n\n",
+        "POST / HTTP/1.1\r\nHost : x\r\n\r\n",
+        "POST / HTTP/1.1\r\nHost: x\r\n folded\r\n\r\n",
+        "POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
+        "POST / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
+        "POST / HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n",
         "POST / HTTP/1.1\r\nContent-Length: -4\r\n\r\n",
         "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
       })

@@ -107,13 +107,14 @@ final class TestNode {
   }
 
   String sign(AccessKey key, SdkHttpRequest.Builder head, byte[] body) {
+    if (head.firstMatchingHeader("Transfer-Encoding").isEmpty())
+      head.putHeader("Content-Length", Integer.toString(body.length));
     var signed =
         AwsV4HttpSigner.create()
             .sign(request ->
                 request
                     .identity(AwsCredentialsIdentity.create(key.id(), key.secret()))
-                    .request(
-                        head.putHeader("Content-Length", Integer.toString(body.length)).build())
+                    .request(head.build())
                     .payload(ContentStreamProvider.fromByteArray(body))
                     .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "sqs")
                     .putProperty(AwsV4HttpSigner.REGION_NAME, "eu-west-1")

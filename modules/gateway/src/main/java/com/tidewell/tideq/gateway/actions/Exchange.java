@@ -18,7 +18,6 @@ import com.tidewell.tideq.gateway.tenancy.Pass;
 import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -121,7 +120,7 @@ public final class Exchange {
   /** What queue URLs start with. */
   String baseUrl() {
     if (context.publicUrl() != null) return context.publicUrl();
-    String host = http.headers().get(HttpHeaderNames.HOST, "");
+    String host = http.headers().get("host", "");
     if (!HOST.matcher(host).matches())
       throw SqsError.INVALID_ADDRESS.because("The Host header is not valid.");
     return (http.isEncrypted() ? "https://" : "http://") + host;

@@ -2,61 +2,73 @@ package com.tidewell.tideq.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.wire.Form;
 import com.tidewell.tideq.gateway.wire.Protocol;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The form of a request that Signature Version 4 signs. Each character stands for one byte. */
+/** Writes the form of a request that Signature Version 4 signs. */
 final class CanonicalRequest {
   private static final String HEX_DIGITS = "0123456789ABCDEF";
-  private static final CharMatcher BLANK = CharMatcher.anyOf(" \t");
 
   private CanonicalRequest() {}
 
-  static String of(HttpCall call, String signedHeaders, String bodyHash) {
-    var out = new StringBuilder(512).append(call.method()).append('\n');
-    out.append(escape(call.path(), "/")).append('\n').append(query(call.query())).append('\n');
-    appendHeaders(out, call.headers(), signedHeaders);
-    return out.append('\n').append(signedHeaders).append('\n').append(bodyHash).toString();
+  /** All but its last line, which is the hash of the body. */
+  static void write(Encoder out, HttpCall call, String signedHeaders) {
+    line(out, call.method());
+    line(out, call.path().equals("/") ? "/" : escape(call.path(), "/"));
+    line(out, query(call.query()));
+    writeHeaders(out, call.headers(), signedHeaders);
+    line(out.u8('\n'), signedHeaders);
   }
 
-  private static void appendHeaders(StringBuilder out, HttpHeaders headers, String signedHeaders) {
+  /** Each character stands for one byte. */
+  static void line(Encoder out, String text) {
+    out.raw(Bytes.wrap(text.getBytes(ISO_8859_1))).u8('\n');
+  }
+
+  private static void writeHeaders(Encoder out, RequestHead head, String names) {
+    int host = head.find("host", 0);
+    int target = head.find(Protocol.TARGET, 0);
     boolean coversHost = false;
-    boolean coversAction = !headers.contains(Protocol.TARGET);
-    String previous = "";
-    for (String name : Splitter.on(';').split(signedHeaders)) {
-      // Without this, one long header could be named thousands of times.
-      if (name.compareTo(previous) <= 0 || hasUpperCase(name)) {
-        throw SignatureChecker.incomplete("SignedHeaders must be in lower case and sorted.");
+    boolean coversTarget = target < 0;
+    var previous = Bytes.EMPTY;
+    for (int start = 0, end; start <= names.length(); start = end + 1) {
+      end = names.indexOf(';', start);
+      if (end < 0) end = names.length();
+      int first = head.find(names, start, end, 0);
+      // Without the order, one long header could be named thousands of times.
+      if (first < 0 || head.name(first).compareTo(previous) <= 0) {
+        throw SignatureChecker.incomplete(
+            "SignedHeaders must name headers of the request, sorted and in lower case.");
       }
-      previous = name;
-      coversHost |= name.equals("host");
-      coversAction |= name.equals("x-amz-target");
-      out.append(name).append(':');
-      var values = headers.getAll(name);
-      for (int i = 0; i < values.size(); i++)
-        appendValue(i == 0 ? out : out.append(','), values.get(i));
-      out.append('\n');
+      previous = head.name(first);
+      coversHost |= first == host;
+      coversTarget |= first == target;
+      out.raw(previous);
+      for (int index = first; index >= 0; index = head.find(names, start, end, index + 1)) {
+        writeValue(out.u8(index == first ? ':' : ','), head.value(index));
+      }
+      out.u8('\n');
     }
-    if (!coversHost || !coversAction)
+    if (!coversHost || !coversTarget)
       throw SignatureChecker.incomplete("The Host and X-Amz-Target headers must be signed.");
   }
 
-  private static boolean hasUpperCase(String name) {
-    return !Ascii.toLowerCase(name).equals(name);
-  }
-
-  private static void appendValue(StringBuilder out, String value) {
-    boolean plain = value.indexOf(' ') < 0 && value.indexOf('\t') < 0;
-    out.append(plain ? value : BLANK.trimAndCollapseFrom(value, ' '));
+  /** Each run of blanks becomes one space. */
+  private static void writeValue(Encoder out, Bytes value) {
+    int wordStart = 0;
+    for (int i = 0; i < value.length(); i++) {
+      if ((value.array()[value.offset() + i] & 0xFF) > ' ') continue;
+      if (i > wordStart) out.raw(value.slice(wordStart, i - wordStart)).u8(' ');
+      wordStart = i + 1;
+    }
+    out.raw(value.slice(wordStart, value.length() - wordStart));
   }
 
   private static String query(String query) {

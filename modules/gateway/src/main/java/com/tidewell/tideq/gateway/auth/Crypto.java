@@ -29,9 +29,12 @@ public final class Crypto {
   }
 
   public static Mac hmac(byte[] key) {
+    return rekey(surely(() -> Mac.getInstance(HMAC)), Bytes.wrap(key));
+  }
+
+  static Mac rekey(Mac mac, Bytes key) {
     return surely(() -> {
-      var mac = Mac.getInstance(HMAC);
-      mac.init(new SecretKeySpec(key, HMAC));
+      mac.init(new SecretKeySpec(key.array(), key.offset(), key.length(), HMAC));
       return mac;
     });
   }

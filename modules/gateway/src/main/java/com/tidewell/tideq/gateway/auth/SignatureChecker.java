@@ -1,25 +1,20 @@
 package com.tidewell.tideq.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.util.AsciiString;
 import java.security.MessageDigest;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.Locale;
-import javax.crypto.Mac;
 
 /** Checks Signature Version 4. It belongs to one loop. */
 public final class SignatureChecker {
@@ -29,34 +24,29 @@ public final class SignatureChecker {
   private static final int MAX_KEY_ID_LENGTH = 128;
   private static final int MAX_REGION_LENGTH = 64;
   private static final long MAX_SKEW_SECONDS = 15 * 60;
-  private static final int MAX_SIGNERS = 8_192;
-  private static final AsciiString AMZ_DATE = AsciiString.cached("x-amz-date");
   private static final DateTimeFormatter TIMESTAMP =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT);
   private static final CharMatcher REGION =
       CharMatcher.inRange('!', '~').and(CharMatcher.noneOf("/:")).precomputed();
   private static final HexFormat HEX = HexFormat.of();
 
-  private record SignerId(String secret, String scope) {}
-
   private final MessageDigest sha256 = Crypto.sha256();
-
-  /** Deriving a day's key takes four HMACs. The one used longest ago comes first. */
-  private final LinkedHashMap<SignerId, Mac> signers = new LinkedHashMap<>(16, 0.75f, true);
+  private final SigningKeys keys = new SigningKeys();
+  private final Encoder text = new Encoder(1_024);
 
   private String lastTimestamp = "";
   private long lastSeconds;
 
   /** Makes the checks that need no key. */
   public Signature read(HttpCall call, long wallMillis) {
-    String header = call.headers().get(HttpHeaderNames.AUTHORIZATION);
-    if (header == null) {
+    String header = call.headers().get("authorization", "");
+    if (header.isEmpty()) {
       throw SqsError.MISSING_SIGNATURE.because(
           "The request must have an Authorization header with Signature Version 4.");
     }
     if (!header.startsWith(ALGORITHM + " "))
       throw incomplete("The algorithm must be " + ALGORITHM + ".");
-    String timestamp = call.headers().get(AMZ_DATE, "");
+    String timestamp = call.headers().get("x-amz-date", "");
     long signedSeconds = seconds(timestamp);
     if (Math.abs(signedSeconds - wallMillis / 1000) > MAX_SKEW_SECONDS) {
       throw SqsError.WRONG_SIGNATURE.because(
@@ -79,36 +69,22 @@ public final class SignatureChecker {
 
   /** Throws unless the holder of this secret signed the request. */
   public void verify(HttpCall call, Signature signature, String secret) {
-    String canonical =
-        CanonicalRequest.of(
-            call, signature.signedHeaders(), HEX.formatHex(Crypto.digest(sha256, call.body())));
-    String toSign =
-        ALGORITHM
-            + "\n"
-            + signature.timestamp()
-            + "\n"
-            + signature.scope()
-            + "\n"
-            + HEX.formatHex(sha256.digest(canonical.getBytes(ISO_8859_1)));
-    var id = new SignerId(secret, signature.scope());
-    var known = signers.get(id);
-    var signer = known != null ? known : derive(id);
-    String expected = HEX.formatHex(signer.doFinal(toSign.getBytes(ISO_8859_1)));
-    if (!MessageDigest.isEqual(
-        expected.getBytes(ISO_8859_1), signature.hex().getBytes(ISO_8859_1))) {
+    text.clear();
+    CanonicalRequest.write(text, call, signature.signedHeaders());
+    text.raw(hash(call.body()));
+    var requestHash = hash(text.toBytes());
+    text.clear();
+    CanonicalRequest.line(text, ALGORITHM);
+    CanonicalRequest.line(text, signature.timestamp());
+    CanonicalRequest.line(text, signature.scope());
+    if (!keys.confirm(signature, secret, text.raw(requestHash).toBytes())) {
       throw SqsError.WRONG_SIGNATURE.because(
           "The signature does not match the request. Check the secret key.");
     }
-    // Only now, so that a stranger cannot push the tenants' keys out.
-    if (known == null) signers.put(id, signer);
-    if (signers.size() > MAX_SIGNERS) signers.pollFirstEntry();
   }
 
-  private static Mac derive(SignerId id) {
-    byte[] key = ("AWS4" + id.secret()).getBytes(UTF_8);
-    for (String step : Splitter.on('/').split(id.scope()))
-      key = Crypto.derive(Bytes.wrap(key), step);
-    return Crypto.hmac(key);
+  private Bytes hash(Bytes bytes) {
+    return Bytes.wrap(HEX.formatHex(Crypto.digest(sha256, bytes)).getBytes(ISO_8859_1));
   }
 
   private long seconds(String timestamp) {

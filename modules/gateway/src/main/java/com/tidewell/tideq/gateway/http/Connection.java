@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.gateway.http.HttpService.Trouble;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -9,20 +10,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: reads a request, waits for its answer, writes that, and starts again. */
@@ -31,14 +22,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The largest message, with every byte written as a six-byte JSON escape, and room to spare. */
   private static final int MAX_BODY_BYTES = 7 << 20;
 
-  /** One read can hold thousands of tiny requests, each far larger once it has been decoded. */
-  private static final int MAX_PIPELINED_PIECES = 256;
-
-  private static final HttpDecoderConfig DECODING =
-      new HttpDecoderConfig()
-          .setMaxInitialLineLength(16 << 10)
-          .setMaxHeaderSize(16 << 10)
-          .setMaxChunkSize(MAX_BODY_BYTES);
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
 
   private enum Phase {
@@ -62,47 +45,47 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final MemoryBudget budget;
   private final HttpService service;
-  private final ResponseEncoder encoder;
-
-  /** What a client has sent ahead of an answer. Nothing more is read until it has been served. */
-  private final ArrayDeque<HttpObject> pipelined = new ArrayDeque<>(0);
 
   private Phase phase = Phase.IDLE;
   private long deadlineMillis;
+
+  /** Part of a head, or what was sent ahead of an answer. The latter stops further reads. */
+  private @Nullable ByteBuf unread;
+
+  /** Null between bodies. */
+  private @Nullable BodyFraming framing;
+
   private @Nullable HttpCall call;
   private int maxBodyBytes;
-  private boolean draining;
+  private boolean keepAlive;
+  private boolean answerHasBody;
+  private boolean taking;
 
-  Connection(
-      Connections connections,
-      Channel channel,
-      MemoryBudget budget,
-      HttpService service,
-      ResponseEncoder encoder) {
+  Connection(Connections connections, Channel channel, MemoryBudget budget, HttpService service) {
     this.connections = connections;
     this.channel = channel;
     this.budget = budget;
     this.service = service;
-    this.encoder = encoder;
   }
 
   void start() {
-    channel.pipeline().addLast(new TimedDecoder(), this);
+    channel.pipeline().addLast(this);
     channel.closeFuture().addListener(_ -> close());
     enter(Phase.IDLE);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (!(message instanceof HttpObject piece) || phase == Phase.CLOSED) {
+    if (!(message instanceof ByteBuf bytes) || phase == Phase.CLOSED) {
       ReferenceCountUtil.release(message);
-    } else if (isBusy()) {
-      pipelined.add(piece);
-      channel.config().setAutoRead(false);
-      if (pipelined.size() > MAX_PIPELINED_PIECES) close();
-    } else {
-      take(piece);
+      return;
     }
+    unread =
+        unread == null
+            ? bytes
+            : ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
+                channel.alloc(), unread.discardReadBytes(), bytes);
+    takeUnread();
   }
 
   @Override
@@ -111,11 +94,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!(cause instanceof IOException)) context.fireExceptionCaught(cause);
   }
 
-  void respond(Response response, HttpRequest head) {
-    boolean keepAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
-    var buffer =
-        encoder.encode(
-            channel.alloc(), response, keepAlive, !head.method().equals(HttpMethod.HEAD));
+  void respond(Response response) {
+    var buffer = connections.encoder().encode(channel.alloc(), response, keepAlive, answerHasBody);
     call = null;
     write(buffer, keepAlive ? Phase.IDLE : Phase.CLOSED);
   }
@@ -143,48 +123,67 @@ final class Connection extends ChannelInboundHandlerAdapter {
     call = null;
     phase = Phase.CLOSED;
     connections.forget(this);
-    while (!pipelined.isEmpty()) ReferenceCountUtil.release(pipelined.remove());
+    if (!taking) dropUnread();
     channel.close();
     if (abandoned != null) abandoned.abandon();
   }
 
-  private void take(HttpObject piece) {
+  /** An answer may come inside this call, and then finds that the loop below will go on. */
+  private void takeUnread() {
+    var in = unread;
+    if (in == null || taking) return;
+    taking = true;
     try {
-      if (piece.decoderResult().isFailure()) {
-        refuse(Trouble.MALFORMED, Phase.CLOSED);
-      } else if (piece instanceof HttpRequest head) {
-        takeHead(head);
-      } else if (piece instanceof HttpContent content) {
-        takeContent(content);
-      }
+      boolean progressed = true;
+      while (progressed && in.isReadable() && isListening()) progressed = take(in);
+    } catch (MalformedException _) {
+      refuse(Trouble.MALFORMED, Phase.CLOSED);
     } finally {
-      ReferenceCountUtil.release(piece);
+      taking = false;
+      if (!in.isReadable() || phase == Phase.CLOSED) dropUnread();
     }
+    boolean wantsMore = unread == null || isListening();
+    if (channel.config().isAutoRead() != wantsMore) channel.config().setAutoRead(wantsMore);
   }
 
-  private void takeHead(HttpRequest head) {
+  /** Returns false if more bytes must come first. */
+  private boolean take(ByteBuf in) {
     if (phase == Phase.IDLE) enter(Phase.READING);
-    if (phase == Phase.CLOSED) return;
+    if (framing == null && isListening() && !takeHead(in)) return false;
+    if (framing != null && isListening()) takeBody(in, framing);
+    return true;
+  }
+
+  private boolean takeHead(ByteBuf in) {
+    var head = connections.parser().parse(in);
+    if (head == null) return false;
     call = new HttpCall(this, head, budget);
-    long announced = HttpUtil.getContentLength(head, (long) MAX_BODY_BYTES);
+    framing = new BodyFraming(head);
+    keepAlive = head.keepsAlive();
+    answerHasBody = !head.method().equals("HEAD");
+    long announced = framing.announcedBytes(MAX_BODY_BYTES);
     maxBodyBytes = (int) Math.min(announced, MAX_BODY_BYTES);
-    boolean waitsForLeave = HttpUtil.is100ContinueExpected(head);
     if (announced > MAX_BODY_BYTES) {
-      refuse(Trouble.TOO_LARGE, waitsForLeave ? Phase.CLOSED : Phase.DISCARDING);
-    } else if (waitsForLeave) {
+      refuse(Trouble.TOO_LARGE, head.waitsForLeaveToSend() ? Phase.CLOSED : Phase.DISCARDING);
+    } else if (head.waitsForLeaveToSend()) {
       channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
     }
+    return true;
   }
 
-  private void takeContent(HttpContent content) {
-    boolean last = content instanceof LastHttpContent;
+  private void takeBody(ByteBuf in, BodyFraming body) {
+    int count = body.advance(in);
+    int start = in.readerIndex();
+    in.skipBytes(count);
+    boolean last = body.isComplete();
+    if (last) framing = null;
     var afterRefusal = last ? Phase.IDLE : Phase.DISCARDING;
     var current = call;
     if (current == null) {
       if (last) enter(Phase.IDLE);
-    } else if (content.content().readableBytes() > maxBodyBytes - current.body().length()) {
+    } else if (count > maxBodyBytes - current.body().length()) {
       refuse(Trouble.TOO_LARGE, afterRefusal);
-    } else if (!current.append(content.content(), maxBodyBytes)) {
+    } else if (!current.append(in, start, count, maxBodyBytes)) {
       refuse(Trouble.OVERLOADED, afterRefusal);
     } else if (last) {
       enter(Phase.SERVING);
@@ -193,14 +192,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuse(Trouble trouble, Phase next) {
-    HttpHeaders headers = EmptyHttpHeaders.INSTANCE;
+    var head = RequestHead.NONE;
     if (call != null) {
-      headers = call.headers();
+      head = call.headers();
       call.release();
       call = null;
     }
-    var response = service.refusal(headers, trouble);
-    write(encoder.encode(channel.alloc(), response, next != Phase.CLOSED, true), next);
+    var response = service.refusal(head, trouble);
+    write(
+        connections.encoder().encode(channel.alloc(), response, next != Phase.CLOSED, true), next);
   }
 
   private void write(ByteBuf buffer, Phase next) {
@@ -223,19 +223,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
       close();
     } else {
       enter(next);
-      if (!pipelined.isEmpty() && !draining) drain();
+      takeUnread();
     }
   }
 
-  private void drain() {
-    draining = true;
-    while (!pipelined.isEmpty() && !isBusy()) take(pipelined.remove());
-    draining = false;
-    if (pipelined.isEmpty()) channel.config().setAutoRead(true);
+  private void dropUnread() {
+    if (unread != null) unread.release();
+    unread = null;
   }
 
-  private boolean isBusy() {
-    return phase == Phase.SERVING || phase == Phase.WRITING;
+  private boolean isListening() {
+    return phase == Phase.IDLE || phase == Phase.READING || phase == Phase.DISCARDING;
   }
 
   /** Reading the clock may reveal a pause and close this connection, which then stays closed. */
@@ -244,18 +242,5 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (phase == Phase.CLOSED) return;
     phase = next;
     deadlineMillis = now + next.limitMillis;
-  }
-
-  /** Starts a request's deadline at its first byte, long before a slow head has been decoded. */
-  private final class TimedDecoder extends HttpRequestDecoder {
-    TimedDecoder() {
-      super(DECODING);
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-      if (phase == Phase.IDLE) enter(Phase.READING);
-      super.channelRead(context, message);
-    }
   }
 }

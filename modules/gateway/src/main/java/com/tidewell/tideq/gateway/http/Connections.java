@@ -24,6 +24,7 @@ public final class Connections {
   private final MemoryBudget budget;
   private final HttpService service;
   private final ResponseEncoder encoder;
+  private final HeadParser parser = new HeadParser();
   private final Set<Connection> open = new HashSet<>();
   private long awakeMillis;
   private long turnAwayUntilMillis = Long.MIN_VALUE;
@@ -38,7 +39,7 @@ public final class Connections {
   }
 
   public void accept(Channel channel) {
-    var connection = new Connection(this, channel, budget, service, encoder);
+    var connection = new Connection(this, channel, budget, service);
     if (nowMillis() < turnAwayUntilMillis) {
       connection.close();
     } else {
@@ -57,6 +58,14 @@ public final class Connections {
       List.copyOf(open).forEach(Connection::close);
     }
     return now;
+  }
+
+  HeadParser parser() {
+    return parser;
+  }
+
+  ResponseEncoder encoder() {
+    return encoder;
   }
 
   void forget(Connection connection) {

@@ -2,8 +2,6 @@ package com.tidewell.tideq.gateway.http;
 
 import com.tidewell.tideq.base.Bytes;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ public final class HttpCall {
   private static final byte[] NO_BODY = new byte[0];
 
   private final Connection connection;
-  private final HttpRequest head;
+  private final RequestHead head;
   private final MemoryBudget budget;
   private byte[] body = NO_BODY;
   private int size;
@@ -26,26 +24,24 @@ public final class HttpCall {
   private boolean abandoned;
   private @Nullable Runnable onAbandon;
 
-  HttpCall(Connection connection, HttpRequest head, MemoryBudget budget) {
+  HttpCall(Connection connection, RequestHead head, MemoryBudget budget) {
     this.connection = connection;
     this.head = head;
     this.budget = budget;
   }
 
   public String method() {
-    return head.method().name();
+    return head.method();
   }
 
   /** As it was sent, not decoded. */
   public String path() {
-    int mark = head.uri().indexOf('?');
-    return mark < 0 ? head.uri() : head.uri().substring(0, mark);
+    return head.path();
   }
 
   /** As it was sent, not decoded. Empty if there is none. */
   public String query() {
-    int mark = head.uri().indexOf('?');
-    return mark < 0 ? "" : head.uri().substring(mark + 1);
+    return head.query();
   }
 
   /** Whether the call came over TLS. */
@@ -53,8 +49,8 @@ public final class HttpCall {
     return connection.isEncrypted();
   }
 
-  public HttpHeaders headers() {
-    return head.headers();
+  public RequestHead headers() {
+    return head;
   }
 
   /** The array is this call's alone, so a parser may decode it in place. */
@@ -81,22 +77,21 @@ public final class HttpCall {
 
   public void respond(Response response) {
     release();
-    if (!abandoned) connection.respond(response, head);
+    if (!abandoned) connection.respond(response);
   }
 
   /**
    * Adds to the body, unless the budget is spent. Memory is taken as bytes arrive, not as they are
    * announced, so that a sender has to pay for what it pins.
    */
-  boolean append(ByteBuf content, int maxBytes) {
-    int count = content.readableBytes();
+  boolean append(ByteBuf in, int start, int count, int maxBytes) {
     int capacity =
         size + count <= body.length ? body.length : Math.min(2 * (size + count), maxBytes);
     long moreBytes = OVERHEAD_BYTES + (long) BODY_COPIES * capacity - heldBytes;
     if (moreBytes > 0 && !budget.tryHold(moreBytes)) return false;
     heldBytes += moreBytes;
     if (capacity > body.length) body = Arrays.copyOf(body, capacity);
-    content.readBytes(body, size, count);
+    in.getBytes(start, body, size, count);
     size += count;
     return true;
   }

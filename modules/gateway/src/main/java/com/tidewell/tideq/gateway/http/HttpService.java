@@ -1,7 +1,5 @@
 package com.tidewell.tideq.gateway.http;
 
-import io.netty.handler.codec.http.HttpHeaders;
-
 /** What answers the requests of one loop. */
 public interface HttpService {
   /** Why a request is refused before it has been read in full. */
@@ -15,5 +13,5 @@ public interface HttpService {
   /** Must lead to one {@link HttpCall#respond}, even if the call is abandoned. */
   void serve(HttpCall call);
 
-  Response refusal(HttpHeaders headers, Trouble trouble);
+  Response refusal(RequestHead headers, Trouble trouble);
 }

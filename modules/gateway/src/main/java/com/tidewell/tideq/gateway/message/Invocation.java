@@ -1,8 +1,7 @@
 package com.tidewell.tideq.gateway.message;
 
 import com.google.common.primitives.Ints;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.util.AsciiString;
+import com.tidewell.tideq.gateway.http.RequestHead;
 import java.util.function.Supplier;
 
 /**
@@ -12,12 +11,12 @@ import java.util.function.Supplier;
  * @param attempt counted from 1, or 0 if the client does not say
  */
 public record Invocation(long account, String id, int attempt, long signedSeconds) {
-  private static final AsciiString ID = AsciiString.cached("amz-sdk-invocation-id");
-  private static final AsciiString REQUEST = AsciiString.cached("amz-sdk-request");
+  private static final String ID = "amz-sdk-invocation-id";
+  private static final String REQUEST = "amz-sdk-request";
   private static final String ATTEMPT = "attempt=";
 
   public static Invocation of(
-      HttpHeaders headers, long account, long signedSeconds, Supplier<String> freshId) {
+      RequestHead headers, long account, long signedSeconds, Supplier<String> freshId) {
     String id = headers.get(ID, "");
     return id.isEmpty()
         ? new Invocation(account, freshId.get(), 0, signedSeconds)

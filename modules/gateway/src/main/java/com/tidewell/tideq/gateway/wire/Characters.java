@@ -1,17 +1,10 @@
 package com.tidewell.tideq.gateway.wire;
 
 import com.tidewell.tideq.base.Bytes;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import com.tidewell.tideq.gateway.http.Words;
 
 /** The characters that SQS allows in text, which are those of XML 1.0. */
 public final class Characters {
-  static final VarHandle EIGHT_BYTES =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  static final long EACH_BYTE = 0x0101010101010101L;
-  static final long HIGH_BITS = 0x8080808080808080L;
-
   /** By length: a smaller code point has a shorter encoding, so this one is illegal. */
   private static final int[] SMALLEST = {0, 0, 0x80, 0x800, 0x10000};
 
@@ -29,7 +22,7 @@ public final class Characters {
     int at = text.offset();
     while (at < end) {
       int length =
-          at + 8 <= end && isPrintableAscii((long) EIGHT_BYTES.get(array, at))
+          at + 8 <= end && isPrintableAscii(Words.get(array, at))
               ? 8
               : allowedLength(array, at, end);
       if (length == 0) return false;
@@ -39,7 +32,7 @@ public final class Characters {
   }
 
   private static boolean isPrintableAscii(long word) {
-    return ((word | (word - 0x20 * EACH_BYTE)) & HIGH_BITS) == 0;
+    return (Words.markNonAscii(word) | Words.markBelow(word, ' ')) == 0;
   }
 
   /** The length of the character that starts here, or 0 if it is malformed or not allowed. */

@@ -31,7 +31,7 @@ final class JsonOutput implements Output {
 
   @Override
   public void text(String name, Bytes utf8) {
-    json.writeName(name).writeUTF8String(utf8.array(), utf8.offset(), utf8.length());
+    JsonEscaper.write(json.writeName(name), utf8);
   }
 
   @Override

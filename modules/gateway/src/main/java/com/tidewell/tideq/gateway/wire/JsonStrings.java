@@ -1,10 +1,7 @@
 package com.tidewell.tideq.gateway.wire;
 
-import static com.tidewell.tideq.gateway.wire.Characters.EACH_BYTE;
-import static com.tidewell.tideq.gateway.wire.Characters.EIGHT_BYTES;
-import static com.tidewell.tideq.gateway.wire.Characters.HIGH_BITS;
-
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.http.Words;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -28,8 +25,7 @@ final class JsonStrings {
 
   /** Reads the string that starts here, after its quote, and has the parser pass over it. */
   Bytes read(int start, Runnable passOver) {
-    from = start;
-    while (from + 8 <= end && plainBytes((long) EIGHT_BYTES.get(array, from)) == 8) from += 8;
+    from = skipPlainWords(array, start, end);
     while (isPlain(peek(0))) from++;
     int escapesAt = from;
     int decoded = peek(0) == '"' ? 0 : decodeAside();
@@ -41,13 +37,13 @@ final class JsonStrings {
 
   /** Goes on to the closing quote, and gives the length decoded. */
   private int decodeAside() {
-    if (aside.length < end - from) aside = new byte[end - from];
+    if (aside.length < end - from) aside = Scratch.atLeast(end - from);
     int to = 0;
     while (true) {
       if (from + 8 <= end) {
-        long word = (long) EIGHT_BYTES.get(array, from);
-        int plain = plainBytes(word);
-        EIGHT_BYTES.set(aside, to, word);
+        long word = Words.get(array, from);
+        int plain = Words.firstMarked(markSpecial(word));
+        Words.set(aside, to, word);
         from += plain;
         to += plain;
         if (plain == 8) continue;
@@ -75,18 +71,14 @@ final class JsonStrings {
     return b != '"' && b != '\\' && (b < 0 || b >= 0x20);
   }
 
-  /** How many bytes at the start of the word are {@link #isPlain plain}. */
-  private static int plainBytes(long word) {
-    long special =
-        below(word ^ ('"' * EACH_BYTE), 1)
-            | below(word ^ ('\\' * EACH_BYTE), 1)
-            | below(word, 0x20);
-    return Long.numberOfTrailingZeros(special) / 8;
+  /** Gives the first place from which the next eight bytes are not all plain, or not all there. */
+  static int skipPlainWords(byte[] array, int from, int end) {
+    while (from + 8 <= end && markSpecial(Words.get(array, from)) == 0) from += 8;
+    return from;
   }
 
-  /** The lowest bit set is in the word's first byte that is below the limit. */
-  private static long below(long word, int limit) {
-    return (word - limit * EACH_BYTE) & ~word & HIGH_BITS;
+  private static long markSpecial(long word) {
+    return Words.markEqual(word, '"') | Words.markEqual(word, '\\') | Words.markBelow(word, ' ');
   }
 
   private static byte escaped(byte letter) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface Output {
   void text(String name, String value);
 
+  /** For text that has been checked for forbidden characters. */
   void text(String name, Bytes utf8);
 
   void number(String name, long value);

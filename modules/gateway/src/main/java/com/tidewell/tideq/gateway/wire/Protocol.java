@@ -1,10 +1,9 @@
 package com.tidewell.tideq.gateway.wire;
 
 import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.util.AsciiString;
 
 /** How a request is read and its answer written. */
 public enum Protocol {
@@ -71,7 +70,7 @@ public enum Protocol {
     }
   };
 
-  public static final AsciiString TARGET = AsciiString.cached("x-amz-target");
+  public static final String TARGET = "x-amz-target";
 
   /** Some SDKs obey the first, and some the second. */
   private static final String RETRY_HEADERS = "Retry-After: 1\r\nx-amz-retry-after: 1000\r\n";
@@ -82,7 +81,7 @@ public enum Protocol {
     this.contentType = contentType;
   }
 
-  public static Protocol of(HttpHeaders headers) {
+  public static Protocol of(RequestHead headers) {
     return headers.contains(TARGET) ? JSON : QUERY;
   }
 

@@ -1,0 +1,60 @@
+package com.tidewell.tideq.gateway.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.tidewell.tideq.base.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Whatever we take for a whole request, Netty's decoder must read in the same way or refuse. */
+class FramingFuzzTest {
+  static Stream<byte[]> seeds() {
+    return Stream.of(
+            "POST /a?b=c HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\nX-Note:\t a  b \r\n\r\n{}GET",
+            "POST / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n1\r\n{\r\n0a\r\n\"a\":\"bcd\"}\r\n0\r\n\r\nGET",
+            "GET / HTTP/1.0\r\n\r\n")
+        .map(seed -> seed.getBytes(ISO_8859_1));
+  }
+
+  @MethodSource("seeds")
+  @FuzzTest(maxDuration = "60s")
+  void nettyAgrees(byte[] input) {
+    var in = Unpooled.wrappedBuffer(input);
+    var body = Unpooled.buffer();
+    var head = readWhole(in, body);
+    if (head == null || head.contains("expect")) return;
+
+    var netty = new EmbeddedChannel(new HttpRequestDecoder(), new HttpObjectAggregator(1 << 20));
+    netty.writeInbound(Unpooled.wrappedBuffer(input, 0, in.readerIndex()));
+    FullHttpRequest theirs = netty.readInbound();
+    if (theirs.decoderResult().isSuccess()) {
+      assertThat(theirs.method().name()).isEqualTo(head.method());
+      assertThat(theirs.uri()).startsWith(head.path()).endsWith(head.query());
+      assertThat(theirs.headers().get("x-note", "")).isEqualTo(head.get("x-note", ""));
+      assertThat(theirs.content()).isEqualTo(body);
+    }
+    theirs.release();
+    netty.finishAndReleaseAll();
+  }
+
+  private static @Nullable RequestHead readWhole(ByteBuf in, ByteBuf body) {
+    try {
+      var head = new HeadParser().parse(in);
+      if (head == null) return null;
+      var framing = new BodyFraming(head);
+      while (!framing.isComplete() && in.isReadable()) body.writeBytes(in, framing.advance(in));
+      return framing.isComplete() ? head : null;
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+}
