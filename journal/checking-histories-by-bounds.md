@@ -32,6 +32,10 @@ reading the product's code, so that it could not share a mistake with it.
 
 Each rule has a bad history that trips it, and most have a tricky good one that must not.
 
+A file is written in 251 parts by queue, and checked a part at a time. A synthetic history of 30
+million events (10 million messages over 251 queues, 1.1 GB) took 13 s on four threads with a 512 MB
+heap, on a busy machine. One queue must fit in memory, so `cleanup-race` spreads its 50 million.
+
 ## What it found
 1. **The first request on a new connection could vanish.** A few calls in every run got no answer
    at all, and `KEEPS_SERVING` flagged them in `stale-reads`. Netty's registration listener was added
@@ -52,6 +56,25 @@ Each rule has a bad history that trips it, and most have a tricky good one that 
    barrier, which does not wait for pending entries. Then the first try committed. "Lapsed" was the
    one refusal that rested on a clock and not on the log. It is now written before it is answered.
    Had we answered finding 3 by distrusting every refusal, this would have passed unseen.
+
+## Whether it can fail
+Patches from `planted-bugs/`, each against a small scenario, once:
+
+| Bug | Scenario | Result |
+|---|---|---|
+| `ack-before-fsync` | `stalled-disks` | caught |
+| `barrier-without-quorum`, `read-without-barrier` | `isolated-leader` | caught |
+| `dedup-not-in-snapshot` | `dedup-after-purge` | caught |
+| `delete-ignores-receipt` | `expiry-race` | caught |
+| `wiped-node-votes` | `wiped-voter` | caught |
+| `sweep-touches-neighbour` | `cleanup-race` | caught |
+| `read-without-barrier` | `stale-reads`, `paused-leader` | missed |
+| `swap-without-revision` | `contended-receive` | missed |
+| `vote-for-shorter-log` | `rolling-kills` | missed |
+
+With `read-without-barrier` it is still the leader that answers, so lagging followers cannot expose
+it. The other misses were not traced; they probably need an ordering that real processes seldom
+meet in a few seconds. That is the simulator's part.
 
 ## The rig
 - A cut link holds its bytes and delivers them late, or drops them on a reset. Closing the sockets
