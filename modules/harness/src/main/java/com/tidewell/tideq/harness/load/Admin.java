@@ -3,9 +3,6 @@ package com.tidewell.tideq.harness.load;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.harness.support.Wait;
-import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +13,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The operator's view of the cluster. These calls are not part of the history. */
 public final class Admin {
-  private static final int READY_TIMEOUT_MILLIS = 2000;
   private static final JsonMapper JSON =
       JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
 
@@ -71,7 +67,7 @@ public final class Admin {
   private List<Object> ailments() {
     for (int node : wire.nodes()) {
       List<Object> found =
-          isReady(node)
+          wire.isReady(node)
               ? statusFrom(node).map(Status::ailments).orElse(List.of("no status"))
               : List.of("not ready");
       if (!found.isEmpty()) {
@@ -79,20 +75,6 @@ public final class Admin {
       }
     }
     return List.of();
-  }
-
-  private boolean isReady(int node) {
-    try {
-      var url = wire.endpoint(node).resolve("/health/ready").toURL();
-      var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(READY_TIMEOUT_MILLIS);
-      connection.setReadTimeout(READY_TIMEOUT_MILLIS);
-      int status = connection.getResponseCode();
-      connection.disconnect();
-      return status == 200;
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   private Optional<Status> statusFrom(int node) {

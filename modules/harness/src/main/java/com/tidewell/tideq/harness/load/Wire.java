@@ -13,6 +13,9 @@ import com.tidewell.tideq.client.Connection;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -25,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,12 +40,14 @@ public final class Wire implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private static final int DIALS_AT_ONCE = 100;
+  private static final int READY_TIMEOUT_MILLIS = 2000;
 
   private static final Outcome TIMED_OUT = new Outcome.Unknown("timed out");
 
   private record Pool(URI endpoint, Deque<Connection> idle) {}
 
   private final Client client;
+  private final SSLSocketFactory tlsSockets;
   private final Map<Integer, Pool> pools = new TreeMap<>();
   private final Multiset<String> failures = ConcurrentHashMultiset.create();
   private final List<Integer> nodes;
@@ -49,6 +56,7 @@ public final class Wire implements AutoCloseable {
     client =
         new Client(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4), cluster.trust());
+    tlsSockets = cluster.trust().sslContext().getSocketFactory();
     for (ClusterFile.Node node : cluster.nodes()) {
       pools.put(node.id(), new Pool(node.endpoint(), new ConcurrentLinkedDeque<>()));
     }
@@ -65,6 +73,23 @@ public final class Wire implements AutoCloseable {
 
   URI endpoint(int node) {
     return requireNonNull(pools.get(node)).endpoint();
+  }
+
+  boolean isReady(int node) {
+    try {
+      var url = endpoint(node).resolve("/health/ready").toURL();
+      var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+      if (connection instanceof HttpsURLConnection secure) {
+        secure.setSSLSocketFactory(tlsSockets);
+      }
+      connection.setConnectTimeout(READY_TIMEOUT_MILLIS);
+      connection.setReadTimeout(READY_TIMEOUT_MILLIS);
+      int status = connection.getResponseCode();
+      connection.disconnect();
+      return status == 200;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Opens connections ahead of their use. A connection dials at its first call. */
