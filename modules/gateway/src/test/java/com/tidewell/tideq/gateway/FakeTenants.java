@@ -26,13 +26,12 @@ final class FakeTenants implements Tenants {
   private long version;
 
   FakeTenants() {
-    for (var key : List.of(FakeCatalog.TENANT, FakeCatalog.STRANGER)) {
-      tenants.put(key.account(), new Tenant(key.id(), key.account()));
-      put(key, Scope.ALL);
-    }
+    put(FakeCatalog.TENANT, Scope.ALL);
+    put(FakeCatalog.STRANGER, Scope.ALL);
   }
 
   void put(AccessKey key, Scope scope) {
+    tenants.putIfAbsent(key.account(), new Tenant(key.id(), key.account()));
     keys.put(key.id(), vault.seal(key, scope, 0));
     version++;
   }

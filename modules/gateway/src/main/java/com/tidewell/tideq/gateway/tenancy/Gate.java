@@ -5,6 +5,7 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits one loop's calls. Below saturation it checks quotas and nothing more. Past the {@link
@@ -20,9 +21,6 @@ public final class Gate {
 
   /** A tenant with less than this under way may pass the limit, up to twice it. */
   private static final int LIGHT_WEIGHT = 4;
-
-  /** A line this short may be joined even when the long ones have taken all the room. */
-  private static final int SHORT_LINE = 8;
 
   private static final int OVERHEAD_BYTES = 1 << 10;
 
@@ -42,6 +40,9 @@ public final class Gate {
 
   /** Exactly the shares that have calls waiting, in the order of their turns. */
   private final ArrayDeque<Share> turns = new ArrayDeque<>();
+
+  /** The longest line, as of the last time that it grew. It makes the room for the others. */
+  private @Nullable Share longest;
 
   private boolean serving;
   private boolean ticking;
@@ -110,15 +111,17 @@ public final class Gate {
     var share = pass.caller.share;
     pass.isSend = pass.applicant.looksLikeSend();
     limiter.someoneWaits(now);
-    if (!usage.hasRoomToWait() && share.waiting() >= SHORT_LINE) {
-      var send = pass.isSend ? null : share.lastSend();
-      refuseLater(send == null ? pass : leaving(send), overloaded, MAX_WAIT_MILLIS);
-      if (send == null) return;
-    }
+
     if (share.waiting() == 0) turns.add(share);
     share.add(pass);
     usage.addWaiting(bytesOf(pass));
     setTimer();
+    if (longest == null || share.waiting() > longest.waiting()) longest = share;
+    while (!usage.hasRoomToWait()) {
+      var evicted = longest.evict();
+      if (evicted == null) return;
+      refuseLater(leaving(evicted), overloaded, MAX_WAIT_MILLIS);
+    }
   }
 
   /** A call that fails its signature check costs its line nothing, not even the turn. */

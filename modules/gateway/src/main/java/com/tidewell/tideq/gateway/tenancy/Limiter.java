@@ -35,25 +35,29 @@ final class Limiter {
 
   private final int[] samplesByMillis = new int[1024];
   private int samples;
-  private long round;
+
   private long roundEndMillis = Long.MIN_VALUE;
 
   /**
-   * Only calls of this round and the last count, or those held for a dead shard would fill the
-   * limit.
+   * Only calls of this generation and the last count, or those held for a dead shard would fill the
+   * limit. A generation ends with its round, or once a limit's worth of calls have begun in it.
    */
-  private int busyNow;
+  private long generation;
 
+  private int begunNow;
+  private int busyNow;
   private int busyBefore;
 
   private int limit = UNLIMITED;
   private double floorMillis;
   private int slowRounds;
-  private long limitedRound;
+  private long limitedGeneration;
   private long waitedMillis;
 
   /** Since when the limit has been at its least, with no older backlog to explain a delay. */
   private long probingMillis;
+
+  private double probedFloorMillis;
 
   /** Whether the calls under way weigh less than that many times the limit. */
   boolean hasRoom(int times) {
@@ -61,18 +65,20 @@ final class Limiter {
   }
 
   void began(Pass pass) {
-    pass.round = round;
+    if (begunNow >= limit) nextGeneration();
+    pass.generation = generation;
+    begunNow += pass.weight;
     busyNow += pass.weight;
   }
 
   void released(Pass pass) {
-    if (pass.round == round) busyNow -= pass.weight;
-    if (pass.round == round - 1) busyBefore -= pass.weight;
+    if (pass.generation == generation) busyNow -= pass.weight;
+    if (pass.generation == generation - 1) busyBefore -= pass.weight;
   }
 
   void sample(Pass pass, long nowMillis) {
-    if (limit != UNLIMITED && pass.round < limitedRound) {
-      probingMillis = nowMillis;
+    if (limit != UNLIMITED && pass.generation < limitedGeneration) {
+      restartProbe(nowMillis);
     } else {
       samplesByMillis[Math.clamp(nowMillis - pass.sinceMillis, 0, samplesByMillis.length - 1)]++;
       samples++;
@@ -86,9 +92,7 @@ final class Limiter {
   /** Ends the round if its time is up. */
   void advance(long nowMillis) {
     if (nowMillis < roundEndMillis) return;
-    round++;
-    busyBefore = busyNow;
-    busyNow = 0;
+    nextGeneration();
     if (nowMillis - waitedMillis > CALM_MILLIS) limit = UNLIMITED;
     if (samples > 0) {
       double delayMillis = medianMillis();
@@ -104,15 +108,22 @@ final class Limiter {
     roundEndMillis = nowMillis + ROUND_MILLIS;
   }
 
+  private void nextGeneration() {
+    generation++;
+    busyBefore = busyNow;
+    busyNow = 0;
+    begunNow = 0;
+  }
+
   private void watch(double delayMillis, long nowMillis) {
     slowRounds = delayMillis > 2 * floorMillis + SATURATED_MILLIS ? slowRounds + 1 : 0;
     if (slowRounds < SLOW_ROUNDS) return;
     // Little's law: as many calls as today's rate needs at the delay that is aimed for.
     limit = Math.max(LEAST, (int) (samples * targetMillis() / ROUND_MILLIS));
     slowRounds = 0;
-    limitedRound = round;
+    limitedGeneration = generation;
     waitedMillis = nowMillis;
-    probingMillis = nowMillis;
+    restartProbe(nowMillis);
   }
 
   private void steer(double delayMillis, long nowMillis) {
@@ -120,11 +131,18 @@ final class Limiter {
     boolean binds = waitedMillis >= roundEndMillis - ROUND_MILLIS;
     if (factor < 1 || binds) limit = Math.clamp(Math.round(limit * factor), LEAST, UNLIMITED);
     floorMillis *= FLOOR_DECAY;
+    probedFloorMillis = Math.min(probedFloorMillis, delayMillis);
     if (limit > LEAST || factor >= 1) {
-      probingMillis = nowMillis;
+      restartProbe(nowMillis);
     } else if (nowMillis - probingMillis >= PROBE_MILLIS) {
-      floorMillis = delayMillis;
+      floorMillis = probedFloorMillis;
+      restartProbe(nowMillis);
     }
+  }
+
+  private void restartProbe(long nowMillis) {
+    probingMillis = nowMillis;
+    probedFloorMillis = Double.MAX_VALUE;
   }
 
   private double targetMillis() {

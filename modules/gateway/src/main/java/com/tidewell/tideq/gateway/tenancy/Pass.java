@@ -14,8 +14,8 @@ public final class Pass {
 
   boolean isSend;
 
-  /** The limiter's round in which it began. */
-  long round;
+  /** The limiter's generation in which it began. */
+  long generation;
 
   /** Whether its signature was good, so that the tenant has paid for it. */
   boolean charged;

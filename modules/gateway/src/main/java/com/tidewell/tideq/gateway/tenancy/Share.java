@@ -9,6 +9,9 @@ final class Share {
   /** Receives and deletes go first, but a tenant's empty polls must not shut out its own sends. */
   private static final int MOST_AHEAD_OF_A_SEND = 15;
 
+  /** This many of each kind may wait even when there is no room, so that neither is shut out. */
+  private static final int SHORT_LINE = 8;
+
   final Usage.Meter meter;
 
   /** The weight of its calls under way. */
@@ -40,9 +43,10 @@ final class Share {
     return sends.remove();
   }
 
-  /** Takes the newest send out of the line, if there is one. */
-  @Nullable Pass lastSend() {
-    return sends.pollLast();
+  /** Takes the newest call out of a long line, a send if there are many. */
+  @Nullable Pass evict() {
+    if (sends.size() > SHORT_LINE) return sends.removeLast();
+    return others.size() > SHORT_LINE ? others.removeLast() : null;
   }
 
   /** Moves the calls that arrived by then to the list. */

@@ -1,0 +1,196 @@
+package com.tidewell.tideq.acceptance;
+
+import static com.tidewell.tideq.acceptance.DevCluster.await;
+import static com.tidewell.tideq.acceptance.Tenant.assertRefused;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.SqsException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** An operator at the command line, and a tenant's stock client. */
+@ExtendWith(SharedCluster.class)
+class TenantAdminTest {
+  private final String name = "t-" + UUID.randomUUID();
+  private final List<SqsClient> clients = new ArrayList<>();
+  private final DevCluster cluster;
+
+  TenantAdminTest(DevCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @AfterEach
+  void closeClients() {
+    clients.forEach(SqsClient::close);
+  }
+
+  @Test
+  void aTenantIsSuspendedResumedAndRemovedWithItsQueues() throws Exception {
+    var key = cluster.tideq("tenant", "create", name, "--account-id", "000000004711");
+    assertThat(sdk(1, key).createQueue(r -> r.queueName("jobs")).queueUrl())
+        .endsWith("/000000004711/jobs");
+    assertThat(cluster.tideq("tenant", "list").findValuesAsString("name")).contains(name);
+
+    cluster.tideq("tenant", "suspend", name);
+    awaitOnEveryNode(key, "AccessDenied");
+    cluster.tideq("tenant", "resume", name);
+    awaitOnEveryNode(key, "");
+    cluster.tideq("tenant", "remove", name, "--yes");
+    awaitOnEveryNode(key, "InvalidClientTokenId");
+
+    try (var admin = new BlockingClient(cluster.file())) {
+      await(
+          "the account is free",
+          () -> {
+            try {
+              var heir =
+                  admin.call(
+                      cluster.file().admin(),
+                      Actions.admin("CreateTenant"),
+                      Map.of("name", name, "accountId", "000000004711"));
+              assertThat(sdk(2, heir).listQueues().queueUrls()).isEmpty();
+              return true;
+            } catch (CallFailedException e) {
+              assertThat(e.errorCode()).isEqualTo("Rejected");
+              return false;
+            }
+          });
+    }
+  }
+
+  @Test
+  void aRotatedKeyKeepsItsLimitsAndTheOldOneStops() throws Exception {
+    String url =
+        sdk(1, cluster.tideq("tenant", "create", name))
+            .createQueue(r -> r.queueName("pings-eu"))
+            .queueUrl();
+    var first = cluster.tideq("key", "create", name, "--rights", "send", "--prefix", "pings-");
+    var second = cluster.tideq("key", "rotate", id(first));
+    awaitOnEveryNode(first, "");
+
+    var third = cluster.tideq("key", "rotate", id(second), "--grace-seconds", "0");
+    cluster.tideq("key", "revoke", id(first));
+
+    awaitOnEveryNode(first, "InvalidClientTokenId");
+    awaitOnEveryNode(second, "InvalidClientTokenId");
+    var sender = sdk(3, third);
+    assertThat(sender.sendMessage(r -> r.queueUrl(url).messageBody("ping")).messageId())
+        .isNotEmpty();
+    assertRefused("AccessDenied", () -> sender.receiveMessage(r -> r.queueUrl(url)));
+    assertRefused("AccessDenied", () -> sender.getQueueUrl(r -> r.queueName("invoices")));
+    assertThat(cluster.tideq("key", "list", name).findValuesAsString("accessKey"))
+        .contains(id(third))
+        .doesNotContain(id(first));
+  }
+
+  @Test
+  void theSdkRidesOutARateQuotaAndReportsTheOthers() throws Exception {
+    var sqs = sdk(1, cluster.tideq("tenant", "create", name));
+    String url = sqs.createQueue(r -> r.queueName("jobs")).queueUrl();
+    cluster.tideq(
+        "quota", "set", name, "--queues", "1", "--stored-mb", "1", "--requests-per-second", "5");
+
+    await(
+        "no queue can be added",
+        () ->
+            errorOf(() -> sqs.createQueue(r -> r.queueName("q" + UUID.randomUUID())))
+                .equals("OverLimit"));
+    for (int i = 0; i < 8; i++) sqs.sendMessage(r -> r.queueUrl(url).messageBody("small"));
+    await(
+        "the tenant is full",
+        () ->
+            errorOf(() -> sqs.sendMessage(r -> r.queueUrl(url).messageBody("x".repeat(300_000))))
+                .equals("OverLimit"));
+    sqs.purgeQueue(r -> r.queueUrl(url));
+    await(
+        "there is room again",
+        () -> errorOf(() -> sqs.sendMessage(r -> r.queueUrl(url).messageBody("small"))).isEmpty());
+  }
+
+  @Test
+  void theAuditLogKeepsTextAsTextAndNoFileHoldsASecret() throws Exception {
+    var key = cluster.tideq("tenant", "create", name);
+    var sqs = sdk(1, key);
+    String url = sqs.createQueue(r -> r.queueName("jobs")).queueUrl();
+    String odd =
+        "x\"}\n{\"action\":\"\u2028${java:os}/" + key.path("accountId").asString() + "/jobs";
+    sqs.purgeQueue(r -> r.queueUrl(odd));
+    sqs.deleteQueue(r -> r.queueUrl(url));
+
+    var done =
+        Files.readAllLines(nodeDir(1).resolve("node.log")).stream()
+            .filter(line -> line.contains(" audit: ") && line.contains(name))
+            .map(line -> JsonMapper.shared().readTree(line.substring(line.indexOf('{'))))
+            .filter(entry -> entry.path("outcome").asString().equals("ok"))
+            .toList();
+    assertThat(done)
+        .extracting(entry -> entry.path("action").asString())
+        .containsExactly("CreateTenant", "PurgeQueue", "DeleteQueue");
+    assertThat(done.get(1).path("QueueUrl").asString()).isEqualTo(odd);
+    assertThat(filesHolding(id(key)))
+        .as("the search works")
+        .anyMatch(file -> file.startsWith(nodeDir(1).resolve("data")));
+    assertThat(filesHolding(key.path("secretKey").asString())).isEmpty();
+  }
+
+  private List<Path> filesHolding(String text) throws IOException {
+    var found = new ArrayList<Path>();
+    for (var file : MoreFiles.fileTraverser().breadthFirst(nodeDir(1))) {
+      try {
+        if (Files.isRegularFile(file) && Files.readString(file, ISO_8859_1).contains(text))
+          found.add(file);
+      } catch (NoSuchFileException _) {
+        // The node is running, and has just freed it.
+      }
+    }
+    return found;
+  }
+
+  private Path nodeDir(int node) {
+    return Path.of(cluster.file().nodes().get(node - 1).dir());
+  }
+
+  private void awaitOnEveryNode(JsonNode key, String error) throws InterruptedException {
+    for (int node : cluster.ids()) {
+      var sqs = sdk(node, key);
+      await(
+          "node " + node + " answers '" + error + "'",
+          () -> errorOf(sqs::listQueues).equals(error));
+    }
+  }
+
+  private static String errorOf(Runnable call) {
+    try {
+      call.run();
+      return "";
+    } catch (SqsException e) {
+      return e.awsErrorDetails().errorCode();
+    }
+  }
+
+  private static String id(JsonNode key) {
+    return key.path("accessKey").asString();
+  }
+
+  private SqsClient sdk(int node, JsonNode key) {
+    clients.add(cluster.sdk(node, id(key), key.path("secretKey").asString()).build());
+    return clients.getLast();
+  }
+}

@@ -1,0 +1,141 @@
+package com.tidewell.tideq.gateway;
+
+import static com.tidewell.tideq.gateway.LoadModel.CAPACITY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.gateway.LoadModel.Kind;
+import java.util.stream.IntStream;
+import org.assertj.core.data.Percentage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times here are simulated. */
+class FairSharingTest {
+  private final LoadModel model = new LoadModel();
+
+  @Test
+  void belowSaturationNothingWaits() {
+    var busy = model.flow(1, Kind.SEND, CAPACITY * 99 / 100);
+    model.flow(2, Kind.PARKED, 2_000);
+    model.measure(30);
+
+    assertThat(busy.longestWaitMillis).isZero();
+    assertThat(busy.refused).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 80, 400})
+  void aDiskThatTurnsSlowGetsNothingRefused(int floorMillis) {
+    var busy = model.flow(1, Kind.SEND, CAPACITY / 5);
+    model.runFor(2_000);
+    model.floorMillis = floorMillis;
+    model.measure(60);
+    assertThat(busy.refused).isZero();
+
+    model.measure(5);
+    assertThat(busy.longestWaitMillis).isZero();
+  }
+
+  @Test
+  void aFailoverGetsNothingRefused() {
+    var busy = model.flow(1, Kind.SEND, CAPACITY / 2);
+    model.runFor(2_000);
+    model.stalled = true;
+    model.runFor(1_500);
+    model.stalled = false;
+    model.runFor(10_000);
+
+    assertThat(busy.refused).isZero();
+    assertThat(busy.done()).isCloseTo(busy.admitted, Percentage.withPercentage(1));
+  }
+
+  @Test
+  void aQuietTenantIsHardlySlowedByAFlood() {
+    var quiet = model.flow(1, Kind.SEND, 200);
+    model.measure(5);
+    long aloneMillis = quiet.p99Millis();
+
+    var flood = model.flow(2, Kind.SEND, 10 * CAPACITY);
+    model.runFor(10_000);
+    model.measure(20);
+
+    assertThat(quiet.refused).isZero();
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * aloneMillis);
+    assertThat(flood.done() + quiet.done()).isGreaterThan(20 * CAPACITY * 9 / 10);
+  }
+
+  @Test
+  void heavyTenantsShareWhatTheLightOnesLeave() {
+    var light =
+        IntStream.range(10, 110).mapToObj(account -> model.flow(account, Kind.SEND, 20)).toList();
+    var heavy = model.flow(1, Kind.SEND, CAPACITY);
+    var heavier = model.flow(2, Kind.SEND, 2 * CAPACITY);
+    model.runFor(5_000);
+    model.measure(10);
+
+    assertThat(light).allMatch(flow -> flow.refused == 0);
+    assertThat(heavy.done()).isCloseTo(10 * CAPACITY * 4 / 10, Percentage.withPercentage(10));
+    assertThat(heavier.done()).isCloseTo(heavy.done(), Percentage.withPercentage(10));
+  }
+
+  @Test
+  void largeBodiesTakeMoreOfATenantsTurns() {
+    var small = model.flow(1, Kind.SEND, 2 * CAPACITY);
+    var large = model.flow(2, Kind.SEND, 2 * CAPACITY);
+    large.bodyBytes = 48 << 10;
+    model.runFor(5_000);
+    model.measure(5);
+
+    assertThat(large.done()).isBetween(small.done() / 6, small.done() / 3);
+  }
+
+  @Test
+  void sendsAreRefusedBeforeDeletesButNeverShutOut() {
+    var sends = model.flow(1, Kind.SEND, 3 * CAPACITY);
+    var deletes = model.flow(1, Kind.DELETE, CAPACITY / 2);
+    model.runFor(5_000);
+    model.measure(5);
+    assertThat(deletes.refused).isZero();
+    assertThat(sends.refused).isPositive();
+
+    deletes.perSecond = 3 * CAPACITY;
+    model.runFor(5_000);
+    model.measure(5);
+    assertThat(sends.done()).isGreaterThan(5 * CAPACITY / 20);
+  }
+
+  @Test
+  void forgeriesUnderAVictimsKeyTakeNoneOfItsShare() {
+    var victim = model.flow(1, Kind.SEND, CAPACITY / 4);
+    model.flow(1, Kind.FORGED, 5 * CAPACITY);
+    model.flow(2, Kind.SEND, 3 * CAPACITY);
+    model.runFor(5_000);
+    model.measure(5);
+
+    assertThat(victim.refused).isZero();
+    assertThat(victim.done()).isCloseTo(5 * CAPACITY / 4, Percentage.withPercentage(2));
+  }
+
+  @Test
+  void callsHeldForADeadShardLeaveTheOtherShardsTheirCapacity() {
+    var flood = model.flow(1, Kind.SEND, 3 * CAPACITY);
+    model.runFor(5_000);
+    model.flow(2, Kind.STUCK, 1_000);
+    model.runFor(3_000);
+    model.measure(5);
+
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 8 / 10);
+  }
+
+  @Test
+  void whenTheFloodEndsSoDoesTheLimit() {
+    var flow = model.flow(1, Kind.SEND, 3 * CAPACITY);
+    model.runFor(5_000);
+    flow.perSecond = CAPACITY * 9 / 10;
+    model.runFor(25_000);
+    model.measure(5);
+
+    assertThat(flow.longestWaitMillis).isZero();
+  }
+}

@@ -1,0 +1,206 @@
+package com.tidewell.tideq.gateway;
+
+import static com.tidewell.tideq.gateway.FakeCatalog.STRANGER;
+import static com.tidewell.tideq.gateway.FakeCatalog.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Quotas;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeysAndQuotasTest {
+  private static final AccessKey LIMITED =
+      new AccessKey("LIMITED", "limited-secret", TENANT.account());
+  private static final String SEND = "{'QueueUrl':'app-jobs','MessageBody':'x'}";
+  private static final String POLL = "{'QueueUrl':'app-jobs','WaitTimeSeconds':20}";
+  private static final String ARN = "arn:aws:sqs:eu-west-1:111122223333:";
+
+  private final TestNode node = new TestNode();
+
+  @BeforeEach
+  void createQueues() {
+    for (String name : List.of("app-jobs", "app-dead", "payroll"))
+      node.call("CreateQueue", "{'QueueName':'" + name + "'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SendMessage, SEND",
+    "SendMessageBatch, SEND",
+    "ReceiveMessage, RECEIVE",
+    "DeleteMessage, RECEIVE",
+    "DeleteMessageBatch, RECEIVE",
+    "ChangeMessageVisibility, RECEIVE",
+    "ChangeMessageVisibilityBatch, RECEIVE",
+    "ListMessages, RECEIVE",
+    "GetMessage, RECEIVE",
+    "PurgeQueue, MANAGE",
+    "DeleteQueue, MANAGE",
+    "CreateQueue, MANAGE",
+    "SetQueueAttributes, MANAGE",
+    "TagQueue, MANAGE",
+    "UntagQueue, MANAGE",
+    "AddPermission, MANAGE",
+    "RemovePermission, MANAGE",
+    "StartMessageMoveTask, MANAGE",
+    "ListMessageMoveTasks, MANAGE",
+    "CancelMessageMoveTask, MANAGE"
+  })
+  void anActionNeedsItsOwnRightAndNoOther(String action, Scope.Right needed) {
+    for (var right : Scope.Right.values()) {
+      node.tenants.put(LIMITED, new Scope(List.of(right), ""));
+      assertThat(call(LIMITED, action, SEND).code().equals("AccessDenied"))
+          .as("denied with %s", right)
+          .isEqualTo(right != needed);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SendMessage",
+        "ReceiveMessage",
+        "ListMessages",
+        "PurgeQueue",
+        "DeleteQueue",
+        "CreateQueue",
+        "GetQueueUrl",
+        "GetQueueAttributes",
+        "SetQueueAttributes",
+        "TagQueue",
+        "ListQueueTags",
+        "RemovePermission",
+        "ListDeadLetterSourceQueues",
+        "ListMessageMoveTasks",
+        "StartMessageMoveTask"
+      })
+  void aQueueOutsideThePrefixIsDeniedWhetherItExistsOrNot(String action) {
+    node.tenants.put(LIMITED, new Scope(Scope.ALL.rights(), "app-"));
+    for (String name : List.of("payroll", "absent")) {
+      String request =
+          "{'QueueUrl':'@','QueueName':'@','SourceArn':'#@','DestinationArn':'#app-jobs','MessageBody':'x','Label':'l','Tags':{'a':'b'},'Attributes':{'DelaySeconds':'1'}}";
+      assertThat(call(LIMITED, action, request.replace("@", name).replace("#", ARN)).code())
+          .isEqualTo("AccessDenied");
+    }
+  }
+
+  @Test
+  void aPrefixAlsoLimitsListingsAndWhereMessagesCanBeMoved() {
+    node.tenants.put(LIMITED, new Scope(Scope.ALL.rights(), "app-"));
+    node.call("SetQueueAttributes", redrive("payroll", "app-dead")).json();
+
+    assertThat(call(LIMITED, "SetQueueAttributes", redrive("app-jobs", "payroll")).code())
+        .isEqualTo("AccessDenied");
+    assertThat(call(LIMITED, "SetQueueAttributes", redrive("app-jobs", "app-dead")).code())
+        .isEmpty();
+    assertThat(call(LIMITED, "ListQueues", "{}").body())
+        .contains("app-jobs", "app-dead")
+        .doesNotContain("payroll");
+    assertThat(call(LIMITED, "ListQueues", "{'QueueNamePrefix':'app-j'}").body())
+        .contains("app-jobs")
+        .doesNotContain("app-dead");
+    assertThat(call(LIMITED, "ListQueues", "{'QueueNamePrefix':'pay'}").json()).isEmpty();
+    assertThat(call(LIMITED, "ListDeadLetterSourceQueues", "{'QueueUrl':'app-dead'}").body())
+        .contains("app-jobs")
+        .doesNotContain("payroll");
+    String source = "{'SourceArn':'" + ARN + "app-dead'";
+    assertThat(call(LIMITED, "StartMessageMoveTask", source + "}").code())
+        .isEqualTo("AccessDenied");
+    assertThat(
+            call(
+                    LIMITED,
+                    "StartMessageMoveTask",
+                    source + ",'DestinationArn':'" + ARN + "payroll'}")
+                .code())
+        .isEqualTo("AccessDenied");
+  }
+
+  @Test
+  void aPollThatOutlastsItsKeyGetsNoMessages() {
+    node.shards.holding = true;
+    var socket = node.connect().write(node.request("ReceiveMessage", POLL));
+
+    node.tenants.revokeKey(TENANT.id()).join();
+    node.shards.held.getFirst().complete(new Reply.Messages(List.of()));
+
+    assertThat(socket.read().code()).isEqualTo("InvalidClientTokenId");
+  }
+
+  @Test
+  void onlyAGoodSignatureLearnsThatATenantIsSuspended() {
+    node.tenants.change(TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED));
+
+    assertThat(call(TENANT, "SendMessage", SEND).body()).contains("AccessDenied", "suspended");
+    assertThat(call(new AccessKey(TENANT.id(), "wrong", 0), "SendMessage", SEND).code())
+        .isEqualTo("SignatureDoesNotMatch");
+  }
+
+  @Test
+  void wrongSignaturesSpendNoneOfTheRateAndTheExcessIsThrottled() {
+    node.loop.runFor(1_000);
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(5, 100, 100, 0)));
+    for (int i = 0; i < 20; i++) call(new AccessKey(TENANT.id(), "wrong", 0), "SendMessage", SEND);
+    for (int i = 0; i < 5; i++) assertThat(call(TENANT, "SendMessage", SEND).code()).isEmpty();
+
+    var refused = call(TENANT, "SendMessage", SEND);
+
+    assertThat(refused.status()).isEqualTo(403);
+    assertThat(refused.head()).contains("RequestThrottled", "Retry-After: 1");
+    assertThat(node.shards.sentKeys()).hasSize(5);
+    assertThat(call(TENANT, "SendMessage", SEND).code()).as("a fifth of a second later").isEmpty();
+  }
+
+  @Test
+  void aConnectionCountsUntilItsCallEndsOrItCloses() {
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1_000, 1, 100, 0)));
+    node.shards.holding = true;
+    var poll = node.connect().write(node.request("ReceiveMessage", POLL));
+    node.shards.holding = false;
+
+    assertThat(call(TENANT, "SendMessage", SEND).code()).isEqualTo("RequestThrottled");
+    assertThat(call(STRANGER, "ListQueues", "{}").code()).isEmpty();
+    poll.close();
+    assertThat(call(TENANT, "SendMessage", SEND).code()).isEmpty();
+  }
+
+  @Test
+  void aFullTenantsQueueTakesNoSendsFromAnyoneButCanBeDrained() {
+    node.call(
+            "AddPermission",
+            "{'QueueUrl':'app-jobs','Label':'l','AWSAccountIds':['444455556666'],'Actions':['SendMessage']}")
+        .json();
+    node.tenants.change(TENANT, tenant -> tenant.withFull(true));
+
+    assertThat(call(TENANT, "SendMessage", SEND).code()).isEqualTo("OverLimit");
+    assertThat(call(STRANGER, "SendMessage", SEND.replace("app-", "/111122223333/app-")).code())
+        .isEqualTo("OverLimit");
+    assertThat(call(TENANT, "ReceiveMessage", "{'QueueUrl':'app-jobs'}").code()).isEmpty();
+  }
+
+  private static String redrive(String source, String target) {
+    return "{'QueueUrl':'%s','Attributes':{'RedrivePolicy':'{\\'deadLetterTargetArn\\':\\'%s\\',\\'maxReceiveCount\\':1}'}}"
+        .formatted(source, ARN + target);
+  }
+
+  /** Lets time pass only if the answer is held. */
+  @CanIgnoreReturnValue
+  private Answer call(AccessKey key, String action, String json) {
+    var socket = node.connect().write(node.request(key, "AmazonSQS." + action, json));
+    var answer = socket.read();
+    if (answer == null) {
+      node.loop.runFor(200);
+      answer = socket.read();
+    }
+    socket.close();
+    return answer;
+  }
+}

@@ -1,0 +1,167 @@
+package com.tidewell.tideq.gateway;
+
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.gateway.tenancy.Applicant;
+import com.tidewell.tideq.gateway.tenancy.Caller;
+import com.tidewell.tideq.gateway.tenancy.Callers;
+import com.tidewell.tideq.gateway.tenancy.Gate;
+import com.tidewell.tideq.gateway.tenancy.Pass;
+import com.tidewell.tideq.gateway.tenancy.Usage;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A real {@link Gate} before a model of the cluster: one queue that serves ten calls a millisecond,
+ * then a fixed delay. Arrivals never wait for answers.
+ */
+final class LoadModel {
+  static final int CAPACITY = 10_000;
+
+  final ManualLoop loop = new ManualLoop();
+
+  /** The delay that no load changes, such as a disk's. */
+  long floorMillis = 3;
+
+  boolean stalled;
+
+  private final FakeTenants tenants = new FakeTenants();
+  private final Usage usage = new Usage(16 << 20);
+  private final Callers callers = new Callers(tenants, TestNode.SECRET, usage);
+  private final Gate gate = new Gate(loop, callers, usage);
+  private final List<Flow> flows = new ArrayList<>();
+  private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+
+  /** What becomes of a flow's calls once they are admitted. */
+  enum Kind {
+    SEND,
+    DELETE,
+    /** Its signature is wrong. */
+    FORGED,
+    /** A long poll that finds nothing. */
+    PARKED,
+    /** Its shard has no majority. */
+    STUCK
+  }
+
+  /** Calls of one tenant at a steady rate, and what became of them since the last reset. */
+  static final class Flow {
+    final List<Long> latencies = new ArrayList<>();
+    int perSecond;
+    int bodyBytes = 200;
+    int refused;
+    int admitted;
+    long longestWaitMillis;
+
+    private final Caller caller;
+    private final Kind kind;
+    private int thousandths;
+
+    private Flow(Caller caller, Kind kind, int perSecond) {
+      this.caller = caller;
+      this.kind = kind;
+      this.perSecond = perSecond;
+    }
+
+    int done() {
+      return latencies.size();
+    }
+
+    long p99Millis() {
+      return latencies.stream().sorted().toList().get(done() * 99 / 100);
+    }
+  }
+
+  Flow flow(int account, Kind kind, int perSecond) {
+    var key = new AccessKey("KEY" + account, "secret", account);
+    tenants.put(key, Scope.ALL);
+    var flow = new Flow(callers.known(key.id()), kind, perSecond);
+    flows.add(flow);
+    return flow;
+  }
+
+  /** Runs, and counts only this time. */
+  void measure(int seconds) {
+    for (var flow : flows) {
+      flow.latencies.clear();
+      flow.refused = 0;
+      flow.admitted = 0;
+      flow.longestWaitMillis = 0;
+    }
+    runFor(1000L * seconds);
+  }
+
+  void runFor(long millis) {
+    for (long step = 0; step < millis; step++) {
+      for (var flow : flows) {
+        for (flow.thousandths += flow.perSecond;
+            flow.thousandths >= 1000;
+            flow.thousandths -= 1000) {
+          gate.arrive(flow.caller, new Arrival(flow, loop.nowMillis()));
+        }
+      }
+      for (int i = 0; i < CAPACITY / 1000 && !stalled && !queued.isEmpty(); i++)
+        loop.schedule(floorMillis, queued.remove());
+      loop.runFor(1);
+    }
+  }
+
+  private final class Arrival implements Applicant {
+    private final Flow flow;
+    private final long atMillis;
+
+    Arrival(Flow flow, long atMillis) {
+      this.flow = flow;
+      this.atMillis = atMillis;
+    }
+
+    @Override
+    public void admit(Pass pass) {
+      flow.admitted++;
+      flow.longestWaitMillis = Math.max(flow.longestWaitMillis, loop.nowMillis() - atMillis);
+      if (flow.kind == Kind.FORGED) {
+        pass.end(false);
+        return;
+      }
+      pass.begin();
+      pass.reachesShard();
+      switch (flow.kind) {
+        case PARKED -> {
+          pass.parks();
+          loop.schedule(20_000, () -> pass.end(true));
+        }
+        case STUCK -> loop.schedule(10_000, () -> pass.end(false));
+        default ->
+            queued.add(() -> {
+              flow.latencies.add(loop.nowMillis() - atMillis);
+              pass.end(true);
+            });
+      }
+    }
+
+    @Override
+    public int bodyBytes() {
+      return flow.bodyBytes;
+    }
+
+    @Override
+    public boolean looksLikeSend() {
+      return flow.kind != Kind.DELETE && flow.kind != Kind.PARKED;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return false;
+    }
+
+    @Override
+    public void discardBody() {}
+
+    @Override
+    public void refuse(SqsException reason) {
+      flow.refused++;
+    }
+  }
+}
