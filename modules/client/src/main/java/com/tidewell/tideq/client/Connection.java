@@ -145,7 +145,8 @@ public final class Connection implements AutoCloseable {
   private void dropSocket() {
     var dropped = socket;
     socket = null;
-    if (dropped != null) {
+    // At the open-file limit Netty hands out a stand-in channel, which throws when closed.
+    if (dropped != null && dropped.channel.isRegistered()) {
       dropped.channel.close();
     }
   }

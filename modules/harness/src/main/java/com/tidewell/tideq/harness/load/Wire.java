@@ -53,9 +53,10 @@ public final class Wire implements AutoCloseable {
   private final List<Integer> nodes;
 
   public Wire(ClusterFile cluster) {
-    client =
-        new Client(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4), cluster.trust());
+    // After each outage thousands of calls dial at once, and a TLS handshake is dear.
+    boolean tls = cluster.nodes().getFirst().endpoint().getScheme().equals("https");
+    int cores = Runtime.getRuntime().availableProcessors();
+    client = new Client(tls ? cores : Math.clamp(cores / 4, 1, 4), cluster.trust());
     tlsSockets = cluster.trust().sslContext().getSocketFactory();
     for (ClusterFile.Node node : cluster.nodes()) {
       pools.put(node.id(), new Pool(node.endpoint(), new ConcurrentLinkedDeque<>()));
