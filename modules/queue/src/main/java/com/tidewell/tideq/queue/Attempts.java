@@ -11,10 +11,21 @@ final class Attempts {
   /** An attempt's messages lie under neighbouring keys, which saves a list for each. */
   private static final int SLOTS = 16;
 
+  /**
+   * One entry, unless its sequence number is 0. Most queues never hold more, and so need no table.
+   */
+  private long loneAttempt;
+
+  private long loneSequence;
   private @Nullable Long2LongOpenHashMap sequences;
 
   void add(long attempt, long sequence) {
     if (attempt == 0) return;
+    if (loneSequence == 0) {
+      loneAttempt = attempt;
+      loneSequence = sequence;
+      return;
+    }
     if (sequences == null) sequences = new Long2LongOpenHashMap(2);
     for (int slot = 0; slot < SLOTS; slot++) {
       if (sequences.putIfAbsent(key(attempt, slot), sequence) == 0) return;
@@ -22,6 +33,10 @@ final class Attempts {
   }
 
   void remove(long attempt, long sequence) {
+    if (sequence == loneSequence) {
+      loneSequence = 0;
+      return;
+    }
     if (attempt == 0 || sequences == null) return;
     for (int slot = 0; slot < SLOTS; slot++) {
       if (sequences.remove(key(attempt, slot), sequence)) break;
@@ -30,6 +45,7 @@ final class Attempts {
   }
 
   void removeThrough(long last) {
+    if (loneSequence <= last) loneSequence = 0;
     if (sequences == null) return;
     sequences.values().removeIf((long sequence) -> sequence <= last);
     if (sequences.isEmpty()) sequences = null;
@@ -38,6 +54,7 @@ final class Attempts {
   /** In rising order. */
   LongList of(long attempt) {
     var found = new LongArrayList();
+    if (loneSequence != 0 && loneAttempt == attempt) found.add(loneSequence);
     for (int slot = 0; sequences != null && slot < SLOTS; slot++) {
       long sequence = sequences.get(key(attempt, slot));
       if (sequence != 0) found.add(sequence);

@@ -13,8 +13,11 @@ final class Chores {
   /** Finished messages whose bodies may not be released yet. */
   final SequenceSet finished = new SequenceSet();
 
-  /** When the sweeper comes next, on the loop's clock. */
-  long visitMillis = NEVER;
+  /** Whether the queue is in the agenda's line of those that have just changed. */
+  boolean inLine;
+
+  /** The queue's appointment in the agenda, on the loop's clock. */
+  long appointmentMillis = NEVER;
 
   /** No message outlives its retention before this time of the stream's. */
   long expiryMillis;

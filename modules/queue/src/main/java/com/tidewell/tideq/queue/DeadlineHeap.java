@@ -2,14 +2,14 @@ package com.tidewell.tideq.queue;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** Sequence numbers by deadline, the earliest first, at 16 bytes each. */
+/** Numbers by deadline, the earliest first, at 16 bytes each. */
 final class DeadlineHeap {
   @FunctionalInterface
   interface Filter {
-    boolean keeps(long deadlineMillis, long sequence);
+    boolean keeps(long deadlineMillis, long number);
   }
 
-  /** A binary heap of pairs: a deadline, then its sequence number. */
+  /** A binary heap of pairs: a deadline, then its number. */
   private final LongArrayList pairs = new LongArrayList(2);
 
   int size() {
@@ -21,10 +21,10 @@ final class DeadlineHeap {
     return pairs.isEmpty() ? Long.MAX_VALUE : deadline(0);
   }
 
-  void add(long deadlineMillis, long sequence) {
+  void add(long deadlineMillis, long number) {
     int place = size();
     pairs.add(deadlineMillis);
-    pairs.add(sequence);
+    pairs.add(number);
     while (place > 0 && deadline((place - 1) / 2) > deadlineMillis) {
       swap(place, (place - 1) / 2);
       place = (place - 1) / 2;
@@ -32,7 +32,7 @@ final class DeadlineHeap {
   }
 
   long removeFirst() {
-    long first = sequence(0);
+    long first = number(0);
     swap(0, size() - 1);
     pairs.size(pairs.size() - 2);
     for (int place = 0, child = 1; child < size(); place = child, child = 2 * child + 1) {
@@ -46,8 +46,7 @@ final class DeadlineHeap {
   DeadlineHeap filtered(Filter filter) {
     var kept = new DeadlineHeap();
     for (int place = 0; place < size(); place++) {
-      if (filter.keeps(deadline(place), sequence(place)))
-        kept.add(deadline(place), sequence(place));
+      if (filter.keeps(deadline(place), number(place))) kept.add(deadline(place), number(place));
     }
     return kept;
   }
@@ -56,7 +55,7 @@ final class DeadlineHeap {
     return pairs.getLong(2 * place);
   }
 
-  private long sequence(int place) {
+  private long number(int place) {
     return pairs.getLong(2 * place + 1);
   }
 

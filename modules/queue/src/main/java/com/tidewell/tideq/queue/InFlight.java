@@ -14,6 +14,9 @@ final class InFlight {
   /** A delete or a renewal leaves its old deadline here, so the record has the last word. */
   private @Nullable DeadlineHeap deadlines;
 
+  /** The deadline while there is just one member, which is most queues' lot and needs no heap. */
+  private long loneDeadlineMillis = Long.MAX_VALUE;
+
   InFlight(Stores stores, long subject) {
     this.stores = stores;
     this.subject = subject;
@@ -33,46 +36,66 @@ final class InFlight {
 
   /** No lease lapses before this. */
   long nextLapseMillis() {
-    return deadlines == null ? Long.MAX_VALUE : deadlines.firstDeadlineMillis();
+    return deadlines == null ? loneDeadlineMillis : deadlines.firstDeadlineMillis();
   }
 
   void addMoving(long sequence) {
+    if (!members.isEmpty()) heap();
     members.add(sequence);
   }
 
   void addLeased(long sequence, long untilMillis) {
-    if (deadlines == null) {
-      deadlines = new DeadlineHeap();
-    } else if (deadlines.size() > 2 * members.size() + SPARE_DEADLINES) {
-      deadlines =
-          deadlines.filtered((deadlineMillis, other) -> {
-            var lease = other == sequence ? null : runningLease(other);
-            return lease != null && lease.untilMillis() == deadlineMillis;
-          });
+    if (members.isEmpty()) {
+      loneDeadlineMillis = untilMillis;
+    } else {
+      if (heap().size() > 2 * members.size() + SPARE_DEADLINES) dropOldDeadlines(sequence);
+      heap().add(untilMillis, sequence);
     }
     members.add(sequence);
-    deadlines.add(untilMillis, sequence);
   }
 
   void remove(long sequence) {
     members.remove(sequence);
-    if (members.isEmpty()) deadlines = null;
+    forgetDeadlinesIfEmpty();
   }
 
   void removeThrough(long last) {
     members.removeThrough(last);
-    if (members.isEmpty()) deadlines = null;
+    forgetDeadlinesIfEmpty();
   }
 
   /** Removes each message whose lease is over, and reports it. */
   void lapse(long nowMillis, TaggedConsumer lapsed) {
-    while (deadlines != null && deadlines.firstDeadlineMillis() <= nowMillis) {
-      long sequence = deadlines.removeFirst();
+    while (nextLapseMillis() <= nowMillis) {
+      long sequence = heap().removeFirst();
       var lease = runningLease(sequence);
       if (lease == null || lease.untilMillis() > nowMillis) continue;
       remove(sequence);
       lapsed.accept(sequence, lease.history().tag());
     }
+  }
+
+  private DeadlineHeap heap() {
+    if (deadlines == null) {
+      deadlines = new DeadlineHeap();
+      if (loneDeadlineMillis != Long.MAX_VALUE) deadlines.add(loneDeadlineMillis, members.first());
+    }
+    return deadlines;
+  }
+
+  private void dropOldDeadlines(long renewed) {
+    deadlines =
+        heap()
+            .filtered((deadlineMillis, sequence) -> {
+              var lease = sequence == renewed ? null : runningLease(sequence);
+              return lease != null && lease.untilMillis() == deadlineMillis;
+            });
+  }
+
+  private void forgetDeadlinesIfEmpty() {
+    if (!members.isEmpty()) return;
+    deadlines = null;
+    loneDeadlineMillis = Long.MAX_VALUE;
   }
 
   private @Nullable Leased runningLease(long sequence) {

@@ -8,7 +8,6 @@ import com.tidewell.tideq.queue.MessageState.History;
 import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.queue.MessageState.Moving;
 import com.tidewell.tideq.state.Revisioned;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueueView {
   private final Stores stores;
+  private final Reservations reservations;
+  private final long reservationBase;
   private final long subject;
   private final Visible visible = new Visible();
   private final InFlight inFlight;
@@ -30,13 +31,13 @@ final class QueueView {
   private @Nullable Delayed delayed;
   private @Nullable Departures departures;
 
-  /** For each message, how many writes of this leader's are under way or about to be. */
-  private @Nullable Long2IntOpenHashMap reservations;
-
+  private int reservedCount;
   private Profile profile;
   private long floor;
 
-  QueueView(Stores stores, long subject, Profile profile) {
+  QueueView(Stores stores, Reservations reservations, long subject, Profile profile) {
+    this.reservations = reservations;
+    this.reservationBase = reservations.newBase();
     this.stores = stores;
     this.subject = subject;
     this.profile = profile;
@@ -99,6 +100,10 @@ final class QueueView {
     return delayed != null && delayed.contains(sequence, tag);
   }
 
+  boolean hasDelayed() {
+    return delayed != null;
+  }
+
   long delayedCount() {
     return delayed == null ? 0 : delayed.count();
   }
@@ -118,7 +123,10 @@ final class QueueView {
 
   /** How long until time alone may make a message visible, or {@link Long#MAX_VALUE}. */
   long millisUntilTimed() {
-    long lapse = millisUntil(inFlight.nextLapseMillis(), stores.stateMillis());
+    long lapse =
+        inFlight.count() == 0
+            ? Long.MAX_VALUE
+            : millisUntil(inFlight.nextLapseMillis(), stores.stateMillis());
     if (delayed == null) return lapse;
     return Math.min(lapse, millisUntil(delayed.nextDueMillis(), stores.streamMillis()));
   }
@@ -126,8 +134,9 @@ final class QueueView {
   /** Lets leases lapse and delays end. Only a leader may go by more than the applied time. */
   void catchUpWithTime() {
     boolean leads = stores.isLeader();
-    long stateMillis = leads ? stores.stateMillis() : stores.state().replica().appliedTimeMillis();
-    if (inFlight.nextLapseMillis() <= stateMillis) {
+    if (inFlight.count() > 0) {
+      long stateMillis =
+          leads ? stores.stateMillis() : stores.state().replica().appliedTimeMillis();
 
       inFlight.lapse(
           stateMillis,
@@ -145,24 +154,21 @@ final class QueueView {
   }
 
   boolean isReserved(long sequence) {
-    return reservations != null && reservations.containsKey(sequence);
+    return reservedCount > 0 && reservations.contains(reservationBase + sequence);
   }
 
   int reservedCount() {
-    return reservations == null ? 0 : reservations.size();
+    return reservedCount;
   }
 
   /** Keeps the message from being picked, so that this leader's writes do not race each other. */
   void reserve(long sequence) {
-    if (reservations == null) reservations = new Long2IntOpenHashMap(2);
-    reservations.addTo(sequence, 1);
+    if (reservations.add(reservationBase + sequence)) reservedCount++;
   }
 
   void unreserve(long sequence) {
-    var counts = Invariant.present(reservations, "a reservation");
-    if (counts.addTo(sequence, -1) > 1) return;
-    counts.remove(sequence);
-    if (counts.isEmpty()) reservations = null;
+    if (!reservations.remove(reservationBase + sequence)) return;
+    reservedCount--;
     if (visible.contains(sequence)) order.offered(sequence);
   }
 

@@ -30,6 +30,11 @@ final class SequenceSet {
     return size == 0;
   }
 
+  /** Whether it takes memory beyond its own fields. */
+  boolean isFragmented() {
+    return chunks != null;
+  }
+
   boolean contains(long sequence) {
     if (chunks == null) return sequence >= runFirst && sequence < runFirst + size;
     var chunk = chunks.get(sequence >>> CHUNK_BITS);

@@ -33,6 +33,7 @@ final class Shard implements Views.Observer {
   void close() {
     closed = true;
     views.close();
+    sweeper.close();
   }
 
   boolean leads() {
@@ -71,7 +72,7 @@ final class Shard implements Views.Observer {
 
   @Override
   public void changed(QueueView view) {
-    sweeper.notice(view);
+    if (led || Sweeper.followerShouldVisit(view)) sweeper.notice(view);
     if (!led) return;
     waitingRooms.stir(view.subject());
     mover.notice(view);
@@ -85,7 +86,7 @@ final class Shard implements Views.Observer {
 
   @Override
   public void discarded(QueueView view) {
-    sweeper.forget(view);
+
     waitingRooms.dismiss(view.subject());
   }
 

@@ -2,8 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.google.common.math.LongMath;
 import com.tidewell.tideq.base.Loop;
-import java.util.Comparator;
-import java.util.TreeSet;
+import com.tidewell.tideq.stream.StreamOutcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +13,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Every step is idempotent and worked out from committed state, so a crash costs only time.
  */
 final class Sweeper {
-  /** How long after a change a queue is visited. The wait lets releases form ranges. */
-  private static final long GATHER_MILLIS = 1000;
-
   private static final long PAUSE_MILLIS = 200;
   private static final long BEHIND_PAUSE_MILLIS = 10;
   private static final int QUEUES_PER_ROUND = 512;
   private static final int MESSAGES_PER_ROUND = 4096;
+  private static final int FOLLOWER_TOLERATES_FINISHED = 256;
   private static final long DROPPED_REVISIT_MILLIS = 60_000;
 
   private final Stores stores;
@@ -28,11 +25,7 @@ final class Sweeper {
   private final Views views;
   private final Retention retention;
   private final Retirement retirement;
-  private final TreeSet<QueueView> agenda =
-      new TreeSet<>(
-          Comparator.<QueueView>comparingLong(view -> view.chores().visitMillis)
-              .thenComparingLong(QueueView::subject));
-
+  private final Agenda agenda;
   private Loop.@Nullable Timer timer;
   private long timerMillis = Chores.NEVER;
   private long pausedUntilMillis;
@@ -40,35 +33,40 @@ final class Sweeper {
   /** The round's writes that have no outcome yet. The next round waits for them. */
   private int unfinished;
 
+  private boolean closed;
+
   Sweeper(Stores stores, Views views, Retention retention) {
     this.stores = stores;
     this.loop = stores.loop();
     this.views = views;
     this.retention = retention;
+    this.agenda = new Agenda(views);
     this.retirement = new Retirement(stores);
   }
 
+  /** A short run of finished messages takes no memory, and can wait for a promotion. */
+  static boolean followerShouldVisit(QueueView view) {
+    var finished = view.chores().finished;
+    return finished.isFragmented()
+        || finished.size() > FOLLOWER_TOLERATES_FINISHED
+        || view.hasDelayed()
+        || view.profile().dropped();
+  }
+
   void notice(QueueView view) {
-    visitWithin(view, GATHER_MILLIS);
-  }
-
-  void forget(QueueView view) {
-    agenda.remove(view);
-  }
-
-  private void visitWithin(QueueView view, long delayMillis) {
-    long dueMillis = LongMath.saturatedAdd(loop.nowMillis(), delayMillis);
-    var chores = view.chores();
-    if (dueMillis >= chores.visitMillis) return;
-    if (chores.visitMillis != Chores.NEVER) forget(view);
-    chores.visitMillis = dueMillis;
-    agenda.add(view);
+    if (view.chores().inLine) return;
+    agenda.addToLine(view, loop.nowMillis());
     setTimer();
   }
 
+  void close() {
+    closed = true;
+    if (timer != null) timer.cancel();
+  }
+
   private void setTimer() {
-    if (unfinished > 0 || agenda.isEmpty()) return;
-    long dueMillis = Math.max(pausedUntilMillis, agenda.first().chores().visitMillis);
+    if (closed || unfinished > 0) return;
+    long dueMillis = Math.max(pausedUntilMillis, agenda.nextMillis());
     if (dueMillis >= timerMillis) return;
     if (timer != null) timer.cancel();
     timerMillis = dueMillis;
@@ -80,52 +78,60 @@ final class Sweeper {
     var ended = begin();
     var budget = new Quota(MESSAGES_PER_ROUND);
     var releases = new Releases(stores.stream(), budget);
-    for (int i = 0; i < QUEUES_PER_ROUND && !budget.isSpent() && isAnyDue(); i++) {
-      var view = agenda.removeFirst();
-      view.chores().visitMillis = Chores.NEVER;
-      visit(view, releases, budget);
+    long nowMillis = loop.nowMillis();
+    for (int i = 0;
+        i < QUEUES_PER_ROUND && !budget.isSpent() && agenda.nextMillis() <= nowMillis;
+        i++) {
+      var view = agenda.removeNext();
+      if (view != null)
+        agenda.appoint(view, LongMath.saturatedAdd(nowMillis, visit(view, releases, budget)));
     }
     if (!releases.ranges().isEmpty()) {
       var released = begin();
-      stores.release(releases.ranges(), _ -> released.run());
+      stores.release(
+          releases.ranges(),
+          outcome -> {
+            if (!(outcome instanceof StreamOutcome.Done)) releases.putBack(this::notice);
+            released.run();
+          });
     }
-    pausedUntilMillis = loop.nowMillis() + (isAnyDue() ? BEHIND_PAUSE_MILLIS : PAUSE_MILLIS);
+    pausedUntilMillis =
+        nowMillis + (agenda.nextMillis() <= nowMillis ? BEHIND_PAUSE_MILLIS : PAUSE_MILLIS);
     ended.run();
   }
 
-  private boolean isAnyDue() {
-    return !agenda.isEmpty() && agenda.first().chores().visitMillis <= loop.nowMillis();
-  }
-
-  private void visit(QueueView view, Releases releases, Quota budget) {
+  /** Returns how long the queue can be left alone. With 0 it goes behind those that are due. */
+  private long visit(QueueView view, Releases releases, Quota budget) {
     view.catchUpWithTime();
     if (view.profile().dropped() && hasLeftNothing(view)) {
       views.forget(view);
-      return;
+      return Chores.NEVER;
     }
-    boolean leads = stores.isLeader();
-    boolean progress = releases.addFinished(view, leads);
-    long nextMillis = view.profile().dropped() ? DROPPED_REVISIT_MILLIS : Chores.NEVER;
-    if (leads) nextMillis = Math.min(nextMillis, lead(view, releases, budget));
-    if (!view.chores().finished.isEmpty()) nextMillis = Math.min(nextMillis, GATHER_MILLIS);
-    // What is cut short goes to the back of the queues that are due.
-    boolean cutShort = budget.isSpent() && (progress || leads);
-    visitWithin(view, cutShort ? 0 : nextMillis);
+    long idleMillis =
+        stores.isLeader() ? lead(view, releases, budget) : follow(view, releases, budget);
+    return view.profile().dropped() ? Math.min(idleMillis, DROPPED_REVISIT_MILLIS) : idleMillis;
   }
 
-  /** Returns how long the queue can be left alone. */
+  private static long follow(QueueView view, Releases releases, Quota budget) {
+    if (releases.forgetReleased(view) && budget.isSpent()) return 0;
+    return view.chores().finished.isEmpty() ? Chores.NEVER : Agenda.GATHER_MILLIS;
+  }
+
   private long lead(QueueView view, Releases releases, Quota budget) {
     if (retention.isDue(view)) {
       var enforced = begin();
       retention.enforce(view, _ -> enforced.run());
     }
+    releases.takeFinished(view);
     boolean wrote = releases.addClosed(view);
     wrote |= retirement.step(view, budget, this::begin);
+    if (budget.isSpent()) return 0;
+    if (wrote) return Agenda.GATHER_MILLIS;
     long expiry = QueueView.millisUntil(retention.nextExpiryMillis(view), stores.streamMillis());
     long retire = QueueView.millisUntil(view.chores().retireMillis, stores.stateMillis());
     // Leases are lapsed as they end, so that no later call has to do millions at once.
-    long idleMillis = Math.min(Math.min(expiry, retire), view.millisUntilTimed());
-    return wrote ? GATHER_MILLIS : Math.max(GATHER_MILLIS, idleMillis);
+    return Math.max(
+        Agenda.GATHER_MILLIS, Math.min(Math.min(expiry, retire), view.millisUntilTimed()));
   }
 
   private boolean hasLeftNothing(QueueView view) {

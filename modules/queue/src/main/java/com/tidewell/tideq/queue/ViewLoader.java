@@ -9,8 +9,8 @@ package com.tidewell.tideq.queue;
 final class ViewLoader {
   private ViewLoader() {}
 
-  static QueueView load(Stores stores, long subject, Profile profile) {
-    var view = new QueueView(stores, subject, profile);
+  static QueueView load(Stores stores, Reservations reservations, long subject, Profile profile) {
+    var view = new QueueView(stores, reservations, subject, profile);
     long space = Spaces.messages(subject);
     view.onFloorRaised(stores.state().floor(space).key());
 

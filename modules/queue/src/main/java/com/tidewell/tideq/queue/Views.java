@@ -31,6 +31,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
   private final Observer observer;
   private final Long2ObjectMap<QueueView> loaded = new Long2ObjectOpenHashMap<>();
   private final LongArrayFIFOQueue unloaded = new LongArrayFIFOQueue();
+  private final Reservations reservations = new Reservations();
   private boolean loading;
   private boolean closed;
 
@@ -51,10 +52,14 @@ final class Views implements Stream.Listener, StateStore.Listener {
     if (view != null || closed) return view;
     var record = stores.state().get(Spaces.profile(subject), Spaces.PROFILE_KEY);
     if (record == null) return null;
-    view = ViewLoader.load(stores, subject, Profile.of(record));
+    view = ViewLoader.load(stores, reservations, subject, Profile.of(record));
     loaded.put(subject, view);
     observer.changed(view);
     return view;
+  }
+
+  @Nullable QueueView ifLoaded(long subject) {
+    return loaded.get(subject);
   }
 
   boolean isCurrent(QueueView view) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.state;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
@@ -7,7 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The record pages used most lately. A changed page is written back when it leaves or is saved. */
+/**
+ * The record pages used lately. A changed page is written back when it leaves or is saved.
+ *
+ * <p>Most reads find their page through its space, with no look-up. So the map is in the order of
+ * arrival, not of use, and a page that was used gets a second chance.
+ */
 final class PageCache {
   private record Key(long space, long number) {
     @Override
@@ -22,43 +28,39 @@ final class PageCache {
     }
   }
 
-  private static final class Slot {
-    final Key key;
-    RecordPage page;
-    boolean unsaved;
-
-    Slot(Key key, RecordPage page) {
-      this.key = key;
-      this.page = page;
-    }
-  }
-
   private final Pages table;
   private final int maxPages;
-  private final LinkedHashMap<Key, Slot> slots = new LinkedHashMap<>(16, 0.75f, true);
-  private final List<Slot> changed = new ArrayList<>();
+  private final LinkedHashMap<Key, Cached> pages = new LinkedHashMap<>();
+  private final List<RecordPage> changed = new ArrayList<>();
+
+  private record Cached(Space space, RecordPage page) {}
 
   PageCache(Pages table, int maxPages) {
     this.table = table;
     this.maxPages = maxPages;
   }
 
-  RecordPage get(Space space, long number) {
-    var key = new Key(space.id, number);
-    var slot = slots.get(key);
-    if (slot != null) return slot.page;
-    if (!space.pages.contains(number)) return RecordPage.EMPTY;
-    var stored = Invariant.present(table.get(Rows.page(space.id, number)), "a listed state page");
-    return admit(key, new RecordPage(stored)).page;
+  /** Null if the space has no such page. It may be evicted by the next call. */
+  @Nullable RecordPage find(Space space, long number) {
+    var page = space.recentPage;
+    if (page == null || page.number != number) {
+      var cached = pages.get(new Key(space.id, number));
+      if (cached == null) return space.pages.contains(number) ? load(space, number) : null;
+      page = cached.page;
+      space.recentPage = page;
+    }
+    page.used = true;
+    return page;
   }
 
-  void put(Space space, long number, RecordPage page) {
-    var key = new Key(space.id, number);
-    var slot = slots.get(key);
-    if (slot == null) slot = admit(key, page);
-    slot.page = page;
-    if (!slot.unsaved) changed.add(slot);
-    slot.unsaved = true;
+  RecordPage findOrAdd(Space space, long number) {
+    var page = find(space, number);
+    return page != null ? page : admit(space, number, Bytes.EMPTY);
+  }
+
+  void changed(RecordPage page) {
+    if (!page.unsaved) changed.add(page);
+    page.unsaved = true;
   }
 
   void save() {
@@ -66,18 +68,38 @@ final class PageCache {
     changed.clear();
   }
 
-  private Slot admit(Key key, RecordPage page) {
-    if (slots.size() >= maxPages) writeBack(slots.pollFirstEntry().getValue());
-    var slot = new Slot(key, page);
-    slots.put(key, slot);
-    return slot;
+  private RecordPage load(Space space, long number) {
+    return admit(
+        space,
+        number,
+        Invariant.present(table.get(Rows.page(space.id, number)), "a listed state page"));
   }
 
-  private void writeBack(Slot slot) {
-    if (!slot.unsaved) return;
-    slot.unsaved = false;
-    var row = Rows.page(slot.key.space, slot.key.number);
-    if (slot.page.isEmpty()) table.delete(row);
-    else table.put(row, slot.page.bytes());
+  private RecordPage admit(Space space, long number, Bytes stored) {
+    while (pages.size() >= maxPages) evictOrSpareOldest();
+    var page = new RecordPage(space.id, number, stored);
+    pages.put(new Key(space.id, number), new Cached(space, page));
+    space.recentPage = page;
+    return page;
+  }
+
+  private void evictOrSpareOldest() {
+    var oldest = pages.pollFirstEntry();
+    var cached = oldest.getValue();
+    if (cached.page.used && !cached.page.isEmpty()) {
+      cached.page.used = false;
+      pages.put(oldest.getKey(), cached);
+      return;
+    }
+    writeBack(cached.page);
+    if (cached.page.equals(cached.space.recentPage)) cached.space.recentPage = null;
+  }
+
+  private void writeBack(RecordPage page) {
+    if (!page.unsaved) return;
+    page.unsaved = false;
+    var row = Rows.page(page.space, page.number);
+    if (page.isEmpty()) table.delete(row);
+    else table.put(row, page.toBytes());
   }
 }

@@ -3,61 +3,92 @@ package com.tidewell.tideq.state;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of 32 neighbouring keys. A page never changes, and has the same form in memory as in
- * a checkpoint, so the collector sees one object for all its records.
+ * The records of 32 neighbouring keys, in the same form as in a checkpoint. It is changed in place,
+ * so a write leaves nothing behind that the collector must copy. Whatever it gives out is a copy.
  *
  * <pre>for each record, by slot: | slot u8 | length | revision * 2 + pinned | value |</pre>
  */
-record RecordPage(Bytes bytes) {
-  static final RecordPage EMPTY = new RecordPage(Bytes.EMPTY);
-
+final class RecordPage {
   private static final int SLOT_BITS = 5;
+  private static final int SPARE_BYTES = 64;
+
+  final long space;
+  final long number;
+
+  /** Whether it has changed since it was written to the table. */
+  boolean unsaved;
+
+  /** Whether it has been asked for since the cache last thought of evicting it. */
+  boolean used;
+
+  private byte[] array;
+  private int size;
+
+  /** Where the record last written starts. The next one wanted is mostly there, or just after. */
+  private int hint;
+
+  RecordPage(long space, long number, Bytes stored) {
+    this.space = space;
+    this.number = number;
+    this.array = stored.toArray();
+    this.size = array.length;
+  }
 
   static long numberOf(long key) {
     return key >>> SLOT_BITS;
   }
 
   boolean isEmpty() {
-    return bytes.length() == 0;
+    return size == 0;
+  }
+
+  Bytes toBytes() {
+    return Bytes.wrap(Arrays.copyOf(array, size));
   }
 
   @Nullable Revisioned get(long key) {
     int start = offsetOf(slotOf(key));
-    if (start == bytes.length()) return null;
-    var in = new Decoder(bytes.slice(start, bytes.length() - start));
-    return in.u8() == slotOf(key) ? decode(in.bytes()) : null;
+    if (start == size || array[start] != slotOf(key)) return null;
+    return decode(
+        new Decoder(Bytes.wrap(Arrays.copyOfRange(array, start + 1, endOf(start)))).bytes());
   }
 
-  /** This page with the key's record replaced, or removed if it is null. */
-  RecordPage with(long key, @Nullable Revisioned record) {
+  /** Replaces the key's record, or removes it if the new one is null. */
+  void put(long key, @Nullable Revisioned record) {
     int slot = slotOf(key);
     int start = offsetOf(slot);
-    int end = offsetOf(slot + 1);
-    var encoded = record == null ? Bytes.EMPTY : encode(record);
-    var out = new Encoder(bytes.length() - (end - start) + encoded.length() + 12);
-    out.raw(bytes.slice(0, start));
-    if (record != null) out.u8(slot).bytes(encoded);
-    return new RecordPage(out.raw(bytes.slice(end, bytes.length() - end)).toBytes());
+    int end = start < size && array[start] == slot ? endOf(start) : start;
+    var encoded = record == null ? Bytes.EMPTY : encode(slot, record);
+    int newSize = size - (end - start) + encoded.length();
+    if (newSize > array.length) array = Arrays.copyOf(array, newSize + newSize / 4 + SPARE_BYTES);
+    System.arraycopy(array, end, array, start + encoded.length(), size - end);
+    System.arraycopy(encoded.array(), encoded.offset(), array, start, encoded.length());
+    size = newSize;
+    hint = start;
   }
 
-  /** This page, which has that number, without its unpinned records up to the key. */
-  RecordPage withoutUnpinned(long number, long throughKey) {
-    var out = new Encoder(bytes.length());
-    for (var in = new Decoder(bytes); in.remaining() > 0; ) {
-      int slot = in.u8();
-      var encoded = in.bytes();
-      if (keyOf(number, slot) > throughKey || decode(encoded).pinned()) out.u8(slot).bytes(encoded);
+  void removeUnpinned(long throughKey) {
+    int kept = 0;
+    for (var in = new Decoder(toBytes()); in.remaining() > 0; ) {
+      int start = size - in.remaining();
+      long key = keyOf(in.u8());
+      if (!decode(in.bytes()).pinned() && key <= throughKey) continue;
+      int length = size - in.remaining() - start;
+      System.arraycopy(array, start, array, kept, length);
+      kept += length;
     }
-    return new RecordPage(out.toBytes());
+    size = kept;
+    hint = 0;
   }
 
   /** Returns false if the visitor has had enough. */
-  boolean scan(long number, long afterKey, StateStore.Visitor visitor) {
-    for (var in = new Decoder(bytes); in.remaining() > 0; ) {
-      long key = keyOf(number, in.u8());
+  boolean scan(long afterKey, StateStore.Visitor visitor) {
+    for (var in = new Decoder(toBytes()); in.remaining() > 0; ) {
+      long key = keyOf(in.u8());
       var encoded = in.bytes();
       if (key > afterKey && !visitor.visit(key, decode(encoded))) return false;
     }
@@ -66,25 +97,35 @@ record RecordPage(Bytes bytes) {
 
   /** Where the first record in this slot or a later one starts. */
   private int offsetOf(int slot) {
-    for (var in = new Decoder(bytes); in.remaining() > 0; ) {
-      int offset = bytes.length() - in.remaining();
-      if (in.u8() >= slot) return offset;
-      in.skip(in.smallNumber());
-    }
-    return bytes.length();
+    int offset = hint < size && array[hint] <= slot ? hint : 0;
+    while (offset < size && array[offset] < slot) offset = endOf(offset);
+    return offset;
+  }
+
+  private int endOf(int start) {
+    int shortLength = array[start + 1];
+    if (shortLength >= 0) return start + 2 + shortLength;
+    var in = new Decoder(Bytes.wrap(array, start + 1, size - start - 1));
+    in.skip(in.smallNumber());
+    return size - in.remaining();
   }
 
   private static int slotOf(long key) {
     return (int) key & ((1 << SLOT_BITS) - 1);
   }
 
-  private static long keyOf(long number, int slot) {
+  private long keyOf(int slot) {
     return number << SLOT_BITS | slot;
   }
 
-  private static Bytes encode(Revisioned record) {
-    return new Encoder(record.value().length() + 10)
-        .number(record.revision() << 1 | (record.pinned() ? 1 : 0))
+  private static Bytes encode(int slot, Revisioned record) {
+    long head = record.revision() << 1 | (record.pinned() ? 1 : 0);
+    int headBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(head | 1), 7);
+    int length = headBytes + record.value().length();
+    return new Encoder(length + 24)
+        .u8(slot)
+        .number(length)
+        .number(head)
         .raw(record.value())
         .toBytes();
   }

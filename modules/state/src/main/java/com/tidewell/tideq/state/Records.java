@@ -103,12 +103,13 @@ final class Records {
   }
 
   @Nullable Revisioned get(Space space, long key) {
-    return cache.get(space, RecordPage.numberOf(key)).get(key);
+    var page = cache.find(space, RecordPage.numberOf(key));
+    return page == null ? null : page.get(key);
   }
 
   void scan(Space space, long afterKey, StateStore.Visitor visitor) {
     long number = space.pages.ceiling(RecordPage.numberOf(afterKey + 1));
-    while (number != Runs.NONE && cache.get(space, number).scan(number, afterKey, visitor)) {
+    while (number != Runs.NONE && cache.findOrAdd(space, number).scan(afterKey, visitor)) {
       number = space.pages.ceiling(number + 1);
     }
   }
@@ -122,7 +123,7 @@ final class Records {
   private WriteOutcome swap(Space space, Write.Swap swap) {
     var before = get(space, swap.key());
     if (before == null) return absent(space, swap.key());
-    if (swap.key() <= space.floor.key() && !before.pinned()) return Refused.CLOSED;
+    if (space.isUnderFloor(swap.key()) && !before.pinned()) return Refused.CLOSED;
     if (before.revision() != swap.revision()) return Refused.CHANGED;
     return store(space, swap.key(), before, swap.value(), swap.pinned());
   }
@@ -132,17 +133,16 @@ final class Records {
     if (before == null) return absent(space, retire.key());
     if (before.revision() != retire.revision()) return Refused.CHANGED;
     replace(space, retire.key(), null);
-    if (retire.key() > space.floor.key()) space.retired.add(retire.key());
+    space.retire(retire.key());
     touch(space);
     return new Written(++revision);
   }
 
   private WriteOutcome raiseFloor(Space space, Write.RaiseFloor raise) {
-    var before = space.floor;
+    var before = space.floor();
     if (before.revision() != raise.revision()) return Refused.CHANGED;
     long to = Math.max(before.key(), raise.floor());
-    space.floor = new StateStore.Floor(to, ++revision);
-    space.retired.removeThrough(to);
+    space.raiseFloor(new StateStore.Floor(to, ++revision));
     touch(space);
     if (to > before.key()) {
       for (var listener : listeners) listener.floorRaised(space.id, before.key(), to);
@@ -151,13 +151,14 @@ final class Records {
   }
 
   private WriteOutcome retireClosed(Space space, long key) {
-    if (key > space.floor.key()) return Refused.CHANGED;
+    if (!space.isUnderFloor(key)) return Refused.CHANGED;
     long lastNumber = RecordPage.numberOf(key);
     for (long n = space.pages.ceiling(0);
         n != Runs.NONE && n <= lastNumber;
         n = space.pages.ceiling(n + 1)) {
-      var before = cache.get(space, n);
-      putPage(space, n, before, before.withoutUnpinned(n, key));
+      var page = cache.findOrAdd(space, n);
+      page.removeUnpinned(key);
+      changed(space, page, /* wasEmpty= */ false);
     }
     return new Written(++revision);
   }
@@ -175,16 +176,17 @@ final class Records {
   }
 
   private void replace(Space space, long key, @Nullable Revisioned record) {
-    long number = RecordPage.numberOf(key);
-    var before = cache.get(space, number);
-    putPage(space, number, before, before.with(key, record));
+    var page = cache.findOrAdd(space, RecordPage.numberOf(key));
+    boolean wasEmpty = page.isEmpty();
+    page.put(key, record);
+    changed(space, page, wasEmpty);
   }
 
-  private void putPage(Space space, long number, RecordPage before, RecordPage after) {
-    cache.put(space, number, after);
-    if (before.isEmpty() == after.isEmpty()) return;
-    if (after.isEmpty()) space.pages.remove(number);
-    else space.pages.add(number);
+  private void changed(Space space, RecordPage page, boolean wasEmpty) {
+    cache.changed(page);
+    if (wasEmpty == page.isEmpty()) return;
+    if (page.isEmpty()) space.pages.remove(page.number);
+    else space.pages.add(page.number);
     touch(space);
   }
 

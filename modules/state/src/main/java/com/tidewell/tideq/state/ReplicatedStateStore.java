@@ -79,7 +79,7 @@ public final class ReplicatedStateStore implements StateStore {
   @Override
   public Floor floor(long space) {
     var known = records().space(space);
-    return known == null ? NO_FLOOR : known.floor;
+    return known == null ? NO_FLOOR : known.floor();
   }
 
   @Override

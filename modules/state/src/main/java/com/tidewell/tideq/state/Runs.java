@@ -49,6 +49,11 @@ final class Runs implements Encodable {
     return first == null ? NONE : first;
   }
 
+  /** The highest member, or {@link #NONE}. */
+  long last() {
+    return runs.isEmpty() ? NONE : runs.lastEntry().getValue();
+  }
+
   void add(long number) {
     var before = runs.floorEntry(number);
     if (before != null && before.getValue() >= number) return;

@@ -19,29 +19,25 @@ import org.jspecify.annotations.Nullable;
 final class BodyStore {
   private final GroupStorage storage;
   private final Pages table;
-  private final RowCache<PageId, LocationPage> pages;
+  private final RowCache<LocationPage> pages;
   private final Manifest manifest;
 
   BodyStore(GroupStorage storage, Pages table, long cacheBytes) {
     this.storage = storage;
     this.table = table;
-    pages =
-        new RowCache<>(
-            cacheBytes * 7 / 8,
-            id -> LocationPage.decode(id, table.get(RowKind.LOCATIONS.key(id))),
-            this::write);
+    pages = new RowCache<>(cacheBytes * 7 / 8, this::load, this::write);
     manifest = new Manifest(table, storage.segmentBytes(), cacheBytes / 8);
   }
 
   @Nullable Location locate(long subject, long sequence) {
-    var page = pages.get(PageId.of(subject, sequence));
+    var page = pages.get(subject, PageId.numberOf(sequence));
     int slot = PageId.slotOf(sequence);
     return page.has(slot) ? page.location(slot) : null;
   }
 
   /** Records where a body is, and lets go of any earlier copy. */
   void place(long subject, long sequence, Location location) {
-    var page = pages.get(PageId.of(subject, sequence));
+    var page = pages.get(subject, PageId.numberOf(sequence));
     int slot = PageId.slotOf(sequence);
     clear(page, 1L << slot);
     storage.retain(location);
@@ -59,13 +55,13 @@ final class BodyStore {
   }
 
   void drop(PageId id, long slots) {
-    var page = pages.get(id);
+    var page = pages.get(id.subject(), id.number());
     if ((page.filled() & slots) == 0) return;
     page.spent |= page.lastSlot() == PageId.SLOTS - 1;
     clear(page, slots);
     if (page.spent && page.isEmpty()) {
       write(page);
-      pages.remove(id);
+      pages.remove(page);
     } else {
       pages.changed(page);
     }
@@ -84,7 +80,7 @@ final class BodyStore {
 
   /** For reading only. */
   LocationPage peek(PageId id) {
-    return pages.peek(id);
+    return pages.peek(id.subject(), id.number());
   }
 
   SortedSet<PageId> pagesIn(long fromAddress, long toAddress) {
@@ -119,6 +115,11 @@ final class BodyStore {
       manifest.remove(location);
     }
     page.clear(held);
+  }
+
+  private LocationPage load(long subject, long number) {
+    var id = new PageId(subject, number);
+    return LocationPage.decode(id, table.get(RowKind.LOCATIONS.key(id)));
   }
 
   private void write(LocationPage page) {

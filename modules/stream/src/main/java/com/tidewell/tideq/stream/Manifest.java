@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.Pages;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -21,8 +22,8 @@ final class Manifest {
   private static final class Segment extends RowCache.Row {
     final long number;
 
-    /** Replaced and never cleared, since a cleared list keeps its array. */
-    List<PageId> unsaved = new ArrayList<>();
+    /** Each page's subject and number. Replaced, since a cleared list keeps its array. */
+    LongArrayList unsaved = new LongArrayList();
 
     long bodies;
 
@@ -35,39 +36,49 @@ final class Manifest {
 
     @Override
     int heapBytes() {
-      return 40 * unsaved.size();
+      return Long.BYTES * unsaved.elements().length;
+    }
+
+    List<PageId> unsavedPages() {
+      var pages = new ArrayList<PageId>(unsaved.size() / 2);
+      for (int i = 0; i < unsaved.size(); i += 2)
+        pages.add(new PageId(unsaved.getLong(i), unsaved.getLong(i + 1)));
+      return pages;
     }
   }
 
   private final Pages table;
   private final long segmentBytes;
-  private final RowCache<Long, Segment> segments;
+  private final RowCache<Segment> segments;
 
   Manifest(Pages table, long segmentBytes, long cacheBytes) {
     this.table = table;
     this.segmentBytes = segmentBytes;
-    segments = new RowCache<>(cacheBytes, this::read, this::write);
+    segments = new RowCache<>(cacheBytes, (number, _) -> read(number), this::write);
   }
 
   /** Counts a body that is about to be put into the page. */
   void add(LocationPage page, Location location) {
     long number = location.address() / segmentBytes;
-    var segment = segments.get(number);
+    var segment = segments.get(number, 0);
     segment.bodies++;
     boolean listed =
         !page.isEmpty() && page.location(page.lastSlot()).address() / segmentBytes == number;
-    if (!listed) segment.unsaved.add(page.id());
+    if (!listed) {
+      segment.unsaved.add(page.id().subject());
+      segment.unsaved.add(page.id().number());
+    }
     segments.changed(segment);
   }
 
   void remove(Location location) {
-    var segment = segments.get(location.address() / segmentBytes);
+    var segment = segments.get(location.address() / segmentBytes, 0);
     Invariant.check(
         segment.bodies > 0, "segment %d has no body at %d", segment.number, location.address());
     if (--segment.bodies == 0) {
       for (int row = 0; row < segment.rows; row++) table.delete(key(segment, row));
       segment.rows = 0;
-      segment.unsaved = new ArrayList<>();
+      segment.unsaved = new LongArrayList();
     }
     segments.changed(segment);
   }
@@ -76,8 +87,8 @@ final class Manifest {
   SortedSet<PageId> pagesIn(long fromAddress, long toAddress) {
     var pages = new TreeSet<PageId>();
     for (long number = fromAddress / segmentBytes; number * segmentBytes < toAddress; number++) {
-      var segment = segments.peek(number);
-      pages.addAll(segment.unsaved);
+      var segment = segments.peek(number, 0);
+      pages.addAll(segment.unsavedPages());
       for (int row = 1; row < segment.rows; row++) {
         var listed = Invariant.present(table.get(key(segment, row)), "a manifest row");
         pages.addAll(new Decoder(listed).list(PageId::decode));
@@ -105,9 +116,9 @@ final class Manifest {
     if (segment.bodies == 0) return;
     segment.rows = Math.max(segment.rows, 1);
     if (!segment.unsaved.isEmpty()) {
-      var listed = new Encoder(8 * segment.unsaved.size()).list(segment.unsaved);
+      var listed = new Encoder(4 * segment.unsaved.size()).list(segment.unsavedPages());
       table.put(key(segment, segment.rows++), listed.toBytes());
-      segment.unsaved = new ArrayList<>();
+      segment.unsaved = new LongArrayList();
     }
     table.put(
         key(segment, 0), new Encoder(24).number(segment.bodies).number(segment.rows).toBytes());

@@ -22,17 +22,21 @@ final class MessageIndex {
   }
 
   private final Pages table;
-  private final RowCache<Long, Subject> subjects;
-  private final RowCache<PageId, IndexPage> closedPages;
+  private final RowCache<Subject> subjects;
+  private final RowCache<IndexPage> closedPages;
 
   MessageIndex(Pages table, long cacheBytes) {
     this.table = table;
     subjects =
         new RowCache<>(
             cacheBytes / 2,
-            id -> readSubject(table, id),
+            (id, _) -> readSubject(table, id),
             subject -> table.put(RowKind.SUBJECT.key(subject.id, 0), subject.toBytes()));
-    closedPages = new RowCache<>(cacheBytes / 2, id -> readPage(table, id), this::write);
+    closedPages =
+        new RowCache<>(
+            cacheBytes / 2,
+            (subject, number) -> readPage(table, new PageId(subject, number)),
+            this::write);
   }
 
   /** The slots of that page that a saved index, such as a snapshot's, shows as released. */
@@ -44,7 +48,7 @@ final class MessageIndex {
 
   /** For reading only. */
   Subject subject(long id) {
-    return subjects.get(id);
+    return subjects.get(id, 0);
   }
 
   /** Returns the new message's sequence number. */
@@ -53,7 +57,7 @@ final class MessageIndex {
     if (PageId.slotOf(sequence) == 0) {
       if (!subject.tail.isEmpty()) {
         write(subject.tail);
-        closedPages.add(subject.tail.id(), subject.tail);
+        closedPages.add(subject.id, subject.tail.id().number(), subject.tail);
       }
       subject.tail = new IndexPage(PageId.of(subject.id, sequence));
     }
@@ -183,7 +187,7 @@ final class MessageIndex {
     if (page.id().number() == subject.tailNumber()) return;
     if (page.isEmpty()) {
       table.delete(RowKind.INDEX_PAGE.key(page.id()));
-      closedPages.remove(page.id());
+      closedPages.remove(page);
     } else {
       closedPages.changed(page);
     }
@@ -202,7 +206,7 @@ final class MessageIndex {
 
   private IndexPage page(Subject subject, long number) {
     if (number >= subject.tailNumber()) return subject.tail;
-    return closedPages.get(new PageId(subject.id, number));
+    return closedPages.get(subject.id, number);
   }
 
   /** The first page from that number on that holds something, or else the tail. */

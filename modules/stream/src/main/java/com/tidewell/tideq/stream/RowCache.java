@@ -1,22 +1,27 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Invariant;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the most recently used rows of a table in memory, and writes them back when asked or full.
+ * Keeps the recently used rows of a table in memory, and writes them back when asked or full. A row
+ * is named by two numbers. A hit only marks its row, which then gets a second chance at eviction.
+ * Relinking a list at each hit would touch two more cold rows.
  *
  * <p>Any call may evict any row but the one that it names. So fetch a row, change it and report it
  * {@link #changed} before naming another.
  */
-final class RowCache<K, V extends RowCache.Row> {
+final class RowCache<V extends RowCache.Row> {
   /** What a cache holds. A row that is not in the table is cached too, in its empty form. */
   abstract static class Row {
+    private long first;
+    private long second;
+    private boolean used;
     private boolean dirty;
     private boolean evicted;
     private int countedBytes;
@@ -25,40 +30,56 @@ final class RowCache<K, V extends RowCache.Row> {
     abstract int heapBytes();
   }
 
-  /** The map's entry, the key and the row's own object. */
+  @FunctionalInterface
+  interface Loader<V> {
+    V load(long first, long second);
+  }
+
+  /** The map's entry and the row's own object. */
   private static final int ENTRY_BYTES = 160;
 
   private final long limitBytes;
-  private final Function<K, V> load;
+  private final Loader<V> load;
   private final Consumer<V> store;
-  private final Map<K, V> rows = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  /** By a hash of the two numbers. Of two rows with the same hash, only one is kept. */
+  private final Long2ObjectLinkedOpenHashMap<V> rows = new Long2ObjectLinkedOpenHashMap<>();
+
   private final List<V> dirty = new ArrayList<>();
   private long usedBytes;
 
-  RowCache(long limitBytes, Function<K, V> load, Consumer<V> store) {
+  RowCache(long limitBytes, Loader<V> load, Consumer<V> store) {
     this.limitBytes = limitBytes;
     this.load = load;
     this.store = store;
   }
 
-  V get(K key) {
-    V row = rows.get(key);
+  V get(long first, long second) {
+    V row = cached(first, second);
     if (row == null) {
-      row = load.apply(key);
-      add(key, row);
+      row = load.load(first, second);
+      add(first, second, row);
+    } else {
+      ((Row) row).used = true;
     }
     return row;
   }
 
   /** For a look that should not push useful rows out. The row must not be changed. */
-  V peek(K key) {
-    V row = rows.get(key);
-    return row != null ? row : load.apply(key);
+  V peek(long first, long second) {
+    V row = cached(first, second);
+    return row != null ? row : load.load(first, second);
   }
 
   /** Adds a row that is as the table has it. */
-  void add(K key, V row) {
-    Invariant.check(rows.put(key, row) == null, "a row is cached twice");
+  void add(long first, long second, V row) {
+    Invariant.check(cached(first, second) == null, "a row is cached twice");
+    V rival = rows.get(hash(first, second));
+    if (rival != null) evict(rival);
+    Row state = row;
+    state.first = first;
+    state.second = second;
+    rows.put(hash(first, second), row);
     recount(row);
   }
 
@@ -71,8 +92,10 @@ final class RowCache<K, V extends RowCache.Row> {
   }
 
   /** Frees the place of a row that is not likely to be used again. The table must be up to date. */
-  void remove(K key) {
-    forget(Invariant.present(rows.remove(key), "a cached row"));
+  void remove(Row row) {
+    Invariant.check(row.equals(rows.remove(hash(row.first, row.second))), "a row is not cached");
+    row.evicted = true;
+    usedBytes -= row.countedBytes;
   }
 
   void writeBack() {
@@ -88,20 +111,26 @@ final class RowCache<K, V extends RowCache.Row> {
     int bytes = ENTRY_BYTES + row.heapBytes();
     usedBytes += bytes - row.countedBytes;
     row.countedBytes = bytes;
-    while (usedBytes > limitBytes && rows.size() > 1) evictOldest();
+    while (usedBytes > limitBytes && rows.size() > 1) {
+      Row oldest = rows.getAndMoveToLast(rows.firstLongKey());
+      if (!oldest.used && !oldest.equals(row)) evict(oldest);
+      oldest.used = false;
+    }
   }
 
-  private void evictOldest() {
-    var oldestFirst = rows.values().iterator();
-    Row oldest = oldestFirst.next();
+  private void evict(Row row) {
     // Writing them all keeps the dirty list from holding on to evicted rows.
-    if (oldest.dirty) writeBack();
-    oldestFirst.remove();
-    forget(oldest);
+    if (row.dirty) writeBack();
+    remove(row);
   }
 
-  private void forget(Row row) {
-    row.evicted = true;
-    usedBytes -= row.countedBytes;
+  private @Nullable V cached(long first, long second) {
+    V row = rows.get(hash(first, second));
+    Row state = row;
+    return state != null && state.first == first && state.second == second ? row : null;
+  }
+
+  private static long hash(long first, long second) {
+    return HashCommon.murmurHash3(first) + second;
   }
 }

@@ -11,19 +11,24 @@ import com.tidewell.tideq.base.Encoder;
 abstract class SlotPage extends RowCache.Row implements Encodable {
   private static final long[] NO_CELLS = {};
 
-  private final PageId id;
+  /** An emptied page keeps this much room, so that a quiet subject's messages allocate nothing. */
+  private static final int KEPT_SLOTS = 2;
+
+  private final long subject;
+  private final long number;
   private final int columns;
   private long filled;
   private int firstSlot;
   private long[] cells = NO_CELLS;
 
   SlotPage(PageId id, int columns) {
-    this.id = id;
+    this.subject = id.subject();
+    this.number = id.number();
     this.columns = columns;
   }
 
   final PageId id() {
-    return id;
+    return new PageId(subject, number);
   }
 
   final long filled() {
@@ -44,7 +49,7 @@ abstract class SlotPage extends RowCache.Row implements Encodable {
 
   final void clear(long slots) {
     filled &= ~slots;
-    if (filled == 0) cells = NO_CELLS;
+    if (filled == 0 && cells.length > KEPT_SLOTS * columns) cells = NO_CELLS;
   }
 
   /** The filled slots, then their cells, each as its difference from the slot before. */
@@ -83,6 +88,7 @@ abstract class SlotPage extends RowCache.Row implements Encodable {
 
   /** Makes room for the slot, whose cells must then be set. */
   final void fill(int slot) {
+    if (filled == 0) firstSlot = slot;
     long slots = filled | 1L << slot;
     if (slot < firstSlot || (slot - firstSlot) * columns >= cells.length) {
       int first = firstOf(slots);
