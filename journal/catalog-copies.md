@@ -30,6 +30,9 @@ Only the last was built; the others were reasoned about.
 - **Changes go to the node's log as they arrive,** not just to the next checkpoint. A placement must be durable before a replica is dropped
   for it; otherwise a restart would find the first placement and no data, and found the group again.
 
+Creating 3,000 tenants and 60,000 queues with `tideq bench` took 12.5 s on three cold nodes of two loops each. That is one rough run, on a machine with
+a load average of 80 on 32 cores.
+
 ## What the tests missed
 
 On real processes we grew a cluster, removed a founder and wiped two catalog replicas. The wiped nodes knew only the founders.

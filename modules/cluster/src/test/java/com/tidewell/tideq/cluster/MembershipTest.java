@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.SimNetwork;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -243,8 +244,45 @@ class MembershipTest {
     traffic.stopAndCheck();
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void drainsBegunAndCalledOffAmidPartitionsPausesAndDeathsLoseNothing(long seed) {
+    var cluster = new TestCluster(seed, 5, 4);
+    var random = cluster.simulation.random();
+    var traffic = new Traffic(cluster);
+    cluster.network.setWeather(SimNetwork.Weather.FOUL);
+
+    for (int round = 0; round < 8; round++) {
+      int drained = random.nextInt(1, 6);
+      boolean draining = random.nextBoolean();
+      var _ =
+          cluster.begin(random.nextInt(1, 6), node -> node.admin().setDraining(drained, draining));
+      cluster.simulation.runFor(random.nextInt(3_000));
+      int victim = random.nextInt(1, 6);
+      switch (random.nextInt(4)) {
+        case 0 -> cluster.network.isolate(victim);
+        case 1 -> cluster.network.cut(victim, victim % 5 + 1);
+        case 2 -> cluster.process(victim).pause();
+        default -> cluster.cutPower(victim);
+      }
+      cluster.simulation.runFor(
+          random.nextInt(6) == 0
+              ? REPLACE_AFTER_MILLIS + random.nextInt(8_000)
+              : random.nextInt(4_000));
+      cluster.network.heal();
+      cluster.process(victim).resume();
+      if (!cluster.process(victim).isAlive()) cluster.start(victim);
+    }
+
+    cluster.network.setWeather(SimNetwork.Weather.FAIR);
+    cluster.eventually(90_000, () -> isSettled(cluster));
+    traffic.stopAndCheck();
+  }
+
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 20));
+    return LongStream.concat(
+            LongStream.range(0, Long.getLong("seeds", 20)), LongStream.of(97, 130, 160))
+        .distinct();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +56,8 @@ final class Traffic {
 
   void stopAndCheck() {
     stopped = true;
-    cluster.simulation.runFor(1_000);
+    // A send that is still held could be acknowledged after its queue has been drained.
+    cluster.simulation.runFor(Job.PATIENCE_MILLIS + 1_000);
     int node = cluster.running().getLast();
     var received = queues.stream().flatMap(queue -> cluster.drain(node, queue).stream()).toList();
     assertThat(acknowledged).isNotEmpty();
