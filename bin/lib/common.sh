@@ -37,8 +37,12 @@ is_built() {
   [[ -e $1 && -z $(find "$root/pom.xml" "$root"/modules/*/pom.xml "$root"/modules/*/src/main -newer "$1" -print -quit) ]]
 }
 
-# Sets classpath to that of the module named, building it first if needed.
+# Sets classpath to that of the module named, building it first if needed. A package comes built.
 build_module() {
+  if [[ ! -e $root/pom.xml ]]; then
+    classpath="$root/lib/*"
+    return
+  fi
   local target=$root/modules/$1/target output
   if ! is_built "$target/built"; then
     echo "tideq: building $1 (the first build also fetches libraries)" >&2

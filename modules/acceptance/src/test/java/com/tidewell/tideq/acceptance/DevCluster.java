@@ -24,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.SqsClientBuilder;
@@ -36,12 +37,14 @@ final class DevCluster implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  private final Path launcher;
   private final Path dir;
   private final Process dev;
-  private final ClusterFile file;
+  private volatile ClusterFile file;
   private final Map<Integer, ProcessHandle> processes = new ConcurrentHashMap<>();
 
-  private DevCluster(int nodes, String... options) throws IOException {
+  private DevCluster(Path launcher, int nodes, String... options) throws IOException {
+    this.launcher = launcher;
     dir = Files.createTempDirectory("tideq-test");
     var arguments =
         new ArrayList<>(
@@ -63,7 +66,26 @@ final class DevCluster implements AutoCloseable {
 
   /** Starts nodes 1 to n, and returns when they are ready. */
   static DevCluster start(int nodes, String... options) throws IOException {
-    return new DevCluster(nodes, options);
+    return start(ROOT.resolve("bin/tideq"), nodes, options);
+  }
+
+  static DevCluster start(Path launcher, int nodes, String... options) throws IOException {
+    return new DevCluster(launcher, nodes, options);
+  }
+
+  /** Adds and starts a node, and returns its ID. */
+  int join(Path nodeDir, String... options) throws IOException, InterruptedException {
+    var arguments =
+        new ArrayList<>(
+            List.of("join", "127.0.0.1", "--start", "--dir=" + nodeDir, "--port=" + freePorts(1)));
+    arguments.addAll(List.of(options));
+    try {
+      return tideq(arguments.toArray(String[]::new)).path("id").asInt();
+    } finally {
+      file = ClusterFile.read(clusterFile());
+      var last = file.nodes().getLast();
+      ProcessHandle.of(last.pid()).ifPresent(process -> processes.put(last.id(), process));
+    }
   }
 
   ClusterFile file() {
@@ -88,7 +110,13 @@ final class DevCluster implements AutoCloseable {
   }
 
   SqsClientBuilder sdk(int node, String accessKey, String secretKey) {
-    return SqsClient.builder()
+    var builder = SqsClient.builder();
+    if (endpoint(node).getScheme().equals("https")) {
+      builder.httpClientBuilder(
+          Apache5HttpClient.builder()
+              .tlsTrustManagersProvider(file.trust().managers()::getTrustManagers));
+    }
+    return builder
         .endpointOverride(endpoint(node))
         .region(Region.US_EAST_1)
         .credentialsProvider(
@@ -125,7 +153,11 @@ final class DevCluster implements AutoCloseable {
 
   void awaitReady(int node) throws InterruptedException {
     var request = HttpRequest.newBuilder(endpoint(node).resolve("/health/ready")).build();
-    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (var http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(file.trust().sslContext())
+            .build()) {
       await(
           "node " + node + " is ready",
           () ->
@@ -151,8 +183,8 @@ final class DevCluster implements AutoCloseable {
     MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  private static ProcessBuilder command(List<String> arguments) {
-    var line = new ArrayList<>(List.of(ROOT.resolve("bin/tideq").toString()));
+  private ProcessBuilder command(List<String> arguments) {
+    var line = new ArrayList<>(List.of(launcher.toString()));
     line.addAll(arguments);
     return new ProcessBuilder(line);
   }

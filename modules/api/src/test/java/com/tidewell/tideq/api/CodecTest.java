@@ -17,58 +17,59 @@ class CodecTest {
   private static final DedupKey KEY = new DedupKey(-1, Long.MIN_VALUE, 1_800_000_000);
   private static final Receipt RECEIPT = new Receipt(5, 1L << 33);
 
+  static List<Call<?>> calls() {
+    return List.<Call<?>>of(
+        new Call.Send(List.of(new Call.Outgoing(KEY, 900, -4096, BODY))),
+        new Call.Receive(10, 43_200, 20_000, -7, true),
+        new Call.Delete(List.of(RECEIPT)),
+        new Call.ChangeVisibility(List.of(new Call.Change(RECEIPT, 30))),
+        new Call.Count(),
+        new Call.ListMessages(3, 1000),
+        new Call.Get(4),
+        new Call.FindDeadLetter(5, 6),
+        new Call.Purge(KEY),
+        new Call.Check(),
+        new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
+        new Call.Configure(new Rules(false, 60, 100, null)),
+        new Call.Drop(),
+        new Call.StartRedrive(-2, PART, 500),
+        new Call.StartRedrive(2, null, 0),
+        new Call.CancelRedrive(-2),
+        new Call.ListRedrives(),
+        new Call.Admit(9, List.of(new Call.Moved(8, -7, BODY))));
+  }
+
   @Test
   void everyCallSurvivesTheWire() {
-    var calls =
-        List.<Call<?>>of(
-            new Call.Send(List.of(new Call.Outgoing(KEY, 900, -4096, BODY))),
-            new Call.Receive(10, 43_200, 20_000, -7, true),
-            new Call.Delete(List.of(RECEIPT)),
-            new Call.ChangeVisibility(List.of(new Call.Change(RECEIPT, 30))),
-            new Call.Count(),
-            new Call.ListMessages(3, 1000),
-            new Call.Get(4),
-            new Call.FindDeadLetter(5, 6),
-            new Call.Purge(KEY),
-            new Call.Check(),
-            new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
-            new Call.Configure(new Rules(false, 60, 100, null)),
-            new Call.Drop(),
-            new Call.StartRedrive(-2, PART, 500),
-            new Call.StartRedrive(2, null, 0),
-            new Call.CancelRedrive(-2),
-            new Call.ListRedrives(),
-            new Call.Admit(9, List.of(new Call.Moved(8, -7, BODY))));
-
-    assertCovers(Call.class, calls);
-    for (var call : calls) {
+    assertCovers(Call.class, calls());
+    for (var call : calls()) {
       assertSurvives(
           new Request(12, Request.ANY_VERSION, new ShardTime(1, 2), call), Request::decode);
     }
   }
 
+  static List<Reply> replies() {
+    var origin = new Message.Origin(6, 7, PART);
+    return List.<Reply>of(
+        new Reply.Done(),
+        new Reply.Sent(List.of(1L, 1L << 40)),
+        new Reply.Messages(
+            List.of(
+                new Message(1, BODY, Message.State.IN_FLIGHT, 2, 3, 4, origin, 5),
+                new Message(1, BODY, Message.State.DELAYED, 0, 0, 0, null, 0))),
+        new Reply.Verdicts(List.of(Reply.Verdict.values())),
+        new Reply.Counts(1, 2, 3, 4, 5),
+        new Reply.Listing(List.of(new Reply.Listed(1, Message.State.VISIBLE, 2, 3, origin)), 4),
+        new Reply.Redrives(List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 5))),
+        new Reply.Admitted(3),
+        new Reply.Refused(Refusal.DISK_FULL),
+        new Reply.Retry(2));
+  }
+
   @Test
   void everyReplySurvivesTheWire() {
-    var origin = new Message.Origin(6, 7, PART);
-    var replies =
-        List.<Reply>of(
-            new Reply.Done(),
-            new Reply.Sent(List.of(1L, 1L << 40)),
-            new Reply.Messages(
-                List.of(
-                    new Message(1, BODY, Message.State.IN_FLIGHT, 2, 3, 4, origin, 5),
-                    new Message(1, BODY, Message.State.DELAYED, 0, 0, 0, null, 0))),
-            new Reply.Verdicts(List.of(Reply.Verdict.values())),
-            new Reply.Counts(1, 2, 3, 4, 5),
-            new Reply.Listing(List.of(new Reply.Listed(1, Message.State.VISIBLE, 2, 3, origin)), 4),
-            new Reply.Redrives(
-                List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 5))),
-            new Reply.Admitted(3),
-            new Reply.Refused(Refusal.DISK_FULL),
-            new Reply.Retry(2));
-
-    assertCovers(Reply.class, replies);
-    for (var reply : replies) assertSurvives(reply, Reply::decode);
+    assertCovers(Reply.class, replies());
+    for (var reply : replies()) assertSurvives(reply, Reply::decode);
   }
 
   private static void assertCovers(Class<?> sealed, List<?> samples) {

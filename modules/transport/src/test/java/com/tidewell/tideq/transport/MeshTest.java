@@ -3,19 +3,8 @@ package com.tidewell.tideq.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Peers;
-import com.tidewell.tideq.base.Ports;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,94 +12,35 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class MeshTest {
-  private static final int PORT = Ports.shard(1);
-
-  private final List<NettyLoop> running = new ArrayList<>();
-  private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
-  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
-
-  private final class TestNode implements Greeter {
-    final List<NettyLoop> loops =
-        List.of(new NettyLoop("a", failures::add), new NettyLoop("b", failures::add));
-    final BlockingQueue<Bytes> received = new LinkedBlockingQueue<>();
-    final BlockingQueue<Integer> lost = new LinkedBlockingQueue<>();
-    final BlockingQueue<Runnable> heldGreetings = new LinkedBlockingQueue<>();
-    final Peers peers;
-    volatile boolean holdsGreetings;
-    volatile long lastStamp;
-
-    TestNode(long cluster, int id) throws IOException {
-      running.addAll(loops);
-      var mesh =
-          new Mesh(
-              LinkSecurity.loopbackOnly(Bytes.utf8("cluster " + cluster)),
-              id,
-              loops,
-              this,
-              addresses::get);
-      peers = mesh.peers(1);
-      peers.listen(PORT, (_, message) -> received.add(message));
-      peers.onLinkLost(lost::add);
-      addresses.put(
-          id,
-          (InetSocketAddress)
-              mesh.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-                  .localAddress());
-    }
-
-    void send(int to, Bytes message) {
-      loops.get(1).execute(() -> peers.send(to, PORT, out -> out.raw(message)));
-    }
-
-    @Override
-    public Bytes greeting(int peer) {
-      return Bytes.EMPTY;
-    }
-
-    @Override
-    public void greeted(int peer, Bytes greeting, Runnable proceed) {
-      if (holdsGreetings) heldGreetings.add(proceed);
-      else proceed.run();
-    }
-
-    @Override
-    public long stamp() {
-      return 42;
-    }
-
-    @Override
-    public void stamped(int peer, Bytes greeting, long stamp) {
-      lastStamp = stamp;
-    }
-  }
+  private final TestNetwork network = new TestNetwork();
 
   @AfterEach
   void stop() {
-    running.forEach(NettyLoop::close);
-    assertThat(failures).isEmpty();
+    network.close();
   }
 
   @Test
   void messagesOfAnySizeArriveWholeAndInOrder() throws Exception {
-    var one = new TestNode(7, 1);
-    var two = new TestNode(7, 2);
+    var one = network.start(1);
+    var two = network.start(2);
     var large = new byte[Peers.MAX_MESSAGE_BYTES];
     new SplittableRandom(1).nextBytes(large);
-    one.send(2, Bytes.EMPTY);
-    assertThat(two.received.take()).isEqualTo(Bytes.EMPTY);
+    one.assertReaches(two);
 
     one.send(2, Bytes.wrap(large));
-    one.send(2, Bytes.utf8("after"));
+    one.send(2, Bytes.EMPTY);
 
-    assertThat(two.received.take()).isEqualTo(Bytes.wrap(large));
-    assertThat(two.received.take()).isEqualTo(Bytes.utf8("after"));
-    assertThat(two.lastStamp).isEqualTo(42);
+    var next = two.received.take();
+    while (next.equals(Bytes.utf8("from 1"))) next = two.received.take();
+    assertThat(next).isEqualTo(Bytes.wrap(large));
+    assertThat(two.received.take()).isEqualTo(Bytes.EMPTY);
+    assertThat(two.lastStamp).isEqualTo(TestNetwork.STAMP);
   }
 
   @Test
   void noMessageIsHeardBeforeTheGreetingHasBeenDealtWith() throws Exception {
-    var one = new TestNode(7, 1);
-    var two = new TestNode(7, 2);
+    var one = network.start(1);
+    var two = network.start(2);
     two.holdsGreetings = true;
 
     one.send(2, Bytes.utf8("vote for me"));
@@ -122,27 +52,42 @@ class MeshTest {
   }
 
   @Test
-  void aNodeOfAnotherClusterIsNotHeard() throws Exception {
-    var stranger = new TestNode(8, 3);
-    var one = new TestNode(7, 1);
-    var two = new TestNode(7, 2);
-
-    stranger.send(2, Bytes.utf8("from a stranger"));
-    one.send(2, Bytes.utf8("from a peer"));
-
-    assertThat(two.received.take()).isEqualTo(Bytes.utf8("from a peer"));
-    assertThat(two.received.poll(200, TimeUnit.MILLISECONDS)).isNull();
-  }
-
-  @Test
   void aPeerThatStopsIsReported() throws Exception {
-    var one = new TestNode(7, 1);
-    var two = new TestNode(7, 2);
-    one.send(2, Bytes.EMPTY);
-    two.received.take();
+    var one = network.start(1);
+    var two = network.start(2);
+    one.assertReaches(two);
 
     one.loops.forEach(NettyLoop::close);
 
     assertThat(two.lost.take()).isEqualTo(1);
+  }
+
+  @Test
+  void anIdleLinkClosesWithoutAlarmAndOpensAgainWhenNeeded() throws Exception {
+    network.idleMillis = 40;
+    var one = network.start(1);
+    var two = network.start(2);
+
+    while (two.greetedBy.size() < 3) {
+      one.assertReaches(two);
+      Thread.sleep(5 * network.idleMillis);
+    }
+
+    assertThat(one.lost).isEmpty();
+    assertThat(two.lost).isEmpty();
+  }
+
+  @Test
+  void aLinkInUseStaysOpen() throws Exception {
+    network.idleMillis = 2_000;
+    var one = network.start(1);
+    var two = network.start(2);
+
+    for (int beat = 0; beat < 30; beat++) {
+      one.assertReaches(two);
+      Thread.sleep(100);
+    }
+
+    assertThat(two.greetedBy).containsExactly(1);
   }
 }

@@ -51,8 +51,14 @@ final class ClusterOptions {
     return dir.resolve("cluster.json");
   }
 
-  Path nodeDir(int id) {
+  private Path nodeDir(int id) {
     return dir.toAbsolutePath().normalize().resolve("node" + id);
+  }
+
+  /** A node that joined may live elsewhere. The others move with the cluster's directory. */
+  Path dirOf(ClusterFile.Node node) {
+    var usual = nodeDir(node.id());
+    return Files.exists(usual) || node.dir() == null ? usual : Path.of(node.dir());
   }
 
   Hosts loopbackHosts() {
@@ -108,7 +114,7 @@ final class ClusterOptions {
     var first = cluster.nodes().getFirst();
     requireSame("--nodes", nodes, cluster.nodes().size());
     requireSame("--port", port, first.endpoint().getPort());
-    var config = NodeConfig.read(nodeDir(first.id()));
+    var config = NodeConfig.read(dirOf(first));
     requireSame("--shards", shards, config.shards());
     UserException.require(
         !tls || config.tlsOnLoopback(),

@@ -35,7 +35,7 @@ final class DevCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(children::stop, "stop"));
     var started = new ArrayList<ClusterFile.Node>();
     for (var node : cluster.nodes()) {
-      var dir = options.nodeDir(node.id());
+      var dir = options.dirOf(node);
       started.add(
           new ClusterFile.Node(node.id(), node.endpoint(), dir.toString(), children.start(dir)));
     }

@@ -1,0 +1,90 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.sqs.SqsClient;
+
+@Timeout(300)
+class JoinTest {
+  @TempDir private Path newDir;
+
+  private final AtomicBoolean sending = new AtomicBoolean(true);
+
+  @Test
+  void aNodeJoinsInPlaceOfADeadOneWhileMessagesFlow() throws Exception {
+    try (var cluster = DevCluster.start(3, "--tls", "--shards", "4");
+        var sqs = cluster.sdk(2).build()) {
+      var url = sqs.createQueue(queue -> queue.queueName("orders")).queueUrl();
+      var sent =
+          CompletableFuture.supplyAsync(() -> sendSteadily(sqs, url), Thread::startVirtualThread);
+      cluster.kill(1);
+
+      int joined = cluster.join(newDir, "--replaces", "1");
+
+      DevCluster.await("node 1 holds nothing", () -> replicasOn(cluster, 1) == 0);
+      cluster.tideq("nodes", "remove", "1");
+      assertThat(replicasOn(cluster, joined)).as("four shards and the catalog").isEqualTo(5);
+      cluster.awaitReady(joined);
+      sending.set(false);
+      var expected = sent.join();
+      // With node 3 gone too, no majority can be had without the new node.
+      cluster.kill(3);
+      try (var throughNewNode = cluster.sdk(joined).build()) {
+        assertThat(receive(throughNewNode, url, expected.size()))
+            .containsExactlyInAnyOrderElementsOf(expected);
+      }
+    }
+  }
+
+  private List<String> sendSteadily(SqsClient sqs, String url) {
+    var sent = new ArrayList<String>();
+    while (sending.get()) {
+      var body = "order " + sent.size();
+      sqs.sendMessage(send -> send.queueUrl(url).messageBody(body));
+      sent.add(body);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+    return sent;
+  }
+
+  private static List<String> receive(SqsClient sqs, String url, int atLeast) {
+    var bodies = new ArrayList<String>();
+    while (true) {
+      var messages =
+          sqs.receiveMessage(receive ->
+                  receive
+                      .queueUrl(url)
+                      .maxNumberOfMessages(10)
+                      .visibilityTimeout(600)
+                      .waitTimeSeconds(1))
+              .messages();
+      if (messages.isEmpty() && bodies.size() >= atLeast) return bodies;
+      messages.forEach(message -> bodies.add(message.body()));
+    }
+  }
+
+  private static int replicasOn(DevCluster cluster, int node) {
+    try (var client = new BlockingClient(cluster.file())) {
+      var nodes =
+          client.call(cluster.file().admin(), Actions.admin("ListNodes"), Map.of()).path("nodes");
+      return nodes
+          .valueStream()
+          .filter(entry -> entry.path("id").asInt() == node)
+          .mapToInt(entry -> entry.path("replicas").asInt())
+          .sum();
+    }
+  }
+}

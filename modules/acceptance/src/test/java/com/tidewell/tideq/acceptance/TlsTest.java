@@ -1,0 +1,143 @@
+package com.tidewell.tideq.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Client;
+import com.tidewell.tideq.client.Outcome;
+import com.tidewell.tideq.client.Trust;
+import com.tidewell.tideq.transport.tls.Authority;
+import com.tidewell.tideq.transport.tls.Identity;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import software.amazon.awssdk.services.sqs.model.Message;
+
+/** A cluster with TLS on both ports. */
+@Timeout(180)
+class TlsTest {
+  private static DevCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = DevCluster.start(3, "--tls", "--shards", "4");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void theSdkCarriesALargeMessageOverHttps() {
+    var body = "invoice ".repeat(100_000);
+    try (var sender = cluster.sdk(1).build();
+        var worker = cluster.sdk(2).build()) {
+      var url = sender.createQueue(queue -> queue.queueName("over-https")).queueUrl();
+      sender.sendMessage(send -> send.queueUrl(url).messageBody(body));
+
+      var messages =
+          worker.receiveMessage(receive -> receive.queueUrl(url).waitTimeSeconds(10)).messages();
+
+      assertThat(url).startsWith("https://");
+      assertThat(messages).map(Message::body).containsExactly(body);
+      worker.deleteMessage(
+          delete -> delete.queueUrl(url).receiptHandle(messages.getFirst().receiptHandle()));
+    }
+  }
+
+  @Test
+  void ourClientSendsNothingToANodeThatItDoesNotTrust() {
+    try (var client = new Client(1)) {
+      var outcome =
+          client
+              .connection(cluster.endpoint(1))
+              .call(cluster.file().admin(), Actions.admin("NodeInfo"), "{}".getBytes(UTF_8))
+              .join();
+
+      assertThat(outcome)
+          .isInstanceOf(Outcome.NeverSent.class)
+          .asString()
+          .contains("certification path");
+    }
+  }
+
+  @Test
+  void aSignedCallInPlainTextIsRefused() {
+    var plain = URI.create("http://" + cluster.endpoint(1).getAuthority());
+    try (var client = new BlockingClient(List.of(plain))) {
+      assertThatThrownBy(
+              () -> client.call(cluster.file().admin(), Actions.admin("NodeInfo"), Map.of()))
+          .hasMessageContaining("400");
+    }
+  }
+
+  @Test
+  void anOperatorsCertificateIsServedAndThenRenewedWithoutARestart() throws Exception {
+    var nodeDir = Path.of(cluster.file().nodes().get(2).dir());
+    var company = Authority.create();
+    var trust = new Trust(company.identity().certificate());
+    install(nodeDir, company.issue(0, List.of("queues.example.com")));
+    Files.writeString(
+        nodeDir.resolve("node.yaml"),
+        "certificateFile: public.pem\nkeyFile: public-key.pem\n",
+        java.nio.file.StandardOpenOption.APPEND);
+    cluster.kill(3);
+    cluster.restart(3);
+    DevCluster.await(
+        "node 3 shows the operator's certificate", () -> shownBy(3, trust).isPresent());
+    var before = shownBy(3, trust).orElseThrow();
+    assertThatThrownBy(() -> nodeInfo(3, trust))
+        .as("a certificate for another name")
+        .hasMessageContaining("127.0.0.1");
+
+    install(nodeDir, company.issue(0, List.of("127.0.0.1")));
+
+    DevCluster.await(
+        "node 3 shows the renewed one", () -> !shownBy(3, trust).orElseThrow().equals(before));
+    assertThat(nodeInfo(3, trust)).isEqualTo(3);
+  }
+
+  private static int nodeInfo(int node, Trust trust) {
+    try (var client =
+        new BlockingClient(List.of(cluster.endpoint(node)), trust, Call.DEFAULT_TIMEOUT)) {
+      return client
+          .call(cluster.file().admin(), Actions.admin("NodeInfo"), Map.of())
+          .path("id")
+          .asInt();
+    }
+  }
+
+  private static void install(Path nodeDir, Identity identity) throws IOException {
+    Files.writeString(nodeDir.resolve("public.pem"), identity.certificate());
+    Files.writeString(nodeDir.resolve("public-key.pem"), identity.key());
+  }
+
+  private static Optional<Certificate> shownBy(int node, Trust trust) {
+    var endpoint = cluster.endpoint(node);
+    try (var socket =
+        (SSLSocket)
+            trust
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(endpoint.getHost(), endpoint.getPort())) {
+      return Optional.of(socket.getSession().getPeerCertificates()[0]);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package com.tidewell.tideq.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.server.NodeConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InitCommandTest {
+  private static final String HOSTS =
+      """
+      publicUrl: https://queues.example.com
+      nodes:
+        - {host: a.example.com, zone: east}
+        - {host: a.example.com, port: 9400, zone: east, memoryMb: 256}
+        - {host: "2001:db8::7", zone: west}
+      """;
+
+  @TempDir private Path dir;
+
+  private final StringWriter errors = new StringWriter();
+
+  @Test
+  void aHostsFileGivesNodesThatUseTlsAndKeepTheirSecrets() throws IOException {
+    assertThat(init(HOSTS)).isZero();
+
+    var cluster = ClusterFile.read(dir.resolve("out/cluster.json"));
+    assertThat(cluster.endpoints())
+        .map(URI::toString)
+        .containsExactly(
+            "https://a.example.com:9324",
+            "https://a.example.com:9400",
+            "https://[2001:db8::7]:9324");
+    assertThat(dir.resolve("out/ca.pem")).hasContent(cluster.caCertificate());
+    var second = NodeConfig.read(dir.resolve("out/node2"));
+    assertThat(second.usesClientTls()).isTrue();
+    assertThat(second.peerListen()).isEqualTo("0.0.0.0:10400");
+    assertThat(second.memoryMb()).isEqualTo(256);
+    for (var secret :
+        List.of("cluster.json", "founding.yaml", "node2/node.yaml", "node2/tls/node-key.pem")) {
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(dir.resolve("out/" + secret))))
+          .as(secret)
+          .isEqualTo("rw-------");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          port: 9400     | port: 9324           | a.example.com:9324 is used twice
+          port: 9400     | port: 65000          | port 66000 is not from 1
+          zone: west     | zones: west          | no setting 'zones'
+          {host: "2001   | {hots: "2001         | no setting 'hots'
+          memoryMb: 256  | memoryMb: 64         | memoryMb must be 256
+          "2001:db8::7"  | b.example.com:9324   | without a port
+          "2001:db8::7"  | 127.0.0.1            | all nodes on loopback, or none
+          https://queues | queues               | publicUrl must be like
+          """)
+  void aMistakeIsRefusedBeforeAnythingIsWritten(String right, String wrong, String complaint)
+      throws IOException {
+    assertThat(init(HOSTS.replace(right, wrong))).isEqualTo(1);
+
+    assertThat(errors.toString()).contains(complaint).hasLineCount(1);
+    assertThat(dir.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  void anExistingClusterIsNotOverwritten() throws IOException {
+    assertThat(init(HOSTS)).isZero();
+    var before = Files.readString(dir.resolve("out/founding.yaml"));
+
+    assertThat(init(HOSTS)).isEqualTo(1);
+
+    assertThat(errors.toString()).contains("already holds a cluster");
+    assertThat(dir.resolve("out/founding.yaml")).hasContent(before);
+  }
+
+  private int init(String hosts) throws IOException {
+    var file = Files.writeString(dir.resolve("hosts.yaml"), hosts);
+    return Tideq.commandLine()
+        .setErr(new PrintWriter(errors, true))
+        .execute("init", "--hosts", file.toString(), "--dir", dir.resolve("out").toString());
+  }
+}

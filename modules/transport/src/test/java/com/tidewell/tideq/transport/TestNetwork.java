@@ -1,0 +1,119 @@
+package com.tidewell.tideq.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Greeter;
+import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Ports;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Nodes on real loopback sockets, which record what reaches them. */
+final class TestNetwork implements AutoCloseable {
+  static final Bytes SECRET = Bytes.utf8("this cluster");
+  static final long STAMP = 42;
+
+  private static final int PORT = Ports.shard(1);
+
+  final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+  long idleMillis = 60_000;
+
+  private final List<NettyLoop> running = new ArrayList<>();
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+
+  Node start(int id) throws IOException {
+    return start(id, LinkSecurity.loopbackOnly(SECRET));
+  }
+
+  Node start(int id, LinkSecurity security) throws IOException {
+    return new Node(id, security);
+  }
+
+  @Override
+  public void close() {
+    running.forEach(NettyLoop::close);
+    assertThat(failures).isEmpty();
+  }
+
+  final class Node implements Greeter {
+    final List<NettyLoop> loops =
+        List.of(new NettyLoop("a", failures::add), new NettyLoop("b", failures::add));
+    final BlockingQueue<Bytes> received = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> lost = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> greetedBy = new LinkedBlockingQueue<>();
+    final BlockingQueue<Runnable> heldGreetings = new LinkedBlockingQueue<>();
+    final InetSocketAddress address;
+    volatile boolean holdsGreetings;
+    volatile long lastStamp;
+
+    private final int id;
+    private final Peers peers;
+
+    private Node(int id, LinkSecurity security) throws IOException {
+      this.id = id;
+      running.addAll(loops);
+      var mesh = new Mesh(security, id, loops, this, addresses::get, idleMillis);
+      peers = mesh.peers(1);
+      peers.listen(PORT, (_, message) -> received.add(message));
+      peers.onLinkLost(lost::add);
+      address =
+          (InetSocketAddress)
+              mesh.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                  .localAddress();
+      addresses.put(id, address);
+    }
+
+    void send(int to, Bytes message) {
+      loops.get(1).execute(() -> peers.send(to, PORT, out -> out.raw(message)));
+    }
+
+    /** Sends again and again, as the layers above do, until the other hears something. */
+    void assertReaches(Node other) throws InterruptedException {
+      do {
+        send(other.id, Bytes.utf8("from " + id));
+      } while (other.received.poll(100, TimeUnit.MILLISECONDS) == null);
+    }
+
+    /** A refused node is not heard, greeted or even reported as lost, at either end. */
+    void assertRefusedBy(Node other) throws InterruptedException {
+      for (int attempt = 0; attempt < 5; attempt++) {
+        send(other.id, Bytes.utf8("let me in"));
+        assertThat(other.received.poll(100, TimeUnit.MILLISECONDS)).isNull();
+      }
+      assertThat(greetedBy).isEmpty();
+      assertThat(other.greetedBy).doesNotContain(id);
+      assertThat(other.lost).isEmpty();
+    }
+
+    @Override
+    public Bytes greeting(int peer) {
+      return Bytes.EMPTY;
+    }
+
+    @Override
+    public void greeted(int peer, Bytes greeting, Runnable proceed) {
+      greetedBy.add(peer);
+      if (holdsGreetings) heldGreetings.add(proceed);
+      else proceed.run();
+    }
+
+    @Override
+    public long stamp() {
+      return STAMP;
+    }
+
+    @Override
+    public void stamped(int peer, Bytes greeting, long stamp) {
+      lastStamp = stamp;
+    }
+  }
+}

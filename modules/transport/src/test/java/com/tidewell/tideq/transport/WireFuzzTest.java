@@ -1,0 +1,53 @@
+package com.tidewell.tideq.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each run tries the seeds. To search, set {@code JAZZER_FUZZ=1} and run one method. */
+class WireFuzzTest {
+  static Stream<byte[]> seeds() {
+    var batch = new Batch();
+    batch.add(300, out -> out.text("invoice 881"));
+    var contents =
+        List.of(batch.finish(7), new Hello(1, 2, 3, Bytes.utf8("greeting")).toBytes(), Bytes.EMPTY);
+    return Stream.concat(
+        contents.stream().map(Bytes::toArray), Stream.of(WirePropertiesTest.wire(contents)));
+  }
+
+  @MethodSource("seeds")
+  @FuzzTest(maxDuration = "30s")
+  void anyBytesAreReadFaithfullyOrRefusedAsMalformed(byte[] input) {
+    unlessMalformed(() -> {
+      var again = WirePropertiesTest.wire(WirePropertiesTest.read(input, 7));
+      assertThat(Arrays.copyOf(input, again.length)).isEqualTo(again);
+    });
+    unlessMalformed(() -> {
+      var hello = Hello.decode(new Decoder(Bytes.wrap(input)));
+      assertThat(Hello.decode(new Decoder(hello.toBytes()))).isEqualTo(hello);
+    });
+    unlessMalformed(() -> {
+      var contents = Batch.decode(Bytes.wrap(input));
+      var batch = new Batch();
+      contents
+          .parcels()
+          .forEach(parcel -> batch.add(parcel.port(), out -> out.raw(parcel.message())));
+      assertThat(Batch.decode(batch.finish(contents.stamp()))).isEqualTo(contents);
+    });
+  }
+
+  private static void unlessMalformed(Runnable check) {
+    try {
+      check.run();
+    } catch (MalformedException _) {
+      // The one way in which a decoder may fail: it closes the link, and not the node.
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package com.tidewell.tideq.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+
+class WirePropertiesTest {
+  @Property(tries = 200)
+  void framesComeBackHoweverTheStreamIsCut(
+      @ForAll @Size(max = 8) List<byte[]> contents,
+      @ForAll @IntRange(min = 1, max = 300) int pieceBytes) {
+    var sent = contents.stream().map(Bytes::wrap).toList();
+
+    assertThat(read(wire(sent), pieceBytes)).isEqualTo(sent);
+  }
+
+  @Property(tries = 500)
+  void aFlippedBitNeverYieldsAFrame(@ForAll @Size(min = 1) byte[] content, @ForAll int position) {
+    var wire = wire(List.of(Bytes.wrap(content)));
+    int bit = Math.floorMod(position, 8 * wire.length);
+    wire[bit / 8] ^= (byte) (1 << (bit % 8));
+
+    try {
+      assertThat(read(wire, wire.length)).as("a longer frame, still awaited").isEmpty();
+    } catch (MalformedException refused) {
+      assertThat(refused).hasMessageContaining("frame");
+    }
+  }
+
+  @Property(tries = 200)
+  void aBatchKeepsItsMessagesPortsAndStampWhenReused(
+      @ForAll @Size(max = 20) List<byte[]> messages,
+      @ForAll @IntRange(min = 0) int port,
+      @ForAll long stamp) {
+    var parcels =
+        messages.stream()
+            .map(message -> new Batch.Parcel(port ^ message.length, Bytes.wrap(message)))
+            .toList();
+    var batch = new Batch();
+
+    for (int round = 0; round < 2; round++) {
+      parcels.forEach(parcel -> batch.add(parcel.port(), out -> out.raw(parcel.message())));
+      assertThat(Batch.decode(batch.finish(stamp))).isEqualTo(new Batch.Contents(parcels, stamp));
+    }
+  }
+
+  @Property(tries = 200)
+  void aHelloComesBack(
+      @ForAll @IntRange(min = 1) int from,
+      @ForAll @IntRange(min = 1) int to,
+      @ForAll @IntRange(max = 255) int lane,
+      @ForAll byte[] greeting) {
+    var hello = new Hello(from, to, lane, Bytes.wrap(greeting));
+
+    assertThat(Hello.decode(new Decoder(hello.toBytes()))).isEqualTo(hello);
+  }
+
+  @Property(tries = 20)
+  void aPeerWithOnlyNewerProtocolsIsToldApart(@ForAll @IntRange(min = 100, max = 1000) int oldest) {
+    var hello = new Encoder(16).number(oldest).number(oldest + 1L).toBytes();
+
+    assertThatThrownBy(() -> Hello.decode(new Decoder(hello)))
+        .hasMessageContaining("protocols " + oldest);
+  }
+
+  static byte[] wire(List<Bytes> contents) {
+    var wire = new java.io.ByteArrayOutputStream();
+    for (var content : contents) {
+      var frame = Frames.frame(new EmbeddedChannel(), content);
+      wire.writeBytes(io.netty.buffer.ByteBufUtil.getBytes(frame));
+      frame.release();
+    }
+    return wire.toByteArray();
+  }
+
+  static List<Bytes> read(byte[] wire, int pieceBytes) {
+    var frames = new Frames();
+    var found = new ArrayList<Bytes>();
+    for (int start = 0; start < wire.length; start += pieceBytes) {
+      var piece = Unpooled.wrappedBuffer(wire, start, Math.min(pieceBytes, wire.length - start));
+      Bytes frame;
+      while ((frame = frames.next(piece, Hello.MAX_BYTES)) != null) found.add(frame);
+    }
+    return found;
+  }
+}

@@ -1,0 +1,182 @@
+package com.tidewell.tideq.transport.tls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.transport.Acceptor;
+import com.tidewell.tideq.transport.NettyLoop;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.interfaces.ECPrivateKey;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ClientTlsTest {
+  @TempDir private Path dir;
+
+  private final NettyLoop loop = new NettyLoop("echo", Throwable::printStackTrace);
+  private Authority authority;
+  private Identity first;
+  private ClientTls tls;
+  private int port;
+
+  @BeforeEach
+  void serveEchoes() throws IOException {
+    authority = Authority.create();
+    first = authority.issue(1, List.of("localhost"));
+    install(first);
+    tls = new ClientTls(certificateFile(), keyFile());
+    var listener =
+        Acceptor.listen(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            List.of(loop),
+            (channel, _) -> {
+              tls.secure(channel);
+              channel.pipeline().addLast(new Echo());
+            });
+    port = ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  @AfterEach
+  void stop() {
+    loop.close();
+  }
+
+  @Test
+  void aRenewedCertificateServesNewConnectionsWhileOldOnesGoOn() throws Exception {
+    try (var old = connect()) {
+      var renewed = authority.issue(1, List.of("localhost"));
+      install(renewed);
+
+      tls.refresh();
+
+      assertShows(renewed);
+      old.getOutputStream().write(7);
+      assertThat(old.getInputStream().read()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aRenewalThatIsHalfDoneChangesNothing() throws Exception {
+    var renewed = authority.issue(1, List.of("localhost"));
+    for (var halfDone :
+        List.of(
+            new Identity(renewed.certificate(), first.key()),
+            new Identity(renewed.certificate(), renewed.key().substring(0, 90)),
+            new Identity(renewed.certificate(), renewed.key().replaceFirst("\n.{9}", "\n")),
+            new Identity("", renewed.key()))) {
+      install(halfDone);
+      tls.refresh();
+      assertShows(first);
+    }
+    Files.delete(keyFile());
+    tls.refresh();
+    assertShows(first);
+
+    install(renewed);
+    tls.refresh();
+
+    assertShows(renewed);
+  }
+
+  @Test
+  void aKeyInTheOlderFormatIsTakenFromOneFileWithItsCertificate() throws Exception {
+    var renewed = authority.issue(1, List.of("localhost"));
+    var key = (ECPrivateKey) renewed.privateKey();
+    var older =
+        new org.bouncycastle.asn1.sec.ECPrivateKey(256, key.getS(), SECObjectIdentifiers.secp256r1);
+    var both =
+        (Pem.write("EC PRIVATE KEY", older.getEncoded()) + renewed.certificate())
+            .replace("\n", "\r\n");
+    install(new Identity(both, both));
+
+    tls.refresh();
+
+    assertShows(renewed);
+  }
+
+  @Test
+  void aNodeDoesNotStartWithAnotherCertificatesKey() throws Exception {
+    install(new Identity(first.certificate(), authority.identity().key()));
+
+    assertThatThrownBy(() -> new ClientTls(certificateFile(), keyFile()))
+        .hasMessageContainingAll(keyFile().toString(), "does not belong");
+  }
+
+  @Test
+  void plainHttpIsToldToUseHttpsAndReachesNothing() throws IOException {
+    try (var plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      plain.getOutputStream().write("GET /health/ready HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(new String(plain.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 400")
+          .contains("https://")
+          .doesNotContain("GET");
+    }
+  }
+
+  private void assertShows(Identity expected) throws Exception {
+    try (var socket = connect()) {
+      assertThat(socket.getSession().getPeerCertificates()[0])
+          .isEqualTo(expected.chain().getFirst());
+    }
+  }
+
+  /** Uses the JDK's TLS, with a new context so that no session is resumed. */
+  private SSLSocket connect() throws GeneralSecurityException, IOException {
+    var store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    store.setCertificateEntry("cluster", authority.identity().chain().getFirst());
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(store);
+    var context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    var socket =
+        (SSLSocket) context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+    socket.startHandshake();
+    return socket;
+  }
+
+  private void install(Identity identity) throws IOException {
+    Files.writeString(certificateFile(), identity.certificate());
+    Files.writeString(keyFile(), identity.key());
+  }
+
+  private Path certificateFile() {
+    return dir.resolve("certificate.pem");
+  }
+
+  private Path keyFile() {
+    return dir.resolve("key.pem");
+  }
+
+  private static final class Echo extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      var _ = context.writeAndFlush(message);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+  }
+}
