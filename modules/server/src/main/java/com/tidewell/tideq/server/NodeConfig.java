@@ -44,6 +44,12 @@ public record NodeConfig(
   private static final int DEFAULT_MEMORY_MB = 4096;
   private static final int MAX_DEFAULT_THREADS = 8;
 
+  /** bin/tideq sizes a small node's heap from the same two figures. */
+  private static final int SMALL_MEMORY_MB = 512;
+
+  private static final int RUNTIME_MB = 128;
+  private static final long MIN_BYTES_PER_LOOP = 128 << 20;
+
   /** One of the nodes that the cluster was created with. */
   public record Member(
       int id, String peer, String endpoint, @Nullable String zone, @Nullable String machine) {
@@ -165,8 +171,10 @@ public record NodeConfig(
         : replaceAfterSeconds * 1000L;
   }
 
+  /** What caches and buffers are sized from. Half of the smallest node is the JVM and its code. */
   long memoryBytes() {
-    return (long) Objects.requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB) << 20;
+    int total = Objects.requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB);
+    return (long) (total <= SMALL_MEMORY_MB ? total - RUNTIME_MB : total) << 20;
   }
 
   /**
@@ -181,7 +189,8 @@ public record NodeConfig(
             .filter(member -> machine.isPresent() && machine.get().equals(member.machine))
             .count();
     long cores = Runtime.getRuntime().availableProcessors() / Math.max(1, sharers);
-    return Math.clamp((cores + 1) * 3 / 5, 1, MAX_DEFAULT_THREADS);
+    return Math.clamp(
+        Math.min((cores + 1) * 3 / 5, memoryBytes() / MIN_BYTES_PER_LOOP), 1, MAX_DEFAULT_THREADS);
   }
 
   /** Leaves the secret out. */

@@ -36,7 +36,7 @@ class NodeConfigTest {
         "\uFEFF# Zürich, rack 4\n" + SAMPLE.replace("512", "512   # was 4096") + "\n# threads: 3\n";
 
     assertThat(read(saved.replace("\n", "\r\n"))).isEqualTo(read(SAMPLE));
-    assertThat(read(SAMPLE).memoryBytes()).isEqualTo(512L << 20);
+    assertThat(read(SAMPLE).memoryMb()).isEqualTo(512);
   }
 
   @ParameterizedTest

@@ -73,11 +73,7 @@ record Founding(
   }
 
   NodeConfig config(int id, Hosts.Host host) {
-    var first = HostAndPort.fromString(founders.getFirst().peer()).getHost();
-    UserException.require(
-        NodeConfig.isLoopback(first) == NodeConfig.isLoopback(host.host()),
-        "%s and %s cannot reach each other. Put all nodes on loopback, or none."
-            .formatted(first, host.host()));
+    requireFitting(host);
     return new NodeConfig(
         id,
         secret,
@@ -105,6 +101,28 @@ record Founding(
     var identity = new Authority(authority).issue(id, names);
     NodeProcess.create(nodeDir, config(id, host));
     NodeTls.create(nodeDir, authority.certificate(), identity);
+  }
+
+  /** A forgotten or misspelt zone would silently put two replicas where they fail together. */
+  private void requireFitting(Hosts.Host host) {
+    for (var founder : founders) {
+      var other = HostAndPort.fromString(founder.peer()).getHost();
+      if (NodeConfig.isLoopback(other) != NodeConfig.isLoopback(host.host())) {
+        throw new UserException(
+            "%s and %s cannot reach each other. Put all nodes on loopback, or none."
+                .formatted(other, host.host()));
+      }
+      var zone = founder.zone();
+      if ((zone == null) != (host.zone() == null)) {
+        throw new UserException(
+            "only one of %s and %s has a zone. Give one to all nodes, or to none."
+                .formatted(other, host.host()));
+      }
+      if (zone != null && zone.equalsIgnoreCase(host.zone()) && !zone.equals(host.zone())) {
+        throw new UserException(
+            "zones '%s' and '%s' differ only in case".formatted(zone, host.zone()));
+      }
+    }
   }
 
   /** Leaves the secrets out. */

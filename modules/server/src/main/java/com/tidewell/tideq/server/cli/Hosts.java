@@ -41,6 +41,9 @@ record Hosts(
       UserException.require(
           InetAddresses.isInetAddress(host) || host.matches("[A-Za-z0-9][A-Za-z0-9.-]*"),
           "host must be a name or an IP address, without a port, not '" + host + "'");
+      UserException.require(
+          zone == null || zone.matches("\\w([\\w. -]*\\w)?"),
+          "zone must be a plain name, such as eu-west-1a, not '" + zone + "'");
     }
 
     int clientPort() {

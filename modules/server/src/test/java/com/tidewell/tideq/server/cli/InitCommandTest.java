@@ -66,6 +66,9 @@ class InitCommandTest {
           port: 9400     | port: 9324           | a.example.com:9324 is used twice
           port: 9400     | port: 65000          | port 66000 is not from 1
           zone: west     | zones: west          | no setting 'zones'
+          zone: west     | machine: rack4       | has a zone
+          zone: west     | zone: East           | differ only in case
+          zone: west     | zone: east.          | zone must be a plain name
           {host: "2001   | {hots: "2001         | no setting 'hots'
           memoryMb: 256  | memoryMb: 64         | memoryMb must be 256
           "2001:db8::7"  | b.example.com:9324   | without a port

@@ -29,15 +29,16 @@ public record Identity(String certificate, String key) {
 
   /** Refuses another certificate's key, which is what one sees halfway through a renewal. */
   PrivateKey privateKey() throws IOException {
-    var privateKey = Pem.key(key);
+    var publicKey = chain().getFirst().getPublicKey();
     var algorithm =
-        switch (privateKey.getAlgorithm()) {
+        switch (publicKey.getAlgorithm()) {
           case "RSA" -> "SHA256withRSA";
-          case "EC", "ECDSA" -> "SHA256withECDSA";
+          case "EC" -> "SHA256withECDSA";
           default ->
-              throw new IOException("the key must be RSA or EC, not " + privateKey.getAlgorithm());
+              throw new IOException("the key must be RSA or EC, not " + publicKey.getAlgorithm());
         };
-    if (!arePair(algorithm, privateKey, chain().getFirst().getPublicKey())) {
+    var privateKey = Pem.key(key, publicKey.getAlgorithm());
+    if (!arePair(algorithm, privateKey, publicKey)) {
       throw new IOException("the key does not belong to the certificate");
     }
     return privateKey;
