@@ -22,6 +22,16 @@ public final class Gate {
   /** A tenant with less than this under way may pass the limit, up to twice it. */
   private static final int LIGHT_WEIGHT = 4;
 
+  /** One tenant is flooding if it is served this many times as much as all the others. */
+  private static final int FLOOD_RATIO = 3;
+
+  /**
+   * What a call costs a tenant whose calls are not coming back, so that they cannot fill the limit.
+   */
+  private static final int STUCK_TURNS = 4;
+
+  private static final double FADING = 0.95;
+
   private static final int OVERHEAD_BYTES = 1 << 10;
 
   private final SqsException overloaded =
@@ -43,6 +53,11 @@ public final class Gate {
 
   /** The longest line, as of the last time that it grew. It makes the room for the others. */
   private @Nullable Share longest;
+
+  /** Calls lately served from the longest line, and from all other tenants. Both fade. */
+  private double fromLongest;
+
+  private double fromOthers;
 
   private boolean serving;
   private boolean ticking;
@@ -78,6 +93,7 @@ public final class Gate {
     var share = pass.caller.share;
     share.meter.begin(pass.sinceMillis, pass.caller.tenant.quotas().requestsPerSecond());
     share.busy += pass.weight;
+
     limiter.began(pass);
   }
 
@@ -85,6 +101,13 @@ public final class Gate {
     pass.caller.share.busy -= pass.weight;
     limiter.released(pass);
     if (sample) limiter.sample(pass, loop.nowMillis());
+    if (sample && ticking) {
+      if (pass.caller.share.equals(longest)) {
+        fromLongest++;
+      } else {
+        fromOthers++;
+      }
+    }
     if (!serving && !turns.isEmpty()) {
       serving = true;
       loop.atEndOfTurn(this::serveLines);
@@ -143,7 +166,7 @@ public final class Gate {
         admit(pass, now);
       }
       if (pass.charged) {
-        share.debt = pass.weight - 1;
+        share.debt = pass.weight * (limiter.isBeyond(share.busy) ? STUCK_TURNS : 1) - 1;
       } else if (share.equals(turns.peekLast())) {
         turns.addFirst(turns.removeLast());
       }
@@ -162,6 +185,9 @@ public final class Gate {
     ticking = false;
     if (turns.isEmpty()) return;
     limiter.someoneWaits(now);
+    limiter.shieldBystanders(fromOthers >= 1 && fromOthers * FLOOD_RATIO < fromLongest);
+    fromLongest *= FADING;
+    fromOthers *= FADING;
     limiter.advance(now);
     var expired = new ArrayList<Pass>();
     turns.forEach(share -> share.expire(now - MAX_WAIT_MILLIS, expired));

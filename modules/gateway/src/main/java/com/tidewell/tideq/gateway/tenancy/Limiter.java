@@ -6,36 +6,45 @@ import java.util.Arrays;
  * Decides how many calls one loop may have under way, from how long they take.
  *
  * <p>There is no limit until the median call has queued for half a second on end. From then on the
- * limit follows the delay, so that queues form at the {@link Gate}, where tenants take turns, and
- * not in the loops, links and logs that all of them share. A delay that even the least limit does
- * not shorten is no queue, but a slow disk or a long link, and becomes the new floor.
+ * limit is what the cluster serves within its usual delay, plus a few calls, so that queues form at
+ * the {@link Gate}, where tenants take turns, and not in the loops, links and logs that all share.
+ * This is FAST TCP's rule. Every loop keeps the same few calls queued, so loops that feed the same
+ * shards settle on equal shares without a word between them.
  */
 final class Limiter {
   static final long ROUND_MILLIS = 100;
 
   private static final int UNLIMITED = Integer.MAX_VALUE / 4;
-  private static final int LEAST = 8;
 
-  /** Delays beyond twice the floor: the one that shows saturation, and the one then aimed for. */
+  /**
+   * The calls to keep queued: enough for good batches, or few enough that bystanders hardly notice.
+   */
+  private static final int QUEUED_FOR_GOODPUT = 96;
+
+  private static final int QUEUED_FOR_BYSTANDERS = 8;
+
+  /** A delay this far beyond twice the floor shows saturation. */
   private static final int SATURATED_MILLIS = 25;
 
-  private static final int TARGET_MILLIS = Integer.getInteger("tideq.target", 4);
-
-  /** Longer than a pause for garbage collection, or the burst after a failover. */
+  /** Longer than a pause for garbage collection. */
   private static final int SLOW_ROUNDS = 5;
 
   private static final long PROBE_MILLIS = 500;
   private static final long CALM_MILLIS = 2_000;
-  private static final double MOST_CUT = 0.7;
-  private static final double MOST_GROWTH = 2;
-  private static final double FLOOR_FALL = 0.25;
 
-  /** So that a floor which noise has raised is tried again. It halves in 14 seconds. */
-  private static final double FLOOR_DECAY = 0.995;
+  /** So that the limit opens quickly while the delay is at the floor. */
+  private static final double HEADROOM = 1.25;
+
+  /** How much of the way to a lower delay, and to a higher one, the floor goes in a round. */
+  private static final double FAST = 0.25;
+
+  private static final double SLOWLY = 0.01;
+
+  /** A guess, for a node that starts under a flood. */
+  private static final double FIRST_FLOOR_MILLIS = 2;
 
   private final int[] samplesByMillis = new int[1024];
   private int samples;
-
   private long roundEndMillis = Long.MIN_VALUE;
 
   /**
@@ -49,19 +58,32 @@ final class Limiter {
   private int busyBefore;
 
   private int limit = UNLIMITED;
-  private double floorMillis;
+  private int queued = QUEUED_FOR_GOODPUT;
   private int slowRounds;
   private long limitedGeneration;
   private long waitedMillis;
 
-  /** Since when the limit has been at its least, with no older backlog to explain a delay. */
+  /** The delay that is not due to queueing. */
+  private double floorMillis = FIRST_FLOOR_MILLIS;
+
+  private long calmRounds;
+
+  /** The floor when the limit was last set. */
+  private double usualMillis;
+
+  /** Since when calls have been slow under a small limit, and the least delay in that time. */
   private long probingMillis;
 
-  private double probedFloorMillis;
+  private double probedMillis;
 
   /** Whether the calls under way weigh less than that many times the limit. */
   boolean hasRoom(int times) {
     return busyNow + busyBefore < times * limit;
+  }
+
+  /** Whether so much can be under way only if some of it is stuck. */
+  boolean isBeyond(int weight) {
+    return weight > 2 * limit;
   }
 
   void began(Pass pass) {
@@ -76,6 +98,7 @@ final class Limiter {
     if (pass.generation == generation - 1) busyBefore -= pass.weight;
   }
 
+  /** The backlog from before the limit says nothing about the limit. */
   void sample(Pass pass, long nowMillis) {
     if (limit != UNLIMITED && pass.generation < limitedGeneration) {
       restartProbe(nowMillis);
@@ -89,6 +112,11 @@ final class Limiter {
     waitedMillis = nowMillis;
   }
 
+  /** Whether to give up some of a flooder's goodput for the latency of the tenants beside it. */
+  void shieldBystanders(boolean shield) {
+    queued = shield ? QUEUED_FOR_BYSTANDERS : QUEUED_FOR_GOODPUT;
+  }
+
   /** Ends the round if its time is up. */
   void advance(long nowMillis) {
     if (nowMillis < roundEndMillis) return;
@@ -96,7 +124,7 @@ final class Limiter {
     if (nowMillis - waitedMillis > CALM_MILLIS) limit = UNLIMITED;
     if (samples > 0) {
       double delayMillis = medianMillis();
-      if (delayMillis < floorMillis) floorMillis -= FLOOR_FALL * (floorMillis - delayMillis);
+      if (delayMillis < floorMillis) floorMillis += FAST * (delayMillis - floorMillis);
       if (limit == UNLIMITED) {
         watch(delayMillis, nowMillis);
       } else {
@@ -116,37 +144,46 @@ final class Limiter {
   }
 
   private void watch(double delayMillis, long nowMillis) {
-    slowRounds = delayMillis > 2 * floorMillis + SATURATED_MILLIS ? slowRounds + 1 : 0;
-    if (slowRounds < SLOW_ROUNDS) return;
-    // Little's law: as many calls as today's rate needs at the delay that is aimed for.
-    limit = Math.max(LEAST, (int) (samples * targetMillis() / ROUND_MILLIS));
-    slowRounds = 0;
-    limitedGeneration = generation;
-    waitedMillis = nowMillis;
-    restartProbe(nowMillis);
-  }
-
-  private void steer(double delayMillis, long nowMillis) {
-    double factor = Math.clamp(targetMillis() / delayMillis, MOST_CUT, MOST_GROWTH);
-    boolean binds = waitedMillis >= roundEndMillis - ROUND_MILLIS;
-    if (factor < 1 || binds) limit = Math.clamp(Math.round(limit * factor), LEAST, UNLIMITED);
-    floorMillis *= FLOOR_DECAY;
-    probedFloorMillis = Math.min(probedFloorMillis, delayMillis);
-    if (limit > LEAST || factor >= 1) {
-      restartProbe(nowMillis);
-    } else if (nowMillis - probingMillis >= PROBE_MILLIS) {
-      floorMillis = probedFloorMillis;
+    if (!isSlow(delayMillis)) {
+      slowRounds = 0;
+      floorMillis += Math.max(SLOWLY, 1.0 / (++calmRounds + 10)) * (delayMillis - floorMillis);
+    } else if (++slowRounds == SLOW_ROUNDS) {
+      slowRounds = 0;
+      queued = QUEUED_FOR_GOODPUT;
+      limit = (int) (samples * floorMillis / ROUND_MILLIS) + queued;
+      limitedGeneration = generation;
+      usualMillis = floorMillis;
+      waitedMillis = nowMillis;
       restartProbe(nowMillis);
     }
   }
 
-  private void restartProbe(long nowMillis) {
-    probingMillis = nowMillis;
-    probedFloorMillis = Double.MAX_VALUE;
+  /**
+   * A delay that even a small limit does not shorten is no queue, but a slow disk or a long link,
+   * and becomes the floor. In case it was a hiccup, the floor then sinks back.
+   */
+  private void steer(double delayMillis, long nowMillis) {
+    double wanted = limit * Math.min(HEADROOM * floorMillis / delayMillis, HEADROOM) + queued;
+    boolean binds = waitedMillis >= roundEndMillis - ROUND_MILLIS;
+    if (wanted < limit || binds) limit = (int) Math.min(wanted, UNLIMITED);
+    if (floorMillis > usualMillis) floorMillis += SLOWLY * (usualMillis - floorMillis);
+    probedMillis = Math.min(probedMillis, delayMillis);
+    if (limit > 4 * queued || !isSlow(delayMillis)) {
+      restartProbe(nowMillis);
+    } else if (nowMillis - probingMillis >= PROBE_MILLIS) {
+      floorMillis = probedMillis;
+
+      restartProbe(nowMillis);
+    }
   }
 
-  private double targetMillis() {
-    return 2 * floorMillis + TARGET_MILLIS;
+  private boolean isSlow(double delayMillis) {
+    return delayMillis > 2 * floorMillis + SATURATED_MILLIS;
+  }
+
+  private void restartProbe(long nowMillis) {
+    probingMillis = nowMillis;
+    probedMillis = Double.MAX_VALUE;
   }
 
   private double medianMillis() {
