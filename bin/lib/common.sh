@@ -46,7 +46,7 @@ build_module() {
   local target=$root/modules/$1/target output
   if ! is_built "$target/built"; then
     echo "tideq: building $1 (the first build also fetches libraries)" >&2
-    rm -rf "$target/lib"
+    rm -rf "${target:?}/lib"
     output=$(maven -q -T1C -Dquick -DskipTests -pl "modules/$1" -am package 2>&1) || die "the build failed:"$'\n'"$output"
     touch "$target/built"
   fi
