@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. */
@@ -35,6 +36,19 @@ class FairSharingTest {
 
     model.measure(5);
     assertThat(busy.longestWaitMillis).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 33", "300, 50", "600, 55", "600, 67", "600, 100", "1200, 100", "1800, 80"})
+  void linksThatTurnSlowUnderHeavyLoadGetNothingRefused(int lateMillis, int latePercent) {
+    var busy = model.flow(1, Kind.SEND, CAPACITY / 2);
+    model.runFor(2_000);
+    model.lateMillis = lateMillis;
+    model.latePercent = latePercent;
+    model.measure(30);
+
+    assertThat(busy.refused).isZero();
+    assertThat(busy.done()).isGreaterThan(27 * CAPACITY / 2);
   }
 
   @Test

@@ -25,6 +25,10 @@ final class LoadModel {
   /** The delay that no load changes, such as a disk's. */
   long floorMillis = 3;
 
+  /** A further delay for some of the calls, as when one node's links are slow. */
+  long lateMillis;
+
+  int latePercent;
   boolean stalled;
 
   private final FakeTenants tenants = new FakeTenants();
@@ -102,8 +106,10 @@ final class LoadModel {
           gate.arrive(flow.caller, new Arrival(flow, loop.nowMillis()));
         }
       }
-      for (int i = 0; i < CAPACITY / 1000 && !stalled && !queued.isEmpty(); i++)
-        loop.schedule(floorMillis, queued.remove());
+      for (int i = 0; i < CAPACITY / 1000 && !stalled && !queued.isEmpty(); i++) {
+        boolean late = loop.random().nextInt(100) < latePercent;
+        loop.schedule(floorMillis + (late ? lateMillis : 0), queued.remove());
+      }
       loop.runFor(1);
     }
   }

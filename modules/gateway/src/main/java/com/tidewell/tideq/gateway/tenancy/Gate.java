@@ -17,6 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gate {
   private static final long MAX_WAIT_MILLIS = 2_000;
+
+  /**
+   * While saturation is only a guess. With the router's 10 s, it must stay within the 15 s that the
+   * dedup window allows a call.
+   */
+  private static final long MAX_PROBING_WAIT_MILLIS = 4_000;
+
   private static final long QUOTA_HOLD_MILLIS = 200;
 
   /** A tenant with less than this under way may pass the limit, up to twice it. */
@@ -140,7 +147,7 @@ public final class Gate {
     usage.addWaiting(bytesOf(pass));
     setTimer();
     if (longest == null || share.waiting() > longest.waiting()) longest = share;
-    while (!usage.hasRoomToWait()) {
+    while (!usage.hasRoomToWait() && !limiter.isProbing()) {
       var evicted = longest.evict();
       if (evicted == null) return;
       refuseLater(leaving(evicted), overloaded, MAX_WAIT_MILLIS);
@@ -160,7 +167,7 @@ public final class Gate {
       var pass = leaving(share.next());
       // An answer can bring a pipelined call in, so the turns must be in order before one is given.
       if (share.waiting() > 0) turns.add(share);
-      if (pass.applicant.isAbandoned() || now - pass.sinceMillis >= MAX_WAIT_MILLIS) {
+      if (pass.applicant.isAbandoned() || now - pass.sinceMillis >= MAX_PROBING_WAIT_MILLIS) {
         pass.applicant.refuse(overloaded);
       } else {
         admit(pass, now);
@@ -190,7 +197,8 @@ public final class Gate {
     fromOthers *= FADING;
     limiter.advance(now);
     var expired = new ArrayList<Pass>();
-    turns.forEach(share -> share.expire(now - MAX_WAIT_MILLIS, expired));
+    long waitMillis = limiter.isProbing() ? MAX_PROBING_WAIT_MILLIS : MAX_WAIT_MILLIS;
+    turns.forEach(share -> share.expire(now - waitMillis, expired));
     turns.removeIf(share -> share.waiting() == 0);
     expired.forEach(pass -> leaving(pass).applicant.refuse(overloaded));
     serving = true;

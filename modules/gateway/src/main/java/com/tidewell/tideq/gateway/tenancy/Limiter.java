@@ -29,7 +29,8 @@ final class Limiter {
   /** Longer than a pause for garbage collection. */
   private static final int SLOW_ROUNDS = 5;
 
-  private static final long PROBE_MILLIS = 500;
+  private static final long PROBE_MILLIS = 600;
+  private static final long TIGHTEN_MILLIS = 200;
   private static final long CALM_MILLIS = 2_000;
 
   /** So that the limit opens quickly while the delay is at the floor. */
@@ -68,13 +69,15 @@ final class Limiter {
 
   private long calmRounds;
 
-  /** The floor when the limit was last set. */
-  private double usualMillis;
+  /** The same, but moving slowly: a probe does not raise it. */
+  private double usualMillis = FIRST_FLOOR_MILLIS;
 
-  /** Since when calls have been slow under a small limit, and the least delay in that time. */
+  /** Since when calls have been slow under the limit, and the least delay in that time. */
   private long probingMillis;
 
   private double probedMillis;
+
+  private boolean probing;
 
   /** Whether the calls under way weigh less than that many times the limit. */
   boolean hasRoom(int times) {
@@ -101,7 +104,7 @@ final class Limiter {
   /** The backlog from before the limit says nothing about the limit. */
   void sample(Pass pass, long nowMillis) {
     if (limit != UNLIMITED && pass.generation < limitedGeneration) {
-      restartProbe(nowMillis);
+      restartProbe(nowMillis, true);
     } else {
       samplesByMillis[Math.clamp(nowMillis - pass.sinceMillis, 0, samplesByMillis.length - 1)]++;
       samples++;
@@ -117,18 +120,26 @@ final class Limiter {
     queued = shield ? QUEUED_FOR_BYSTANDERS : QUEUED_FOR_GOODPUT;
   }
 
+  /** Whether the limit has yet to shorten the delay. Until it has, saturation is only a guess. */
+  boolean isProbing() {
+    return limit == UNLIMITED || probing;
+  }
+
   /** Ends the round if its time is up. */
   void advance(long nowMillis) {
     if (nowMillis < roundEndMillis) return;
     nextGeneration();
     if (nowMillis - waitedMillis > CALM_MILLIS) limit = UNLIMITED;
     if (samples > 0) {
-      double delayMillis = medianMillis();
-      if (delayMillis < floorMillis) floorMillis += FAST * (delayMillis - floorMillis);
+      double delayMillis = quantileMillis(0.5);
+      double upperMillis = quantileMillis(0.75);
+      if (delayMillis < usualMillis) usualMillis += FAST * (delayMillis - usualMillis);
+      if (upperMillis < floorMillis) floorMillis += FAST * (upperMillis - floorMillis);
       if (limit == UNLIMITED) {
         watch(delayMillis, nowMillis);
       } else {
         steer(delayMillis, nowMillis);
+        probe(upperMillis, nowMillis);
       }
       Arrays.fill(samplesByMillis, 0);
       samples = 0;
@@ -146,34 +157,42 @@ final class Limiter {
   private void watch(double delayMillis, long nowMillis) {
     if (!isSlow(delayMillis)) {
       slowRounds = 0;
-      floorMillis += Math.max(SLOWLY, 1.0 / (++calmRounds + 10)) * (delayMillis - floorMillis);
+      usualMillis += Math.max(SLOWLY, 1.0 / (++calmRounds + 10)) * (delayMillis - usualMillis);
+      floorMillis = Math.max(floorMillis, usualMillis);
     } else if (++slowRounds == SLOW_ROUNDS) {
       slowRounds = 0;
       queued = QUEUED_FOR_GOODPUT;
       limit = (int) (samples * floorMillis / ROUND_MILLIS) + queued;
       limitedGeneration = generation;
-      usualMillis = floorMillis;
       waitedMillis = nowMillis;
-      restartProbe(nowMillis);
+      restartProbe(nowMillis, true);
     }
   }
 
-  /**
-   * A delay that even a small limit does not shorten is no queue, but a slow disk or a long link,
-   * and becomes the floor. In case it was a hiccup, the floor then sinks back.
-   */
   private void steer(double delayMillis, long nowMillis) {
-    double wanted = limit * Math.min(HEADROOM * floorMillis / delayMillis, HEADROOM) + queued;
+    int extra =
+        probing && nowMillis - probingMillis >= TIGHTEN_MILLIS ? QUEUED_FOR_BYSTANDERS : queued;
+    double wanted = limit * Math.min(HEADROOM * floorMillis / delayMillis, HEADROOM) + extra;
     boolean binds = waitedMillis >= roundEndMillis - ROUND_MILLIS;
     if (wanted < limit || binds) limit = (int) Math.min(wanted, UNLIMITED);
-    if (floorMillis > usualMillis) floorMillis += SLOWLY * (usualMillis - floorMillis);
-    probedMillis = Math.min(probedMillis, delayMillis);
-    if (limit > 4 * queued || !isSlow(delayMillis)) {
-      restartProbe(nowMillis);
-    } else if (nowMillis - probingMillis >= PROBE_MILLIS) {
-      floorMillis = probedMillis;
+    floorMillis += SLOWLY * (usualMillis - floorMillis);
+  }
 
-      restartProbe(nowMillis);
+  /**
+   * A delay that even a small limit does not shorten is no queue, but a slow disk or a long link.
+   * It becomes the floor, and the limit goes. The upper quartile decides, because the median
+   * flickers when about half the shards are slow.
+   */
+  private void probe(double upperMillis, long nowMillis) {
+    if (!isSlow(upperMillis)) {
+      restartProbe(nowMillis, false);
+      return;
+    }
+    probing = true;
+    probedMillis = Math.min(probedMillis, upperMillis);
+    if (nowMillis - probingMillis >= PROBE_MILLIS) {
+      floorMillis = probedMillis;
+      limit = UNLIMITED;
     }
   }
 
@@ -181,13 +200,14 @@ final class Limiter {
     return delayMillis > 2 * floorMillis + SATURATED_MILLIS;
   }
 
-  private void restartProbe(long nowMillis) {
+  private void restartProbe(long nowMillis, boolean slow) {
+    probing = slow;
     probingMillis = nowMillis;
     probedMillis = Double.MAX_VALUE;
   }
 
-  private double medianMillis() {
-    double left = samples / 2.0;
+  private double quantileMillis(double fraction) {
+    double left = samples * fraction;
     int millis = 0;
     while (samplesByMillis[millis] < left) left -= samplesByMillis[millis++];
     return millis + left / samplesByMillis[millis];
