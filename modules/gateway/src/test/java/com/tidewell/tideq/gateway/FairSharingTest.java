@@ -80,6 +80,21 @@ class FairSharingTest {
   }
 
   @Test
+  void aFloodThatAHiccupLetsThroughIsCaughtAgain() {
+    var quiet = model.flow(1, Kind.SEND, 200);
+    model.runFor(2_000);
+    model.flow(2, Kind.SEND, 10 * CAPACITY).connections = 1_000;
+    model.runFor(3_000);
+    model.floorMillis = 60;
+    model.runFor(1_500);
+    model.floorMillis = 3;
+    model.runFor(10_000);
+    model.measure(5);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+  }
+
+  @Test
   void heavyTenantsShareWhatTheLightOnesLeave() {
     var light =
         IntStream.range(10, 110).mapToObj(account -> model.flow(account, Kind.SEND, 20)).toList();

@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * A real {@link Gate} before a model of the cluster: one queue that serves ten calls a millisecond,
- * then a fixed delay. Arrivals never wait for answers.
+ * then a fixed delay. Arrivals wait for answers only if a flow has few connections.
  */
 final class LoadModel {
   static final int CAPACITY = 10_000;
@@ -55,6 +55,7 @@ final class LoadModel {
     final List<Long> latencies = new ArrayList<>();
     int perSecond;
     int bodyBytes = 200;
+    int connections = Integer.MAX_VALUE;
     int refused;
     int admitted;
     long longestWaitMillis;
@@ -62,6 +63,7 @@ final class LoadModel {
     private final Caller caller;
     private final Kind kind;
     private int thousandths;
+    private int open;
 
     private Flow(Caller caller, Kind kind, int perSecond) {
       this.caller = caller;
@@ -103,6 +105,8 @@ final class LoadModel {
         for (flow.thousandths += flow.perSecond;
             flow.thousandths >= 1000;
             flow.thousandths -= 1000) {
+          if (flow.open == flow.connections) continue;
+          flow.open++;
           gate.arrive(flow.caller, new Arrival(flow, loop.nowMillis()));
         }
       }
@@ -141,6 +145,7 @@ final class LoadModel {
         case STUCK -> loop.schedule(10_000, () -> pass.end(false));
         default ->
             queued.add(() -> {
+              flow.open--;
               flow.latencies.add(loop.nowMillis() - atMillis);
               pass.end(true);
             });
@@ -167,6 +172,7 @@ final class LoadModel {
 
     @Override
     public void refuse(SqsException reason) {
+      flow.open--;
       flow.refused++;
     }
   }

@@ -31,6 +31,10 @@ final class Limiter {
 
   private static final long PROBE_MILLIS = 600;
   private static final long TIGHTEN_MILLIS = 200;
+
+  /** Fewer are kept for the next round: they could all be from the fast shards by chance. */
+  private static final int LEAST_PROBE_SAMPLES = 8;
+
   private static final long CALM_MILLIS = 2_000;
 
   /** So that the limit opens quickly while the delay is at the floor. */
@@ -40,6 +44,8 @@ final class Limiter {
   private static final double FAST = 0.25;
 
   private static final double SLOWLY = 0.01;
+  private static final int BACK_OFF = 6;
+  private static final double LEAST_SINKING = 0.0001;
 
   /** A guess, for a node that starts under a flood. */
   private static final double FIRST_FLOOR_MILLIS = 2;
@@ -50,10 +56,12 @@ final class Limiter {
 
   /**
    * Only calls of this generation and the last count, or those held for a dead shard would fill the
-   * limit. A generation ends with its round, or once a limit's worth of calls have begun in it.
+   * limit. A generation ends once a limit's worth of calls have begun in it, or after a whole
+   * round.
    */
   private long generation;
 
+  private long roundsGeneration;
   private int begunNow;
   private int busyNow;
   private int busyBefore;
@@ -66,6 +74,11 @@ final class Limiter {
 
   /** The delay that is not due to queueing. */
   private double floorMillis = FIRST_FLOOR_MILLIS;
+
+  /**
+   * How fast a raised floor sinks. Each probe that finds no queue puts the next one further off.
+   */
+  private double sinking = FAST;
 
   private long calmRounds;
 
@@ -128,13 +141,13 @@ final class Limiter {
   /** Ends the round if its time is up. */
   void advance(long nowMillis) {
     if (nowMillis < roundEndMillis) return;
-    nextGeneration();
-    if (nowMillis - waitedMillis > CALM_MILLIS) limit = UNLIMITED;
-    if (samples > 0) {
+    if (generation == roundsGeneration) nextGeneration();
+    roundsGeneration = generation;
+    if (nowMillis - waitedMillis > CALM_MILLIS) lift();
+    if (samples >= (probing ? LEAST_PROBE_SAMPLES : 1)) {
       double delayMillis = quantileMillis(0.5);
       double upperMillis = quantileMillis(0.75);
-      if (delayMillis < usualMillis) usualMillis += FAST * (delayMillis - usualMillis);
-      if (upperMillis < floorMillis) floorMillis += FAST * (upperMillis - floorMillis);
+      moveFloor(delayMillis, upperMillis);
       if (limit == UNLIMITED) {
         watch(delayMillis, nowMillis);
       } else {
@@ -154,11 +167,24 @@ final class Limiter {
     begunNow = 0;
   }
 
+  /** Learns the usual delay, and lets a raised floor sink, which leads to another probe. */
+  private void moveFloor(double delayMillis, double upperMillis) {
+    if (upperMillis < floorMillis) floorMillis += FAST * (upperMillis - floorMillis);
+    if (delayMillis < usualMillis) {
+      usualMillis += FAST * (delayMillis - usualMillis);
+    } else if (limit == UNLIMITED && !isSlow(delayMillis, usualMillis)) {
+      // At most a doubling is believed, or the first moments of a flood would pass for usual.
+      usualMillis +=
+          Math.max(SLOWLY, 1.0 / (++calmRounds + 10))
+              * Math.min(delayMillis - usualMillis, usualMillis);
+    }
+    if (!isSlow(upperMillis, usualMillis)) sinking = FAST;
+    floorMillis = Math.max(usualMillis, floorMillis + sinking * (usualMillis - floorMillis));
+  }
+
   private void watch(double delayMillis, long nowMillis) {
-    if (!isSlow(delayMillis)) {
+    if (!isSlow(delayMillis, floorMillis)) {
       slowRounds = 0;
-      usualMillis += Math.max(SLOWLY, 1.0 / (++calmRounds + 10)) * (delayMillis - usualMillis);
-      floorMillis = Math.max(floorMillis, usualMillis);
     } else if (++slowRounds == SLOW_ROUNDS) {
       slowRounds = 0;
       queued = QUEUED_FOR_GOODPUT;
@@ -175,7 +201,6 @@ final class Limiter {
     double wanted = limit * Math.min(HEADROOM * floorMillis / delayMillis, HEADROOM) + extra;
     boolean binds = waitedMillis >= roundEndMillis - ROUND_MILLIS;
     if (wanted < limit || binds) limit = (int) Math.min(wanted, UNLIMITED);
-    floorMillis += SLOWLY * (usualMillis - floorMillis);
   }
 
   /**
@@ -184,7 +209,7 @@ final class Limiter {
    * flickers when about half the shards are slow.
    */
   private void probe(double upperMillis, long nowMillis) {
-    if (!isSlow(upperMillis)) {
+    if (!isSlow(upperMillis, floorMillis)) {
       restartProbe(nowMillis, false);
       return;
     }
@@ -192,12 +217,18 @@ final class Limiter {
     probedMillis = Math.min(probedMillis, upperMillis);
     if (nowMillis - probingMillis >= PROBE_MILLIS) {
       floorMillis = probedMillis;
-      limit = UNLIMITED;
+      sinking = Math.max(LEAST_SINKING, sinking / BACK_OFF);
+      lift();
     }
   }
 
-  private boolean isSlow(double delayMillis) {
-    return delayMillis > 2 * floorMillis + SATURATED_MILLIS;
+  private void lift() {
+    limit = UNLIMITED;
+    probing = false;
+  }
+
+  private static boolean isSlow(double delayMillis, double baseMillis) {
+    return delayMillis > 2 * baseMillis + SATURATED_MILLIS;
   }
 
   private void restartProbe(long nowMillis, boolean slow) {
