@@ -37,6 +37,7 @@ public final class SimDisk {
   private long lastInode;
   private long steps;
   private long crashAtStep = -1;
+  private long stepsIntoCheckpoint = -1;
   private boolean crashCutsPower;
   private boolean failNextSync;
   private boolean stopsOnFailure;
@@ -92,9 +93,16 @@ public final class SimDisk {
     crashCutsPower = cutPower;
   }
 
+  /** Like {@link #crashAfter}, counting from the next change of the page database. */
+  public void crashInCheckpoint(long moreSteps, boolean cutPower) {
+    stepsIntoCheckpoint = moreSteps;
+    crashCutsPower = cutPower;
+  }
+
   /** Also of a failure of the next sync. */
   public void cancelCrash() {
     crashAtStep = -1;
+    stepsIntoCheckpoint = -1;
     failNextSync = false;
   }
 
@@ -218,6 +226,11 @@ public final class SimDisk {
     if (crashCutsPower) cutPower();
     else if (user != null) user.kill();
     throw new Crashed();
+  }
+
+  void beforePagesChange() {
+    if (stepsIntoCheckpoint >= 0) crashAtStep = steps + stepsIntoCheckpoint;
+    stepsIntoCheckpoint = -1;
   }
 
   void checkSync() {

@@ -89,7 +89,11 @@ final class SimMount implements Disk {
 
   @Override
   public PageDatabase openPages() {
-    return disk.pages().open(this::step);
+    return disk.pages()
+        .open(() -> {
+          disk.beforePagesChange();
+          step();
+        });
   }
 
   @Override

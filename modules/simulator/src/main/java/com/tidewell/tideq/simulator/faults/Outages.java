@@ -36,10 +36,14 @@ final class Outages {
     world.machines().forEach(this::cutPower);
   }
 
-  /** The step may fall in the recovery from an earlier crash. */
+  /**
+   * The step may fall in the recovery from an earlier crash. Checkpoints have few of all steps, and
+   * the most delicate, so they get crashes of their own.
+   */
   void crashAtDiskStep(Machine victim) {
     if (dice.oneIn(3)) victim.kill();
     if (dice.oneIn(5)) victim.disk().failNextSync();
+    else if (dice.oneIn(2)) victim.disk().crashInCheckpoint(dice.between(0, 5), dice.oneIn(2));
     else victim.disk().crashAfter(dice.anyScale(200) - 1, dice.oneIn(2));
     victim.start();
     world.simulation.afterMillis(
