@@ -204,7 +204,11 @@ final class QueueView {
       case Finished finished -> {
         inFlight.remove(sequence);
         chores.finished(sequence, finished.finishedMillis());
-        if (left != null) order.finished(sequence, left.tag());
+        if (left != null) {
+          // A stream that is behind reports a delay after the lease that followed it has lapsed.
+          if (delayed != null) delayed.remove(sequence, left.tag());
+          order.finished(sequence, left.tag());
+        }
       }
     }
   }

@@ -79,6 +79,26 @@ class ViewTest {
   }
 
   @Test
+  void deletedMessageIsNotLeftAmongTheDelayedByAStreamThatWasBehind() {
+    shards = new SimulatedShards(1);
+    var queue = shards.queue(SimulatedShards.STANDARD);
+    shards.steer(STATE, 1);
+    shards.steer(STREAM, 2);
+    shards.nodes.network().cut(2, 3);
+    queue.sendDelayed("late", 1);
+    shards.simulation.runFor(1_100);
+    var message = queue.receiveOne(0);
+    shards.simulation.runFor(1_500);
+    shards.nodes.heal();
+    shards.simulation.runFor(500);
+
+    queue.delete(message);
+    shards.steer(STATE, 3);
+
+    assertThat(queue.tally()).isEqualTo(TestQueue.Tally.EMPTY);
+  }
+
+  @Test
   void viewLoadedWhileItsStreamIsMinutesBehindLeavesRetiredMessagesOut() {
     shards = new SimulatedShards(1);
     var queue = shards.queue(STANDARD);
