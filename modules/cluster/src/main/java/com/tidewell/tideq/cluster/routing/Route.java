@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.catalog.Topology;
@@ -136,6 +137,8 @@ final class Route {
     var call = calls.get(answer.id());
     if (call == null) return;
     boolean latest = answer.attempt() == call.attempts;
+    // The latest attempt would land after the answer, and could undo the worker's next change.
+    if (!latest && call.call instanceof Call.ChangeVisibility) return;
     if (!(answer.reply() instanceof Reply.Retry)) {
       servedMillis = now;
       release(call);

@@ -17,7 +17,12 @@ public final class ShardHost {
 
   private record CallId(int node, long id) {}
 
-  /** A receive that the engine has not answered. */
+  /** How long an attempt can be on its way and still meet its deadline. */
+  private static final long STRAGGLE_MILLIS = 60_000;
+
+  private record Repeat(int attempt, long atMillis) {}
+
+  /** A receive or a visibility change that the engine has not answered. */
   private static final class Waiting {
     ToShard.Ask latest;
     Runnable cancel = () -> {};
@@ -32,10 +37,13 @@ public final class ShardHost {
   private final Engine engine;
   private final Replica<?> state;
   private final Topology topology;
-  private final Map<CallId, Waiting> receives = new LinkedHashMap<>();
+  private final Map<CallId, Waiting> underWay = new LinkedHashMap<>();
 
   /** When each router last probed, the oldest first. */
   private final LinkedHashMap<Caller, Long> watchers = new LinkedHashMap<>();
+
+  /** The latest attempt at each visibility change that has been repeated, the oldest first. */
+  private final LinkedHashMap<CallId, Repeat> repeats = new LinkedHashMap<>();
 
   private Runnable stopWatchingLinks = () -> {};
   private long term;
@@ -78,7 +86,9 @@ public final class ShardHost {
     } else if (isClosed(ask.request())) {
       answer(ask, new Reply.Refused(Refusal.STALE_ROUTE));
     } else if (ask.request().call() instanceof Call.Receive) {
-      receiveOnce(ask);
+      handleOnce(ask);
+    } else if (ask.request().call() instanceof Call.ChangeVisibility) {
+      if (!isOvertaken(ask)) handleOnce(ask);
     } else {
       engine.handle(ask.request(), reply -> answer(ask, reply));
     }
@@ -88,11 +98,23 @@ public final class ShardHost {
     return topology.isClosed(shard, request.subject()) && !(request.call() instanceof Call.Drop);
   }
 
-  /** A second attempt joins one that is still under way, or both could claim messages. */
-  private void receiveOnce(ToShard.Ask ask) {
+  /** Such an attempt could undo a change that the worker has made since this one was answered. */
+  private boolean isOvertaken(ToShard.Ask ask) {
+    long now = post.loop().nowMillis();
+    while (!repeats.isEmpty() && repeats.firstEntry().getValue().atMillis < now - STRAGGLE_MILLIS)
+      repeats.pollFirstEntry();
+    var id = new CallId(ask.caller().node(), ask.id());
+    var latest = repeats.get(id);
+    if (latest != null && latest.attempt >= ask.attempt()) return true;
+    if (ask.attempt() > 1) repeats.putLast(id, new Repeat(ask.attempt(), now));
+    return false;
+  }
+
+  /** A second attempt joins one that is still under way, or both could take effect. */
+  private void handleOnce(ToShard.Ask ask) {
     var id = new CallId(ask.caller().node(), ask.id());
     var waiting = new Waiting(ask);
-    var earlier = receives.putIfAbsent(id, waiting);
+    var earlier = underWay.putIfAbsent(id, waiting);
     if (earlier != null) {
       if (ask.attempt() > earlier.latest.attempt()) earlier.latest = ask;
       return;
@@ -101,20 +123,20 @@ public final class ShardHost {
         engine.handle(
             ask.request(),
             reply -> {
-              receives.remove(id, waiting);
+              underWay.remove(id, waiting);
               answer(waiting.latest, reply);
             });
   }
 
   private void cancel(CallId id) {
-    var waiting = receives.remove(id);
+    var waiting = underWay.remove(id);
     if (waiting != null) waiting.cancel.run();
   }
 
   /** The polls of a dead gateway would claim messages that nobody gets. A live one asks again. */
   private void linkLost(int node) {
     var orphans =
-        receives.values().stream()
+        underWay.values().stream()
             .map(waiting -> waiting.latest)
             .filter(ask -> ask.caller().node() == node && ask.caller().via() == 0)
             .toList();
