@@ -44,11 +44,11 @@ final class Aligner {
   }
 
   /**
-   * A working voter leaves after its successor has got a vote. A dead one leaves before: four
-   * voters with one dead would need all the other three.
+   * A voter leaves only after its successor has got a vote, even if it seems dead. It may be back
+   * in a moment, and a group of two voters would be closed for good by the loss of one disk.
    */
   private boolean mayLeave(int node) {
-    return !is(node, member -> member.voter() && member.active())
+    return !is(node, member -> member.voter())
         || placement.replicas().stream().allMatch(each -> is(each, member -> member.voter()));
   }
 
