@@ -44,8 +44,8 @@ arrays on the heap, not off it. Two million in flight take 150 MB, so a small no
 One profile of a node (Flight Recorder, 1,928 samples, 20,000 messages a second offered over 6,000
 queues, on an overloaded machine) put 13% of Java samples in the engine's own code, and another 6% in
 the stores' reads and writes made for it. Making and dropping a bitmap for a queue's only message
-stood out, so a set that is one unbroken run now has no bitmap. We did not time that change. The table
-of attempt IDs was the largest single entry and is the next thing to try.
+stood out, so a set that is one unbroken run now has no bitmap. We did not time that change. Later
+work is in [cold objects on the message path](cold-objects-on-the-message-path.md).
 
 ## Checks
 

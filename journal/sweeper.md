@@ -37,8 +37,8 @@ for the same floor and do not keep beating each other's swaps.
   order. Slow workers on old messages keep an unreleased one at the bottom, and then each round spent
   its budget on releasing the same messages again. The first test for this passed with the bug put
   back, because a gap of 10 ms between slow deletes heals it. It now deletes every 2 ms.
-- The agenda is ordered by time and subject. A discarded view could sit there under the same key as
-  its replacement, which would then never be visited. Discarding now takes it off.
+- The first agenda was a tree ordered by time and subject. A discarded view could sit there under the same key as
+  its replacement, which would then never be visited. It now holds subjects, not views.
 - A failed retirement was noted for later, but no visit was planned. Any visit that writes now plans
   another.
 

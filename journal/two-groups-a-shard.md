@@ -33,7 +33,10 @@ the rules below.
 4. **Bodies are read before the claim.** The other order would hide a message, and use up one of its
    receives, for a body that could not be had. An unreadable message is set aside for a second.
 5. **A write proves itself; a read needs a barrier.** A valid delete goes straight to its swap. A
-   refusal, a repeated delete and an empty receive each pass a barrier and are judged again.
+   refusal, a repeated delete and an empty receive each pass a barrier and are judged again. That was
+   not enough for a refusal that rests on the time. The fault harness saw a FIFO delete answered as
+   lapsed and then take effect, because a barrier does not wait for an earlier attempt that has yet to
+   commit. Such a refusal now swaps the record too.
 
 A claim cannot know the revision that it will get, yet its receipt is that revision. The record stores
 0 for "my own revision", and the next swap writes the number out.
