@@ -36,3 +36,10 @@ One gap remains: a change that only unreachable nodes had seen is lost, and a qu
 
 `LossTest` cuts the leader's power three times during a salvage, and finds each message once and in order; 400 seeds passed. On five real processes
 with two wiped, the catalog and five shards were reopened, and all 20,000 held messages came out once.
+
+## A write that slipped in before the restoration
+
+The catalog closed itself once it had *applied* an entry of the new era. The survivor leads one sync earlier, and took writes in between.
+That had only been reasoned about. The first test of it passed, because two replicas were dead and the writer spent the window waiting on them.
+With those two wiped and running, and 100 ms added to each of the survivor's disk operations, six seeds of six failed: held creates took lost revisions,
+and so lost subjects. A write lands in the term of the replica that took it or not at all, so that replica now looks at its term, not at what it has applied.

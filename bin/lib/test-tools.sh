@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs the stock clients that the acceptance tests drive into .tools/, unless they are there.
 #
-#   test-tools.sh [boto3] [debian] [js]    (all of them if none is named)
+#   test-tools.sh [boto3] [debian] [js] [tofu]    (all of them if none is named)
 set -euo pipefail
 
 tools=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)/.tools
@@ -51,7 +51,13 @@ install_js() {
   npm install --silent --no-audit --no-fund --prefix "$1" @aws-sdk/client-sqs@3
 }
 
-(($#)) || set -- boto3 debian js
+# OpenTofu and its provider for AWS: .tools/tofu/bin/tofu
+install_tofu() {
+  need micromamba "OpenTofu from conda-forge"
+  micromamba create -q -y -p "$1" --override-channels -c conda-forge opentofu=1.11 terraform-provider-aws=6.46
+}
+
+(($#)) || set -- boto3 debian js tofu
 mkdir -p "$tools"
 exec 9>"$tools/lock"
 flock 9

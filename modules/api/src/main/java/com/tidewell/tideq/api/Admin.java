@@ -9,6 +9,9 @@ public interface Admin {
   /** Stands for the catalog where a shard is asked for. */
   int CATALOG = -1;
 
+  /** How long the replicas have to hash their state in {@link #verify}. */
+  long VERIFY_MILLIS = 3_600_000;
+
   CompletableFuture<Queue> queue(String tenant, String name);
 
   /** Asks every node, and reports those that do not answer as down. */

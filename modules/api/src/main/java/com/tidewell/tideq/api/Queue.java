@@ -9,19 +9,45 @@ import java.util.List;
  * A queue's entry in the catalog, which is also the route to it.
  *
  * @param version rises with every change; a shard refuses calls made under an older one
+ * @param parts new ones are added at the end
+ * @param formerWidths those that the queue had within the last dedup window, the oldest first
  */
 public record Queue(
     long account,
     String name,
     long version,
     List<Part> parts,
+    List<Integer> formerWidths,
     QueueSettings settings,
     long createdSeconds,
     long modifiedSeconds)
     implements Encodable {
+  public Queue withVersion(long newVersion) {
+    return new Queue(
+        account, name, newVersion, parts, formerWidths, settings, createdSeconds, modifiedSeconds);
+  }
+
+  public Queue withParts(List<Part> newParts, List<Integer> newFormerWidths) {
+    return new Queue(
+        account,
+        name,
+        version,
+        newParts,
+        newFormerWidths,
+        settings,
+        createdSeconds,
+        modifiedSeconds);
+  }
+
+  public Queue withSettings(QueueSettings newSettings, long atSeconds) {
+    return new Queue(
+        account, name, version, parts, formerWidths, newSettings, createdSeconds, atSeconds);
+  }
+
   @Override
   public void encode(Encoder out) {
-    out.number(account).text(name).number(version).list(parts).value(settings);
+    out.number(account).text(name).number(version).list(parts);
+    out.list(formerWidths, (to, width) -> to.number(width)).value(settings);
     out.number(createdSeconds).number(modifiedSeconds);
   }
 
@@ -31,6 +57,7 @@ public record Queue(
         in.text(),
         in.number(),
         List.copyOf(in.list(Part::decode)),
+        List.copyOf(in.list(Decoder::smallNumber)),
         QueueSettings.decode(in),
         in.number(),
         in.number());

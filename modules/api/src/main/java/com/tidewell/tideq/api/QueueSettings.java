@@ -11,6 +11,8 @@ import java.util.SortedMap;
  * What a tenant has set on a queue.
  *
  * @param rules what the queue's shards enforce; the gateway enforces the rest
+ * @param width how many parts the queue has; it never falls
+ * @param deadLetterQueue empty, or the name of the queue that the rules' dead-letter target follows
  * @param documents further attributes by name, as the tenant wrote them, such as {@code Policy}
  */
 public record QueueSettings(
@@ -19,13 +21,61 @@ public record QueueSettings(
     int delaySeconds,
     int waitSeconds,
     int maxMessageBytes,
+    int width,
+    String deadLetterQueue,
     SortedMap<String, String> documents,
     SortedMap<String, String> tags)
     implements Encodable {
+  public static final int MAX_WIDTH = 64;
+
+  /** For a narrow queue with no named dead-letter queue, documents or tags. */
+  public static QueueSettings plain(Rules rules, int visibilitySeconds, int maxMessageBytes) {
+    return new QueueSettings(
+        rules,
+        visibilitySeconds,
+        0,
+        0,
+        maxMessageBytes,
+        1,
+        "",
+        ImmutableSortedMap.of(),
+        ImmutableSortedMap.of());
+  }
+
+  public QueueSettings withWidth(int parts) {
+    return with(rules, parts, deadLetterQueue, tags);
+  }
+
+  public QueueSettings withDeadLetter(String queue, Rules.DeadLetter rule) {
+    return with(
+        new Rules(rules.fifo(), rules.retentionSeconds(), rules.maxInFlight(), rule),
+        width,
+        queue,
+        tags);
+  }
+
+  public QueueSettings withTags(SortedMap<String, String> all) {
+    return with(rules, width, deadLetterQueue, all);
+  }
+
+  private QueueSettings with(
+      Rules rules, int width, String deadLetterQueue, SortedMap<String, String> tags) {
+    return new QueueSettings(
+        rules,
+        visibilitySeconds,
+        delaySeconds,
+        waitSeconds,
+        maxMessageBytes,
+        width,
+        deadLetterQueue,
+        documents,
+        tags);
+  }
+
   @Override
   public void encode(Encoder out) {
     out.value(rules).number(visibilitySeconds).number(delaySeconds).number(waitSeconds);
-    out.number(maxMessageBytes);
+    out.number(maxMessageBytes).number(width).text(deadLetterQueue);
     encode(out, documents);
     encode(out, tags);
   }
@@ -41,6 +91,8 @@ public record QueueSettings(
         in.smallNumber(),
         in.smallNumber(),
         in.smallNumber(),
+        in.smallNumber(),
+        in.text(),
         decodeMap(in),
         decodeMap(in));
   }

@@ -9,14 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -105,17 +105,12 @@ class LossTest {
   void deadLetterTargetFollowsItsQueueToTheFreshSubject() {
     var queues = cluster.queueOnEachShard(1);
     var dead = queues.get(SHARD);
-    var rules = new Rules(false, 600, 100, new Rules.DeadLetter(dead.parts().getFirst(), 1));
+    var rule = new Rules.DeadLetter(dead.parts().getFirst(), 1);
     var source = queues.getFirst().name();
     cluster.on(
         1,
         node ->
-            node.directory()
-                .update(
-                    ACCOUNT,
-                    source,
-                    _ ->
-                        new QueueSettings(rules, 1, 0, 0, 1024, new TreeMap<>(), new TreeMap<>())));
+            node.directory().update(ACCOUNT, source, old -> old.withDeadLetter(dead.name(), rule)));
     wipeAndStart(4, 5);
 
     acceptLoss(SHARD);
@@ -200,6 +195,33 @@ class LossTest {
     assertThat(next.parts().getFirst().subject())
         .isGreaterThan(Math.max(recent.version(), deleted.version()));
     assertThat(shardOf(next)).isEqualTo(SHARD);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void writeThatReachesTheSurvivorBeforeItsFirstSyncReusesNoRevision(long seed) {
+    cluster = new TestCluster(seed, 5, 2);
+    cluster.create(1, "old");
+    cluster.simulation.runFor(500);
+    cluster.network.isolate(3);
+    var recent = cluster.create(4, "recent");
+    wipeAndStart(1, 2);
+    cluster.network.heal();
+    cluster.simulation.runFor(3_000);
+    var creates = new ArrayList<CompletableFuture<Queue>>();
+    for (var name : jobs(0, 50)) {
+      creates.add(cluster.begin(3, node -> node.directory().create(ACCOUNT, name, SETTINGS)));
+      cluster.simulation.runFor(10);
+    }
+
+    cluster.disk(3).setLatency(100_000, 100_000);
+    acceptLoss(Admin.CATALOG);
+
+    var created = creates.stream().map(cluster::finish).toList();
+    assertThat(created).allMatch(queue -> queue.parts().getFirst().subject() > recent.version());
+    assertThat(cluster.<List<Queue>>on(5, node -> node.directory().list(ACCOUNT, "", "", 200)))
+        .containsAll(created)
+        .contains(recent);
   }
 
   @Test

@@ -79,14 +79,8 @@ final class TestCluster {
   }
 
   static QueueSettings settings(int visibilitySeconds) {
-    return new QueueSettings(
-        new Rules(false, 345_600, 120_000, null),
-        visibilitySeconds,
-        0,
-        0,
-        1 << 20,
-        new TreeMap<>(),
-        new TreeMap<>());
+    return QueueSettings.plain(
+        new Rules(false, 345_600, 120_000, null), visibilitySeconds, 1 << 20);
   }
 
   Node node(int id) {
@@ -115,6 +109,10 @@ final class TestCluster {
 
   void cutPower(int id) {
     machines.get(id).disk.cutPower();
+  }
+
+  SimDisk disk(int id) {
+    return machines.get(id).disk;
   }
 
   void wipe(int id) {

@@ -17,12 +17,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Gateway {
   private final GatewaySettings settings;
   private final MemoryBudget budget;
+  private final MemoryBudget footprints;
   private final Usage usage;
   private final Map<Loop, Connections> loops = new ConcurrentHashMap<>();
 
   public Gateway(GatewaySettings settings) {
     this.settings = settings;
     budget = new MemoryBudget(settings.maxHeldBytes());
+    footprints = new MemoryBudget(2 * settings.maxHeldBytes());
     // The budget counts a body twice, so calls that wait can take half of it.
     usage = new Usage(settings.maxHeldBytes() / 4);
   }
@@ -46,6 +48,7 @@ public final class Gateway {
   private Connections connectionsOf(Backend backend) {
     return loops.computeIfAbsent(
         backend.loop(),
-        loop -> new Connections(loop, budget, new Dispatcher(settings, backend, usage)));
+        loop ->
+            new Connections(loop, budget, footprints, new Dispatcher(settings, backend, usage)));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,5 +180,48 @@ class ConnectionTest {
         .noneMatch(socket -> socket.channel().isOpen());
     node.loop.runFor(1_000);
     assertThat(node.exchange(send).status()).isEqualTo(200);
+  }
+
+  @Test
+  void halfReadHeadsCountAgainstTheBudgetUntilTheirConnectionsClose() {
+    var sockets =
+        Stream.generate(() -> node.connect().write("GET /" + "x".repeat(30_000)))
+            .limit(40)
+            .toList();
+
+    assertThat(sockets.getFirst().read()).isNull();
+    assertThat(sockets.getLast().read().status()).isEqualTo(503);
+    sockets.forEach(TestNode.Socket::close);
+    assertThat(node.call("SendMessage", SEND.replace("hello", "x".repeat(400_000))).status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void idleConnectionsMakeRoomForNewOnesAndBusyOnesStay() {
+    node.shards.holding = true;
+    var busy = node.connect().write(node.request("SendMessage", SEND));
+
+    var idle = Stream.generate(node::connect).limit(2_000).toList();
+
+    assertThat(idle).filteredOn(socket -> socket.channel().isOpen()).hasSizeBetween(500, 1_000);
+    assertThat(busy.channel().isOpen()).isTrue();
+    assertThat(idle.getLast().write(HEALTH).read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void onlyAVerificationMayTakeOverAMinute() {
+    node.shards.holding = true;
+    var send = node.connect().write(node.request("SendMessage", SEND));
+    var verify =
+        node.connect()
+            .write(
+                node.request(
+                    Gateway.adminKey(TestNode.SECRET), "TideqAdmin.VerifyShard", "{'shard':'0'}"));
+
+    node.loop.runFor(600_000);
+    node.catalog.verification.complete(List.of());
+
+    assertThat(send.channel().isOpen()).isFalse();
+    assertThat(verify.read().status()).isEqualTo(200);
   }
 }

@@ -34,6 +34,7 @@ final class FakeCatalog implements Directory, Admin {
   private long lastSubject;
   int width = 1;
   boolean ready = true;
+  final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
 
   /** The node goes on giving today's routes until a shard has refused one. */
   void freezeCopy() {
@@ -67,7 +68,8 @@ final class FakeCatalog implements Directory, Admin {
         IntStream.range(0, width).mapToObj(shard -> new Part(shard, ++lastSubject)).toList();
     return completedFuture(
         current.computeIfAbsent(
-            new QueueName(account, name), _ -> new Queue(account, name, 1, parts, settings, 0, 0)));
+            new QueueName(account, name),
+            _ -> new Queue(account, name, 1, parts, List.of(), settings, 0, 0)));
   }
 
   @Override
@@ -77,14 +79,7 @@ final class FakeCatalog implements Directory, Admin {
         current.computeIfPresent(
             new QueueName(account, name),
             (_, old) ->
-                new Queue(
-                    account,
-                    name,
-                    old.version() + 1,
-                    old.parts(),
-                    change.apply(old.settings()),
-                    0,
-                    0));
+                old.withVersion(old.version() + 1).withSettings(change.apply(old.settings()), 0));
     return found(updated, Refusal.NO_SUCH_QUEUE);
   }
 
@@ -156,7 +151,7 @@ final class FakeCatalog implements Directory, Admin {
 
   @Override
   public CompletableFuture<List<Comparison>> verify(int shard) {
-    return found(null, Refusal.UNAVAILABLE);
+    return verification;
   }
 
   @Override

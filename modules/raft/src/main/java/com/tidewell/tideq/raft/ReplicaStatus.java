@@ -20,4 +20,11 @@ public record ReplicaStatus(
    * @param active whether it has answered the leader lately
    */
   public record Member(int node, boolean voter, long lagEntries, boolean active, boolean suspect) {}
+
+  /**
+   * The accepted losses up to this term, which the replica may not have applied anything of yet.
+   */
+  public long lossesAccepted() {
+    return Terms.lossesAccepted(term);
+  }
 }

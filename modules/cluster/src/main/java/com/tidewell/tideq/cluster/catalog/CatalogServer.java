@@ -52,7 +52,7 @@ final class CatalogServer {
   }
 
   void handle(int from, Question question, Consumer<Answer> answer) {
-    if (awaitsRestoration()) {
+    if (awaitsRestoration() || (question instanceof Question.Write && wouldFollowLoss())) {
       answer.accept(elsewhere.get());
       return;
     }
@@ -76,6 +76,14 @@ final class CatalogServer {
       case Question.Poll poll -> poll(from, new Parked(poll, answer));
       case Question.Dump _ -> throw Invariant.broken("a dump is the copy's to answer");
     }
+  }
+
+  /**
+   * A write lands in this replica's term or not at all. That term may have begun with a loss that
+   * has not been applied here yet, and the write would then take a revision that was lost.
+   */
+  private boolean wouldFollowLoss() {
+    return replica.status().lossesAccepted() > machine.losses();
   }
 
   private void poll(int from, Parked asked) {

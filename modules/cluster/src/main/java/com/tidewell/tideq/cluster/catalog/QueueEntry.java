@@ -28,12 +28,12 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
 
   /** The entry that begins a change. */
   public static QueueEntry begin(Phase phase, Queue queue) {
-    return new QueueEntry(phase, with(queue, THIS_REVISION, queue.parts()));
+    return new QueueEntry(phase, queue.withVersion(THIS_REVISION));
   }
 
   /** The entry that begins a change of a queue's parts. */
   public static QueueEntry begin(Queue queue, List<Part> parts) {
-    return new QueueEntry(Phase.CONFIGURING, with(queue, THIS_REVISION, parts));
+    return begin(Phase.CONFIGURING, queue.withParts(parts, queue.formerWidths()));
   }
 
   @Override
@@ -53,17 +53,6 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
         queue.parts().stream()
             .map(part -> part.subject() == THIS_REVISION ? new Part(part.shard(), revision) : part)
             .toList();
-    return with(queue, revision, parts);
-  }
-
-  private static Queue with(Queue queue, long version, List<Part> parts) {
-    return new Queue(
-        queue.account(),
-        queue.name(),
-        version,
-        parts,
-        queue.settings(),
-        queue.createdSeconds(),
-        queue.modifiedSeconds());
+    return queue.withVersion(revision).withParts(parts, queue.formerWidths());
   }
 }

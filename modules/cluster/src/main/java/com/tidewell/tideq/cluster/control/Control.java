@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives {@link Orders} to other nodes, from any loop, and carries out theirs on the home loop. */
 public final class Control {
-  static final long VERIFY_MILLIS = 3_600_000;
+
   private static final long REPORT_MILLIS = 1_500;
 
   private final int self;

@@ -117,7 +117,7 @@ public final class LaneAdmin implements Admin {
   public CompletableFuture<List<Comparison>> verify(int shard) {
     return Job.start(
         loop,
-        Control.VERIFY_MILLIS + Job.PATIENCE_MILLIS,
+        Admin.VERIFY_MILLIS + Job.PATIENCE_MILLIS,
         job -> surveyShard(job, shard, survey -> repairs.verify(job, shard, survey)));
   }
 

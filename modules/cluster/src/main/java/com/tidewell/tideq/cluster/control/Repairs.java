@@ -47,7 +47,7 @@ final class Repairs {
                 Invariant.present(survey.leader(group), "the leader").node(),
                 Orders.VERIFY,
                 new Orders.ForGroup(group),
-                Control.VERIFY_MILLIS,
+                Admin.VERIFY_MILLIS,
                 answer -> {
                   var verdict = (answer == null ? Orders.Compared.NOT_AT_ALL : answer).verdict();
                   done.accept(

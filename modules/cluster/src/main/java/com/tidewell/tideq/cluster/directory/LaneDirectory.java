@@ -45,6 +45,7 @@ public final class LaneDirectory implements Directory {
             loop,
             catalog,
             tenantIndex,
+            index.deadLetterLinks(),
             routes,
             new ShardPicker(loop, router, index, catalog.topology().shards()));
     queues = new RoutedQueues(loop, router, routes);

@@ -10,6 +10,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.rpc.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -34,9 +35,17 @@ final class QueueChanges {
   private final Table<QueueName, QueueEntry> queues;
   private final TenantIndex tenants;
   private final Routes routes;
+  private final DeadLetterLinks links;
   private final ShardPicker picker;
 
-  QueueChanges(Loop loop, Catalog catalog, TenantIndex tenants, Routes routes, ShardPicker picker) {
+  QueueChanges(
+      Loop loop,
+      Catalog catalog,
+      TenantIndex tenants,
+      DeadLetterLinks links,
+      Routes routes,
+      ShardPicker picker) {
+    this.links = links;
     this.tenants = tenants;
     this.loop = loop;
     this.catalog = catalog;
@@ -66,6 +75,7 @@ final class QueueChanges {
                     name.name(),
                     QueueEntry.THIS_REVISION,
                     parts,
+                    List.of(),
                     settings,
                     now,
                     now);
@@ -76,7 +86,10 @@ final class QueueChanges {
     } else if (entry == null) {
       job.refuse(Refusal.TOO_MANY_QUEUES);
     } else if (entry.phase() == QueueEntry.Phase.SETTLED) {
-      job.succeed(entry.queue());
+      Gather.<QueueName, Boolean>all(
+          links.sourcesOf(name),
+          (source, done) -> redirect(job, source, () -> done.accept(true)),
+          _ -> job.succeed(entry.queue()));
     } else {
       finish(job, entry, again);
     }
@@ -106,15 +119,7 @@ final class QueueChanges {
       job.fail(refused);
       return;
     }
-    var queue =
-        new Queue(
-            old.account(),
-            old.name(),
-            old.version(),
-            old.parts(),
-            settings,
-            old.createdSeconds(),
-            loop.wallMillis() / 1000);
+    var queue = old.withSettings(settings, loop.wallMillis() / 1000);
     begin(
         job,
         asOf,
@@ -135,6 +140,22 @@ final class QueueChanges {
             update(job, name, change);
           }
         });
+  }
+
+  /** Points the source at the queue that has its dead-letter queue's name now, if need be. */
+  void redirect(Job<?> job, QueueName source, Runnable next) {
+    long asOf = catalog.revision();
+    var queue = links.redirected(source);
+    if (queue == null) {
+      next.run();
+      return;
+    }
+    begin(
+        job,
+        asOf,
+        QueueEntry.Phase.CONFIGURING,
+        queue,
+        _ -> finish(job, queues.get(source), () -> redirect(job, source, next)));
   }
 
   void delete(Job<Queue> job, QueueName name) {

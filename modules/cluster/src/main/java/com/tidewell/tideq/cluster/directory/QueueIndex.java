@@ -17,13 +17,17 @@ public final class QueueIndex {
   private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
   private final AtomicIntegerArray partsByShard;
 
-  private QueueIndex(int shards) {
+  private final DeadLetterLinks deadLetterLinks;
+
+  private QueueIndex(int shards, DeadLetterLinks deadLetterLinks) {
+    this.deadLetterLinks = deadLetterLinks;
     partsByShard = new AtomicIntegerArray(shards);
   }
 
   /** Call it before the catalog starts. */
   public static QueueIndex of(Catalog catalog) {
-    var index = new QueueIndex(catalog.topology().shards());
+    var index =
+        new QueueIndex(catalog.topology().shards(), new DeadLetterLinks(catalog.tables().queues));
     catalog.tables().queues.listen(index::changed);
     return index;
   }
@@ -36,11 +40,16 @@ public final class QueueIndex {
     return partsByShard.get(shard);
   }
 
+  DeadLetterLinks deadLetterLinks() {
+    return deadLetterLinks;
+  }
+
   Collection<QueueEntry> pending() {
     return pending.values();
   }
 
   private void changed(QueueName name, @Nullable QueueEntry before, @Nullable QueueEntry after) {
+    deadLetterLinks.changed(name, before, after);
     if (after != null) {
       for (var part : after.queue().parts()) {
         bySubject.put(part.subject(), after.queue());

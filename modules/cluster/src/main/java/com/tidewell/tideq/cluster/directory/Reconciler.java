@@ -3,11 +3,15 @@ package com.tidewell.tideq.cluster.directory;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.HashMap;
 import java.util.Map;
 
-/** On the catalog's leader, finishes the changes whose callers have died or given up. */
+/**
+ * On the catalog's leader, finishes the changes whose callers have died or given up. It also
+ * redirects the sources of a dead-letter queue that has a new subject.
+ */
 final class Reconciler {
   private static final long ROUND_MILLIS = 2_000;
   private static final int MOST_PER_ROUND = 256;
@@ -32,6 +36,7 @@ final class Reconciler {
     var earlier = dueMillis;
     dueMillis = new HashMap<>();
     if (!catalog.isLeader()) return;
+    index.deadLetterLinks().misdirected().stream().limit(MOST_PER_ROUND).forEach(this::redirect);
     long now = home.nowMillis();
     int started = 0;
     for (var entry : index.pending()) {
@@ -43,5 +48,10 @@ final class Reconciler {
       }
       dueMillis.put(entry.queue().version(), due);
     }
+  }
+
+  private void redirect(QueueName source) {
+    Job<QueueName> job = Job.detached(home);
+    changes.redirect(job, source, () -> job.succeed(source));
   }
 }

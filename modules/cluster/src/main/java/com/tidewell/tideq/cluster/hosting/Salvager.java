@@ -3,8 +3,6 @@ package com.tidewell.tideq.cluster.hosting;
 import com.google.common.collect.Streams;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.QueueSettings;
-import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
@@ -14,7 +12,6 @@ import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.rpc.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Note a fresh subject for it.
  *   <li>Copy its live messages there, and switch the queue over.
- *   <li>Point the queues that dead-letter to it at the fresh one, drop it, and remove the note.
+ *   <li>Drop the old subject, and remove the note.
  * </ol>
  */
 final class Salvager {
@@ -116,7 +113,9 @@ final class Salvager {
     var fresh = salvage.fresh();
     if (queue == null) {
       Runnable finish =
-          () -> survivors.drop(job, subject, () -> write.accept(lastEdits(old, fresh)));
+          () ->
+              survivors.drop(
+                  job, subject, () -> write.accept(List.of(tables.salvages.remove(subject))));
       // The index gains the fresh subject before it loses the old, so this means a deleted queue.
       if (index.withSubject(fresh.subject()) == null) {
         survivors.drop(job, fresh.subject(), finish);
@@ -144,53 +143,6 @@ final class Salvager {
   private boolean isBeingDeleted(Queue queue) {
     var entry = tables.queues.get(QueueName.of(queue));
     return entry == null || entry.phase() == QueueEntry.Phase.DELETING;
-  }
-
-  private List<Edit> lastEdits(Part old, Part fresh) {
-    var edits = new ArrayList<>(List.of(tables.salvages.remove(old.subject())));
-    tables
-        .queues
-        .sorted()
-        .forEach((name, entry) -> {
-          var deadLetter = entry.queue().settings().rules().deadLetter();
-          if (entry.phase() != QueueEntry.Phase.DELETING
-              && deadLetter != null
-              && deadLetter.target().equals(old)) {
-            var queue =
-                withDeadLetter(
-                    entry.queue(), new Rules.DeadLetter(fresh, deadLetter.maxReceiveCount()));
-            edits.add(
-                tables.queues.put(name, QueueEntry.begin(QueueEntry.Phase.CONFIGURING, queue)));
-          }
-        });
-    return edits;
-  }
-
-  private static Queue withDeadLetter(Queue queue, Rules.DeadLetter deadLetter) {
-    var old = queue.settings();
-    var rules =
-        new Rules(
-            old.rules().fifo(),
-            old.rules().retentionSeconds(),
-            old.rules().maxInFlight(),
-            deadLetter);
-    var settings =
-        new QueueSettings(
-            rules,
-            old.visibilitySeconds(),
-            old.delaySeconds(),
-            old.waitSeconds(),
-            old.maxMessageBytes(),
-            old.documents(),
-            old.tags());
-    return new Queue(
-        queue.account(),
-        queue.name(),
-        queue.version(),
-        queue.parts(),
-        settings,
-        queue.createdSeconds(),
-        queue.modifiedSeconds());
   }
 
   private boolean isClosed(Part part) {

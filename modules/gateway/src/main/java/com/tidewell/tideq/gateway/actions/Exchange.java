@@ -90,6 +90,11 @@ public final class Exchange {
     return signature.region();
   }
 
+  /** For an action that may outlast the minute that a connection waits for an answer. */
+  void extendDeadline(long millis) {
+    http.extendDeadline(millis);
+  }
+
   long elapsedMillis() {
     return context.backend().loop().nowMillis() - startMillis;
   }

@@ -60,6 +60,7 @@ final class NodeActions {
   }
 
   static CompletableFuture<Result> verify(Exchange exchange) {
+    exchange.extendDeadline(Admin.VERIFY_MILLIS);
     return admin(exchange)
         .verify(shard(exchange))
         .thenApply(groups ->

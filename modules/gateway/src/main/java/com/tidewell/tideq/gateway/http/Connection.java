@@ -22,6 +22,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The largest message, with every byte written as a six-byte JSON escape, and room to spare. */
   private static final int MAX_BODY_BYTES = 7 << 20;
 
+  /** How many bytes a connection is counted as, with and without the state of TLS. */
+  private static final int PLAIN_BYTES = 2_560;
+
+  private static final int ENCRYPTED_BYTES = 8 << 10;
+
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
 
   private enum Phase {
@@ -51,6 +56,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Part of a head, or what was sent ahead of an answer. The latter stops further reads. */
   private @Nullable ByteBuf unread;
+
+  /** What the budget has been charged for {@link #unread}. */
+  private int unreadBytes;
 
   /** Null between bodies. */
   private @Nullable BodyFraming framing;
@@ -104,6 +112,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return channel.pipeline().get(SslHandler.class) != null;
   }
 
+  int footprintBytes() {
+    return isEncrypted() ? ENCRYPTED_BYTES : PLAIN_BYTES;
+  }
+
+  boolean isIdle() {
+    return phase == Phase.IDLE;
+  }
+
+  /** Lets the call that is being served take that much longer. */
+  void extendDeadline(long millis) {
+    deadlineMillis += millis;
+  }
+
   boolean isOverdue(long nowMillis) {
     return nowMillis >= deadlineMillis;
   }
@@ -142,8 +163,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
       taking = false;
       if (!in.isReadable() || phase == Phase.CLOSED) dropUnread();
     }
+    if (unread != null) chargeFor(unread);
     boolean wantsMore = unread == null || isListening();
     if (channel.config().isAutoRead() != wantsMore) channel.config().setAutoRead(wantsMore);
+  }
+
+  /** A buffer that outlasts its read counts in full, however little is in it. */
+  private void chargeFor(ByteBuf kept) {
+    int moreBytes = kept.capacity() - unreadBytes;
+    if (moreBytes <= 0) return;
+    if (budget.tryHold(moreBytes)) {
+      unreadBytes += moreBytes;
+      return;
+    }
+    dropUnread();
+    if (phase == Phase.READING) refuse(Trouble.OVERLOADED, Phase.CLOSED);
+    close();
   }
 
   /** Returns false if more bytes must come first. */
@@ -230,6 +265,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void dropUnread() {
     if (unread != null) unread.release();
     unread = null;
+    if (unreadBytes > 0) budget.release(unreadBytes);
+    unreadBytes = 0;
   }
 
   private boolean isListening() {

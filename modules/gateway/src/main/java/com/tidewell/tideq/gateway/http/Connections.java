@@ -2,9 +2,8 @@ package com.tidewell.tideq.gateway.http;
 
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The client connections of one loop.
@@ -20,16 +19,25 @@ public final class Connections {
   /** Time enough to drain the kernel's backlog of connections. */
   private static final long TURN_AWAY_MILLIS = 1_000;
 
+  /** How many connections are looked at to find an idle one that can make room. */
+  private static final int EVICTION_TRIES = 64;
+
   private final Loop loop;
+  private final MemoryBudget footprints;
   private final MemoryBudget budget;
   private final HttpService service;
   private final ResponseEncoder encoder;
   private final HeadParser parser = new HeadParser();
-  private final Set<Connection> open = new HashSet<>();
+
+  /** With the bytes that each is counted as, and the next to make room first. */
+  private final LinkedHashMap<Connection, Integer> open = new LinkedHashMap<>();
+
   private long awakeMillis;
   private long turnAwayUntilMillis = Long.MIN_VALUE;
 
-  public Connections(Loop loop, MemoryBudget budget, HttpService service) {
+  /** The first budget is for calls, and the second for the connections themselves. */
+  public Connections(Loop loop, MemoryBudget budget, MemoryBudget footprints, HttpService service) {
+    this.footprints = footprints;
     this.loop = loop;
     this.budget = budget;
     this.service = service;
@@ -40,10 +48,11 @@ public final class Connections {
 
   public void accept(Channel channel) {
     var connection = new Connection(this, channel, budget, service);
-    if (nowMillis() < turnAwayUntilMillis) {
+    int bytes = connection.footprintBytes();
+    if (nowMillis() < turnAwayUntilMillis || !makeRoom(bytes)) {
       connection.close();
     } else {
-      open.add(connection);
+      open.put(connection, bytes);
       connection.start();
     }
   }
@@ -55,7 +64,7 @@ public final class Connections {
     awakeMillis = now;
     if (paused) {
       turnAwayUntilMillis = now + TURN_AWAY_MILLIS;
-      List.copyOf(open).forEach(Connection::close);
+      List.copyOf(open.keySet()).forEach(Connection::close);
     }
     return now;
   }
@@ -69,12 +78,24 @@ public final class Connections {
   }
 
   void forget(Connection connection) {
-    open.remove(connection);
+    Integer bytes = open.remove(connection);
+    if (bytes != null) footprints.release(bytes);
+  }
+
+  /** Idle connections give way, or whoever opened enough of them would lock all others out. */
+  private boolean makeRoom(int bytes) {
+    for (int tries = 0; !footprints.tryHold(bytes); tries++) {
+      if (tries == EVICTION_TRIES || open.isEmpty()) return false;
+      var oldest = open.firstEntry();
+      if (oldest.getKey().isIdle()) oldest.getKey().close();
+      else open.putLast(oldest.getKey(), oldest.getValue());
+    }
+    return true;
   }
 
   private void sweep() {
     long now = nowMillis();
-    open.stream()
+    open.keySet().stream()
         .filter(connection -> connection.isOverdue(now))
         .toList()
         .forEach(Connection::expire);

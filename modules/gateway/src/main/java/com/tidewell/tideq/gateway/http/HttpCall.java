@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One request, from its head to its answer. */
 public final class HttpCall {
-  /** An estimate for the headers, parsed parameters and futures. It also bounds the calls held. */
-  private static final int OVERHEAD_BYTES = 2 << 10;
+  /** An estimate for the parsed parameters and futures. It also bounds the calls held. */
+  private static final int OVERHEAD_BYTES = 1 << 10;
 
   /** A body is held twice: as it came, and as the payloads made from it. */
   private static final int BODY_COPIES = 2;
@@ -68,6 +68,11 @@ public final class HttpCall {
     onAbandon = task;
   }
 
+  /** Keeps the connection open that much longer for the answer. */
+  public void extendDeadline(long millis) {
+    if (!abandoned) connection.extendDeadline(millis);
+  }
+
   /** Gives the memory back early, for a call that is going to be refused. */
   public void discardBody() {
     body = NO_BODY;
@@ -87,7 +92,7 @@ public final class HttpCall {
   boolean append(ByteBuf in, int start, int count, int maxBytes) {
     int capacity =
         size + count <= body.length ? body.length : Math.min(2 * (size + count), maxBytes);
-    long moreBytes = OVERHEAD_BYTES + (long) BODY_COPIES * capacity - heldBytes;
+    long moreBytes = OVERHEAD_BYTES + head.sizeBytes() + (long) BODY_COPIES * capacity - heldBytes;
     if (moreBytes > 0 && !budget.tryHold(moreBytes)) return false;
     heldBytes += moreBytes;
     if (capacity > body.length) body = Arrays.copyOf(body, capacity);

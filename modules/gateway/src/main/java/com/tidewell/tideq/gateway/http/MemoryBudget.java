@@ -2,7 +2,7 @@ package com.tidewell.tideq.gateway.http;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory that a node's unanswered calls hold. Safe for any thread. */
+/** The memory that a node's unanswered calls hold, or its connections. Safe for any thread. */
 public final class MemoryBudget {
   private static final int SMALL_BYTES = 4 << 10;
 

@@ -99,4 +99,8 @@ public final class RequestHead {
     }
     return true;
   }
+
+  int sizeBytes() {
+    return bytes.length + Character.BYTES * offsets.length + path.length() + query.length();
+  }
 }

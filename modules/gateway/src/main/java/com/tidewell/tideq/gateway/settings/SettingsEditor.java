@@ -33,6 +33,8 @@ public final class SettingsEditor {
   private int delaySeconds;
   private int waitSeconds;
   private int maxMessageBytes;
+  private int width;
+  private String deadLetterQueue;
 
   public SettingsEditor(QueueName queue, QueueSettings current) {
     this.queue = queue;
@@ -44,6 +46,8 @@ public final class SettingsEditor {
     delaySeconds = current.delaySeconds();
     waitSeconds = current.waitSeconds();
     maxMessageBytes = current.maxMessageBytes();
+    width = current.width();
+    deadLetterQueue = current.deadLetterQueue();
     documents = new TreeMap<>(current.documents());
     tags = new TreeMap<>(current.tags());
   }
@@ -59,6 +63,8 @@ public final class SettingsEditor {
         0,
         0,
         Limits.MAX_MESSAGE_BYTES,
+        1,
+        "",
         documents,
         new TreeMap<>());
   }
@@ -104,7 +110,15 @@ public final class SettingsEditor {
   public QueueSettings settings() {
     var rules = new Rules(fifo, retentionSeconds, maxInFlight, deadLetter);
     return new QueueSettings(
-        rules, visibilitySeconds, delaySeconds, waitSeconds, maxMessageBytes, documents, tags);
+        rules,
+        visibilitySeconds,
+        delaySeconds,
+        waitSeconds,
+        maxMessageBytes,
+        width,
+        deadLetterQueue,
+        documents,
+        tags);
   }
 
   private void set(String name, String value) {
@@ -133,9 +147,14 @@ public final class SettingsEditor {
   private void setDocument(String name, String value) {
     if (value.isEmpty()) {
       documents.remove(name);
-      if (name.equals(RedrivePolicy.ATTRIBUTE)) deadLetter = null;
+      if (name.equals(RedrivePolicy.ATTRIBUTE)) {
+        deadLetter = null;
+        deadLetterQueue = "";
+      }
     } else if (name.equals(RedrivePolicy.ATTRIBUTE)) {
-      documents.put(name, RedrivePolicy.parse(value, queue).toJson());
+      var policy = RedrivePolicy.parse(value, queue);
+      documents.put(name, policy.toJson());
+      deadLetterQueue = policy.target().name();
     } else {
       if (name.equals(Policy.ATTRIBUTE)) Policy.check(value, queue);
       if (name.equals(RedriveAllowPolicy.ATTRIBUTE)) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.server.UserException;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +17,8 @@ final class ShardCommand extends Subcommand {
   private static final String SHARD = "A shard's number, or 'catalog'.";
 
   /** As long as a node keeps a call open. */
-  private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration VERIFY_TIMEOUT =
+      Duration.ofMillis(Admin.VERIFY_MILLIS).plusMinutes(1);
 
   @Command(
       description = "Compare the replicas' state. Exit with 0 if all were compared and are equal.")
@@ -51,7 +53,8 @@ final class ShardCommand extends Subcommand {
               names = "--gone",
               split = ",",
               paramLabel = "ID",
-              description = "Nodes that are down and will never return with their data.")
+              description =
+                  "Nodes that are down and will never return with their data. Two that do could serve old state.")
           @Nullable List<Integer> gone,
       @Option(names = "--yes", description = "Confirm that acknowledged work may be undone.")
           boolean confirmed,

@@ -12,7 +12,6 @@ import com.tidewell.tideq.harness.history.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -80,7 +79,7 @@ final class Tenant {
     var tags = new TreeMap<>(Map.of("change", Integer.toString(++changes)));
     wire.ask(
         backend ->
-            backend.directory().update(Wire.ACCOUNT, queue.name(), old -> withTags(old, tags)),
+            backend.directory().update(Wire.ACCOUNT, queue.name(), old -> old.withTags(tags)),
         changed -> {
           if (!changed.ok()) return;
           wire.ask(
@@ -162,18 +161,7 @@ final class Tenant {
   }
 
   private static QueueSettings settings(Rules rules) {
-    return new QueueSettings(rules, 30, 0, 0, 1 << 20, new TreeMap<>(), new TreeMap<>());
-  }
-
-  private static QueueSettings withTags(QueueSettings old, SortedMap<String, String> tags) {
-    return new QueueSettings(
-        old.rules(),
-        old.visibilitySeconds(),
-        old.delaySeconds(),
-        old.waitSeconds(),
-        old.maxMessageBytes(),
-        old.documents(),
-        tags);
+    return QueueSettings.plain(rules, 30, 1 << 20);
   }
 
   private static void require(boolean holds, String promise, Object seen) {

@@ -1,0 +1,54 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Rules;
+import org.junit.jupiter.api.Test;
+
+class DeadLetterLinkTest {
+  private final TestCluster cluster = new TestCluster(61, 3, 4);
+  private final Queue first = cluster.create(1, "dead");
+
+  private void createSource() {
+    var settings =
+        SETTINGS.withDeadLetter("dead", new Rules.DeadLetter(first.parts().getFirst(), 1));
+    cluster.on(1, node -> node.directory().create(ACCOUNT, "jobs", settings));
+  }
+
+  private Queue createAgain() {
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
+    return cluster.create(2, "dead");
+  }
+
+  private void exhaustAMessage() {
+    var source = cluster.lookUp(2, "jobs");
+    cluster.send(2, source, "poison");
+    for (int attempt = 1; attempt <= 2; attempt++)
+      cluster.finish(cluster.call(2, source, new Call.Receive(1, 0, 0, attempt, false)));
+  }
+
+  @Test
+  void sourceUsesADeadLetterQueueAsSoonAsItIsCreatedAgain() {
+    createSource();
+
+    var second = createAgain();
+    exhaustAMessage();
+
+    assertThat(cluster.drain(3, second)).containsExactly("poison");
+  }
+
+  @Test
+  void policyThatRacedTheNewQueueIsMendedUnaided() {
+    var second = createAgain();
+
+    createSource();
+    cluster.simulation.runFor(3_000);
+    exhaustAMessage();
+
+    assertThat(cluster.drain(3, second)).containsExactly("poison");
+  }
+}
