@@ -16,7 +16,9 @@ the same placement. The alternative, a stored list of steps, was only reasoned a
 The first plan was: add, promote when caught up, remove. Working through it showed a hole. The state group would promote at once and then have four
 voters, one of them dead, for the hours that the stream takes. It would need all three others, so the move would make things worse.
 
-So the new node stays a learner until it has caught up in both groups. Then a dead node is removed before the promotion, and a live one after it.
+So the new node stays a learner until it has caught up in both groups. At first a dead node was then removed before the promotion.
+The simulator showed the price: a node that was merely cut off counted as dead, two voters were left, and one lost disk closed the group for good.
+Now the promotion always comes first. Four voters with one dead last only from one step of the move to the next.
 
 ## Balance
 

@@ -30,15 +30,23 @@ These were reasoned about, not measured against alternatives.
 | 2 of the first 1,000 | A FIFO delete was refused as lapsed, and the message never came back. | The first attempt, made in time, sat uncommitted on a stalled disk. The router's retry was refused after a barrier, which does not wait for pending entries. Then the first committed. The fault harness met this on real processes in the same minutes. | A refusal that rests on the time is settled by a swap. |
 | 1 of the next 7,000 | Six messages could be counted but never received. | Three nodes in turn lost a cold segment or its end, and then one lost its pages. None of the first three raised a sign: repair waited for the scrub, which reads at most 1 MiB in 10 s. | A missing or short segment is found at start, any other at its first failed read, and it is evacuated at once. |
 | 1 of the next 7,000 | Sends were refused 2.5 s after the disks had room again. | By our reading of the trace, a straggling message overwrote a newer report on a full disk. | Reports from earlier rounds are ignored. |
+| 3 of 102,000 | After a failover, counts were one too high. | A replica whose stream was behind saw a message's lease lapse, and only then its send, so it filed it as delayed. The delete did not look there. | It does now. |
+| 1 of 102,000 | A change to 2 s was acknowledged, and the message went to another worker 1.5 s after it began. | The router had repeated the worker's previous change, to 1 s, over a slow link. The first attempt answered, and the repeat landed after the next change. Unlike every other call, a change is not safe to apply twice. | The router takes only the latest attempt's answer. The shard joins a repeat to an attempt under way, and drops one that was overtaken. |
+| 1 of 102,000 | The catalog never elected a leader again. | A move removed a voter that was only cut off, before it promoted the successor. One of the two that were left was then restored from a backup. | The promotion comes first. |
 
 The third is past the fault model, since all three copies were hit within five seconds. It still
 counts: with a large backlog the three faults could have been days apart, with every node reporting
 itself healthy. The simulator now waits for known damage to be repaired before it strikes again, and
 flips bits on one node only. A flipped bit still lies hidden until a read or the scrub meets it.
 
+For the last, we first thought of letting two voters elect the one that is sound, since it holds every
+commit. It may not: the other could have added a third voter and committed with it alone.
+
 Raft's own simulation checked that log time never falls and is never ahead of real time. The first
 bug broke neither: after an outage log time is far behind, and has room to leap. Only a check in the
 client's terms saw it.
+
+Each bug but the full-disk one has a story test in its own module.
 
 ## Mistakes in the simulator
 

@@ -88,12 +88,14 @@ class ViewTest {
     queue.sendDelayed("late", 1);
     shards.simulation.runFor(1_100);
     var message = queue.receiveOne(0);
+    shards.steer(STATE, 3);
     shards.simulation.runFor(1_500);
     shards.nodes.heal();
-    shards.simulation.runFor(500);
+    shards.simulation.runUntil(() ->
+        shards.nodes.replica(3, STREAM).appliedIndex()
+            == shards.nodes.replica(2, STREAM).appliedIndex());
 
     queue.delete(message);
-    shards.steer(STATE, 3);
 
     assertThat(queue.tally()).isEqualTo(TestQueue.Tally.EMPTY);
   }

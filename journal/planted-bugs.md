@@ -1,0 +1,62 @@
+# Planted bugs
+
+## The problem
+
+A simulator that passes says little until it has been seen to fail. So bugs were planted, as patches
+and never as switches in the product, and `planted-bugs/run` recorded what caught each.
+
+## Results
+
+The sweep covers seeds 1 to 1,000 and stops after about ten failures. The modules' own tests run only
+if every seed passes. The check named is the commonest among the failures.
+
+| Bug | Seeds that failed | Caught by |
+|---|---|---|
+| `ack-before-fsync` | 11 of 41 | a crash damaged a disk |
+| `raft-counts-unsynced-entries` | 10 of 391 | Raft invariant: all replicas apply the same entries |
+| `free-segment-too-early` | 7 of 1,000 | a crash damaged a disk |
+| `checkpoint-passes-synced-log` | none | `CrashTest`, `ReclaimTest` |
+| `read-without-barrier` | 12 of 20 | `NO_ANSWER_WITHOUT_MAJORITY`, `EXACT_COUNTS` |
+| `barrier-without-quorum` | 13 of 26 | `NO_ANSWER_WITHOUT_MAJORITY` |
+| `no-consistent-pair-check` | none | `ViewTest` |
+| `vote-for-shorter-log` | 10 of 25 | a node stopped on its own invariant |
+| `wiped-node-votes` | 10 of 79 | Raft invariant: a new leader has all that was committed |
+| `rollback-goes-unnoticed` | 9 of 1,000 | The same |
+| `dedup-not-in-snapshot` | 14 of 15 | `GONE_STAYS_GONE`, `ONE_ID_PER_SEND` |
+| `dedup-never-expires` | 11 of 95 | `EXACT_COUNTS`, `ONE_ID_PER_SEND` |
+| `delete-ignores-receipt` | 14 of 14 | `STALE_RECEIPT_REFUSED` |
+| `swap-without-revision` | 12 of 14 | a node stopped on its own invariant |
+| `purge-retry-without-mark` | 13 of 23 | `EXACT_COUNTS` |
+| `move-repeats` | 11 of 82 | `ONE_RECEIPT` |
+| `retire-too-soon` | 14 of 16 | `VALID_RECEIPT_ACCEPTED` |
+| `sweep-without-revision` | none | `StateStoreTest` |
+| `sweep-touches-neighbour` | 11 of 248 | no progress: redrives lose no message |
+| `sweep-forgets-purged-bodies` | 14 of 24 | no progress: disk use levels off |
+| `log-time-leaps` | 10 of 990 | `NO_EARLY_REDELIVERY` |
+| `lapsed-without-swap` | 3 of 1,000 | `EXACT_COUNTS`, `NOTHING_LOST` |
+
+The last two were real. So were `deleted-stays-delayed`, `late-visibility-change` and `two-voters`,
+which took a sweep of 102,000 seeds to find. Their story tests in `ViewTest` and `FailoverTest` were
+seen to fail with the patches applied. The rows come from several commits of one hour, and the
+counts shift with every change to the core.
+
+## What got stronger
+
+- **Replication hides a storage bug.** `free-segment-too-early` passed 1,000 seeds. A node that
+  damages its own disk is repaired by its peers, and no client can tell until all three do it at
+  once. The simulator now demands that kills and power cuts alone never leave damage.
+- **That was not enough.** The bug shows only if the crash falls on a checkpoint's flush, and crashes
+  at a random step nearly all fell on log writes. With crashes aimed at checkpoints, 7 seeds fail.
+- **`log-time-leaps` survived everything at first.** The patch undid only a part of the fix, and the
+  rest still covered the case. The bug also had no test of its own yet. It has both now.
+
+## What the simulator still misses
+
+These explanations are reasoned, not tested.
+
+- `sweep-without-revision` cannot change what a client sees. The sweeper retires only records that
+  are finished or closed, and nothing can change those. The revision is a second line of defence.
+- `no-consistent-pair-check` needs a message sent and deleted between a call's two barriers, and then
+  errs by one in a count. The calls that overlap it widen the checker's bounds by as much.
+- `checkpoint-passes-synced-log` needs a log write to outlast a whole flush, and then a power cut.
+  The simulated disk is equally fast for both. This row predates the crashes aimed at checkpoints.
