@@ -30,14 +30,17 @@ if every seed passes. The check named is the commonest among the failures.
 | `move-repeats` | 11 of 82 | `ONE_RECEIPT` |
 | `retire-too-soon` | 14 of 16 | `VALID_RECEIPT_ACCEPTED` |
 | `sweep-without-revision` | none | `StateStoreTest` |
-| `sweep-touches-neighbour` | 11 of 248 | no progress: redrives lose no message |
+| `sweep-touches-neighbour` | 10 of 151 | `EXACT_COUNTS`, `NOTHING_LOST` |
 | `sweep-forgets-purged-bodies` | 14 of 24 | no progress: disk use levels off |
 | `log-time-leaps` | 10 of 990 | `NO_EARLY_REDELIVERY` |
 | `lapsed-without-swap` | 3 of 1,000 | `EXACT_COUNTS`, `NOTHING_LOST` |
+| `deleted-stays-delayed` | none | `ViewTest` |
+| `late-visibility-change` | none | `FailoverTest` |
+| `two-voters` | none | `FailoverTest` |
 
-The last two were real. So were `deleted-stays-delayed`, `late-visibility-change` and `two-voters`,
-which took a sweep of 102,000 seeds to find. Their story tests in `ViewTest` and `FailoverTest` were
-seen to fail with the patches applied. The rows come from several commits of one hour, and the
+Those from `log-time-leaps` on were real. `deleted-stays-delayed`, `late-visibility-change` and
+`two-voters` took a sweep of 102,000 seeds to find, so in CI only their story tests hold them.
+The rows come from several commits of one hour, and the
 counts shift with every change to the core.
 
 ## What got stronger
