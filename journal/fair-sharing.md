@@ -49,3 +49,10 @@ shown to: the median rises about threefold, as the calls cross three loops that 
   once a limit's worth of later calls has overtaken it.
 - With no room left, deletes pushed out all of a tenant's sends, and forged calls could take a victim's places. Room now
   comes from the longest line, and a few of each kind always stay.
+
+## Open
+
+On a quiet machine with each node pinned to one core, goodput at three times capacity was 68% (`docs/tenants.md`). The cause
+was not traced. One guess: there 96 queued calls come close to the 25 ms that starts a probe, which cuts the limit to 8.
+With 24,000 connections the flood's own goodput fell to 14%, and over 100,000 of its attempts were never sent; whether
+the node or the generator was slow to make connections is not known.
