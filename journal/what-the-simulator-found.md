@@ -55,3 +55,17 @@ Each bug but the full-disk one has a story test in its own module.
   buffer, one 20 KB message is back pressure. The first correction, a cap on unanswered bytes, rested
   on a wrong guess that the router's budget was refusing. Clients now wait out `OVERLOADED` up to
   five times, as an SDK would.
+
+## Open: a witness that learns too late
+
+Seed 75756 fails, on the commit "Promote a new voter before removing even a dead one": all groups
+stay closed, with two of three replicas suspect. Node 3 is rolled back block for block and restarts
+at once, and no peer objects. Ten seconds later it restarts while node 2 is being repaired, and only
+then does node 1 say that it has seen more on that disk.
+
+Our reading, not yet proven: node 1's link had been lagging, so the dead run's last messages reached
+it after it had greeted the new run. A greeting is sent once a connection, so that sighting lay
+unused. This is worse than a closed group, since a late acknowledgement can count toward a commit
+that its sender has forgotten. A paused witness could do the same on real machines. Two fixes come
+to mind: greet again when a sighting of an earlier run advances, or drop what an earlier run sent once
+its successor has been greeted. The seed joins `failed-seeds.txt` with the fix.
