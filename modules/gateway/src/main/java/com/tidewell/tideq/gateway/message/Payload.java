@@ -22,8 +22,11 @@ public record Payload(
     String traceHeader,
     List<Attribute> attributes,
     Bytes body) {
-  /** The first byte. Other values are free for other forms, such as a compressed body. */
+  /** The first byte says which form the body has. */
   private static final int PLAIN = 1;
+
+  /** The body's length, and then an LZ4 block. */
+  private static final int COMPRESSED = 2;
 
   private static final int MD5_BYTES = 16;
 
@@ -31,17 +34,23 @@ public record Payload(
   private static final int FIXED_BYTES = 64;
 
   public Bytes encode() {
+    var block = Compression.shrink(body);
+    var stored = block == null ? body : block;
     int expected =
-        FIXED_BYTES + groupId.length() + dedupId.length() + traceHeader.length() + body.length();
+        FIXED_BYTES + groupId.length() + dedupId.length() + traceHeader.length() + stored.length();
     for (var attribute : attributes) expected += attribute.sizeBytes() + 8;
-    var out = new Encoder(expected).u8(PLAIN).raw(bodyMd5).number(sentWallMillis).number(sender);
-    return out.text(groupId).text(dedupId).text(traceHeader).list(attributes).raw(body).toBytes();
+    var out = new Encoder(expected).u8(block == null ? PLAIN : COMPRESSED);
+    out.raw(bodyMd5).number(sentWallMillis).number(sender);
+    out.text(groupId).text(dedupId).text(traceHeader).list(attributes);
+    if (block != null) out.number(body.length());
+    return out.raw(stored).toBytes();
   }
 
   public static Payload decode(Bytes stored) {
     var in = new Decoder(stored);
     int format = in.u8();
-    if (format != PLAIN) throw new MalformedException("unknown payload format " + format);
+    if (format != PLAIN && format != COMPRESSED)
+      throw new MalformedException("unknown payload format " + format);
     return new Payload(
         in.raw(MD5_BYTES),
         in.number(),
@@ -50,7 +59,12 @@ public record Payload(
         in.text(),
         in.text(),
         in.list(Attribute::decode),
-        in.rest());
+        format == PLAIN ? in.rest() : expandedBody(in));
+  }
+
+  private static Bytes expandedBody(Decoder in) {
+    long bodyBytes = in.number();
+    return Compression.expand(in.rest(), bodyBytes);
   }
 
   public static String hex(Bytes digest) {
