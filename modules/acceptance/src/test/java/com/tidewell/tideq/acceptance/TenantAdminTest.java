@@ -3,6 +3,7 @@ package com.tidewell.tideq.acceptance;
 import static com.tidewell.tideq.acceptance.DevCluster.await;
 import static com.tidewell.tideq.acceptance.Tenant.assertRefused;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -113,10 +115,12 @@ class TenantAdminTest {
             errorOf(() -> sqs.createQueue(r -> r.queueName("q" + UUID.randomUUID())))
                 .equals("OverLimit"));
     for (int i = 0; i < 8; i++) sqs.sendMessage(r -> r.queueUrl(url).messageBody("small"));
+    String incompressible =
+        new Random(1).ints(300_000, 'A', 'z').mapToObj(Character::toString).collect(joining());
     await(
         "the tenant is full",
         () ->
-            errorOf(() -> sqs.sendMessage(r -> r.queueUrl(url).messageBody("x".repeat(300_000))))
+            errorOf(() -> sqs.sendMessage(r -> r.queueUrl(url).messageBody(incompressible)))
                 .equals("OverLimit"));
     sqs.purgeQueue(r -> r.queueUrl(url));
     await(
