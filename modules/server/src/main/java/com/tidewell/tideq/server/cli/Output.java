@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.cli;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -17,7 +18,21 @@ final class Output {
   private @Nullable CommandSpec command;
 
   void print(JsonNode answer, Function<JsonNode, ?> forPeople) {
-    var out = Objects.requireNonNull(command).commandLine().getOut();
-    out.println(json ? answer.toPrettyString() : forPeople.apply(answer));
+    String text = json ? answer.toPrettyString() : String.valueOf(forPeople.apply(answer));
+    commandLine().getOut().println(Terminal.safe(text));
+  }
+
+  /** Progress and remarks. They go to standard error, so that a script's input stays clean. */
+  void note(String text) {
+    commandLine().getErr().println(Terminal.safeLine(text));
+  }
+
+  /** Whether something that was printed did not arrive, as when a pipe has closed. */
+  boolean hasFailed() {
+    return commandLine().getOut().checkError() || System.out.checkError();
+  }
+
+  private CommandLine commandLine() {
+    return Objects.requireNonNull(command).commandLine();
   }
 }

@@ -1,19 +1,143 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
-@Command(name = "queue", description = "Look at queues.")
+@Command(name = "queue", description = "Create, list, purge and delete queues.")
 final class QueueCommand extends Subcommand {
-  @Command(description = "Name the shards that hold a queue.")
+  private static final String VISIBLE = "ApproximateNumberOfMessages";
+  private static final String IN_FLIGHT = "ApproximateNumberOfMessagesNotVisible";
+  private static final String DELAYED = "ApproximateNumberOfMessagesDelayed";
+
+  @Command(
+      description = "Create a queue, and print its URL. A name that ends in .fifo makes it FIFO.")
+  void create(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin QueueOptions options,
+      @Mixin Output output) {
+    try (var session = new TenantSession(tideq())) {
+      var request = Map.of("QueueName", name, "Attributes", options.attributes(name, session));
+      output.print(session.call("CreateQueue", request), made -> made.path("QueueUrl").asString());
+    }
+  }
+
+  @Command(description = "List queues, with their depth and their oldest message's age.")
+  void list(
+      @Option(
+              names = "--prefix",
+              paramLabel = "TEXT",
+              description = "Only names that start with this.")
+          @Nullable String prefix,
+      @Option(
+              names = "--limit",
+              paramLabel = "N",
+              defaultValue = "100",
+              description = "At most this many (${DEFAULT-VALUE}).")
+          int limit,
+      @Mixin Output output) {
+    var answer = JsonMapper.shared().createObjectNode();
+    var queues = answer.putArray("Queues");
+    var request = new HashMap<String, @Nullable Object>();
+    request.put("QueueNamePrefix", prefix);
+    try (var session = new TenantSession(tideq())) {
+      for (var listed : session.list("ListQueues", request, "QueueUrls", limit)) {
+        String url = listed.asString();
+        try {
+          var attributes = session.attributes(url);
+          queues
+              .addObject()
+              .put("Name", url.substring(url.lastIndexOf('/') + 1))
+              .put("QueueUrl", url)
+              .set("Attributes", attributes);
+        } catch (CallFailedException e) {
+          // A queue may be deleted between the listing and its count.
+          if (!e.errorCode().equals("QueueDoesNotExist")) throw e;
+        }
+      }
+    }
+    output.print(answer, QueueCommand::table);
+    if (request.get("NextToken") != null)
+      output.note("There are more. Use --prefix, or raise --limit.");
+  }
+
+  @Command(description = "Show a queue's counts and settings.")
+  void show(@Parameters(paramLabel = "QUEUE") String queue, @Mixin Output output) {
+    try (var session = new TenantSession(tideq())) {
+      output.print(
+          session.attributes(queue),
+          attributes -> {
+            var table = new Table("ATTRIBUTE", "VALUE");
+            attributes.forEachEntry((name, value) -> table.row(name, value.asString()));
+            return table;
+          });
+    }
+  }
+
+  @Command(description = "Destroy all of a queue's messages.")
+  void purge(
+      @Parameters(paramLabel = "QUEUE") String queue,
+      @Mixin Confirmation confirmation,
+      @Mixin Output output) {
+    try (var session = new TenantSession(tideq())) {
+      confirmation.require("destroys " + contents(session, queue), queue);
+      output.print(session.call("PurgeQueue", session.on(queue)), _ -> "Purged " + queue + ".");
+    }
+  }
+
+  @Command(description = "Destroy a queue, with its messages.")
+  void delete(
+      @Parameters(paramLabel = "QUEUE") String queue,
+      @Mixin Confirmation confirmation,
+      @Mixin Output output) {
+    try (var session = new TenantSession(tideq())) {
+      confirmation.require("destroys " + contents(session, queue) + ", and the queue", queue);
+      output.print(session.call("DeleteQueue", session.on(queue)), _ -> "Deleted " + queue + ".");
+    }
+  }
+
+  @Command(description = "Name the shards that hold any tenant's queue. It needs the admin key.")
   void info(@Parameters(paramLabel = "TENANT/NAME") String queue, @Mixin Output output) {
     int slash = queue.indexOf('/');
     UserException.require(slash > 0, "name the queue as TENANT/NAME, such as acme/invoices");
     var request = Map.of("tenant", queue.substring(0, slash), "name", queue.substring(slash + 1));
     output.print(
         tideq().admin("QueueInfo", request), info -> new Table("Shards", info.path("shards")));
+  }
+
+  private static String contents(TenantSession session, String queue) {
+    long count = held(session.attributes(queue));
+    return count + (count == 1 ? " message in " : " messages in ") + queue;
+  }
+
+  private static long held(JsonNode attributes) {
+    return Stream.of(VISIBLE, IN_FLIGHT, DELAYED)
+        .mapToLong(name -> attributes.path(name).asLong())
+        .sum();
+  }
+
+  private static Table table(JsonNode answer) {
+    var table = new Table("NAME", "VISIBLE", "IN FLIGHT", "DELAYED", "OLDEST");
+    for (var queue : answer.path("Queues")) {
+      var counts = queue.path("Attributes");
+      table.row(
+          queue.path("Name").asString(),
+          counts.path(VISIBLE).asString(),
+          counts.path(IN_FLIGHT).asString(),
+          counts.path(DELAYED).asString(),
+          held(counts) == 0
+              ? "-"
+              : Terminal.age(counts.path("ApproximateAgeOfOldestMessage").asLong()));
+    }
+    return table;
   }
 }

@@ -16,7 +16,7 @@ final class Table {
 
   @com.google.errorprone.annotations.CanIgnoreReturnValue
   Table row(Object... cells) {
-    rows.add(Arrays.stream(cells).map(String::valueOf).toList());
+    rows.add(Arrays.stream(cells).map(String::valueOf).map(Terminal::safeLine).toList());
     return this;
   }
 

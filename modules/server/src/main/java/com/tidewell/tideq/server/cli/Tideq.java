@@ -1,5 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.tidewell.tideq.bench.BenchCommand;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
@@ -9,6 +11,7 @@ import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.ClusterSource;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -37,9 +40,16 @@ import tools.jackson.databind.JsonNode;
       KeyCommand.class,
       QuotaCommand.class,
       QueueCommand.class,
+      SendCommand.class,
+      ReceiveCommand.class,
+      AckCommand.class,
+      PeekCommand.class,
+      RedriveCommand.class,
       NodesCommand.class,
       ShardCommand.class,
-      BenchCommand.class
+      InspectCommand.class,
+      BenchCommand.class,
+      CompletionCommand.class
     })
 public final class Tideq implements ClusterSource {
   static final String DEFAULT_DIR = ".tideq";
@@ -60,7 +70,12 @@ public final class Tideq implements ClusterSource {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Tideq()).setExecutionExceptionHandler(Tideq::report);
+    return new CommandLine(new Tideq())
+        // A message's body may start with @, and must not be taken for a file of arguments.
+        .setExpandAtFiles(false)
+        .setOut(new PrintWriter(System.out, true, UTF_8))
+        .setParameterExceptionHandler(Tideq::reportMisuse)
+        .setExecutionExceptionHandler(Tideq::report);
   }
 
   @Override
@@ -95,6 +110,14 @@ public final class Tideq implements ClusterSource {
     }
   }
 
+  private static int reportMisuse(CommandLine.ParameterException misuse, String[] arguments) {
+    var command = misuse.getCommandLine();
+    command.getErr().println(Terminal.safe("tideq: " + misuse.getMessage()));
+    CommandLine.UnmatchedArgumentException.printSuggestions(misuse, command.getErr());
+    command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
   /** Expected failures get one line. Anything else is a bug, and keeps its stack trace. */
   private static int report(Exception failure, CommandLine command, CommandLine.ParseResult parsed)
       throws Exception {
@@ -102,15 +125,12 @@ public final class Tideq implements ClusterSource {
         switch (failure) {
           case NoSuchFileException e -> e.getFile() + " does not exist";
           case java.nio.file.AccessDeniedException e -> "no permission to use " + e.getFile();
-          case UserException _,
-              CallFailedException _,
-              IOException _,
-              UncheckedIOException _,
-              IllegalStateException _ ->
+          case CallFailedException e -> Advice.on(e);
+          case UserException _, IOException _, UncheckedIOException _, IllegalStateException _ ->
               failure.getMessage();
           default -> throw failure;
         };
-    command.getErr().println("tideq: " + message);
+    command.getErr().println(Terminal.safe("tideq: " + message));
     return 1;
   }
 }

@@ -1,0 +1,127 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A tenant's daily work through {@code bin/tideq}, with only an endpoint and a key. */
+@ExtendWith(SharedCluster.class)
+class CommandLineTest {
+  private Tenant tenant;
+
+  @BeforeEach
+  void takeTenant(Tenant newTenant) {
+    tenant = newTenant;
+  }
+
+  @Test
+  void aMessageIsSentPeekedAtReceivedAndAcknowledged() throws Exception {
+    String url = tideq("queue", "create", "jobs", "--visibility-seconds", "600").succeeds();
+    String id = tideq("send", "jobs", "@load 7", "--attribute", "depot=Leeds").succeeds();
+
+    assertThat(tideq("peek", "jobs").succeeds()).containsPattern(id + " +Visible +0 .*@load 7");
+    assertThat(tideq("peek", "jobs", id).succeeds()).containsPattern("@depot +Leeds");
+    var message = tideq("receive", "jobs", "--json").json().path("Messages").path(0);
+    assertThat(tideq("queue", "list").succeeds()).containsPattern("jobs +0 +1 +0");
+    tideq("ack", "jobs", message.path("ReceiptHandle").asString()).succeeds();
+
+    assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void aBodyNeverReachesTheTerminalAsControlCodesAndJsonKeepsItWhole() throws Exception {
+    String url = tenant.createQueue("jobs");
+    String body = "ü\r" + (char) 0x9b + "2J" + (char) 0x202e + (char) 0x7f + "\nend";
+    run(body, "send", "jobs").succeeds();
+
+    var json = tideq("peek", "jobs", "--json");
+    assertThat(json.json().at("/Messages/0/Body").asString()).isEqualTo(body);
+    for (var program : List.of(json, tideq("peek", "jobs"), tideq("receive", "jobs", "--delete")))
+      assertThat(program.succeeds())
+          .contains("ü")
+          .doesNotContainPattern("[\\p{Cc}\\p{Cf}&&[^\\n]]");
+    assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
+    assertThat(tideq("queue", (char) 0x1b + "[2J").fails()).doesNotContain("" + (char) 0x1b);
+  }
+
+  @Test
+  void nothingIsDestroyedWithoutConfirmation() throws Exception {
+    String url = tenant.createQueue("jobs");
+    tenant.send(url, "load 7");
+
+    assertThat(tideq("queue", "purge", "jobs").fails()).contains("1 message in jobs", "--yes");
+    assertThat(tideq("queue", "delete", "jobs").fails()).contains("--yes");
+    assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
+
+    tideq("queue", "purge", "jobs", "--yes").succeeds();
+    assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
+    tideq("queue", "delete", "jobs", "--yes").succeeds();
+    assertThat(tideq("peek", "jobs").fails()).contains("tideq queue list");
+  }
+
+  @Test
+  void aRedriveBringsADeadLetterBack() throws Exception {
+    String failed = tenant.createQueue("failed");
+    String url =
+        tideq("queue", "create", "jobs", "--dead-letter", "failed", "--max-receives", "1")
+            .succeeds();
+    tenant.send(url, "load 7");
+    tenant.hide(url, tenant.take(url), 0);
+    DevCluster.await(
+        "it is a dead letter",
+        () -> tenant.receive(url).isEmpty() && tenant.counts(failed).getFirst() == 1);
+
+    assertThat(tideq("redrive", "failed", "--yes").succeeds()).isEqualTo("COMPLETED: moved 1 of 1");
+    assertThat(tenant.take(url).body()).isEqualTo("load 7");
+  }
+
+  @Test
+  void inspectRefusesARunningNodeAndFindsDamageInAStoppedOne() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      String dir = cluster.file().nodes().getFirst().dir();
+      assertThat(tideq("inspect", dir).fails()).contains("in use");
+      cluster.kill(1);
+
+      var report = tideq("inspect", dir, "--scan", "--json").json();
+      assertThat(report.path("condition").asString()).isEqualTo("SOUND");
+
+      var segment = Path.of(dir, "data", report.at("/segments/0/file").asString());
+      try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+        file.seek(8192);
+        file.write(new byte[4096]);
+      }
+      var damaged = tideq("inspect", dir, "--scan");
+      assertThat(damaged.status()).isOne();
+      assertThat(damaged.output()).contains("Problem", "shard 0 stream");
+    }
+  }
+
+  @Test
+  void bashCompletesSubcommands() throws Exception {
+    String script =
+        tideq("completion").succeeds()
+            + "\nCOMP_WORDS=(tideq queue pu) COMP_CWORD=2 COMP_LINE='tideq queue pu'; _complete_tideq; echo ${COMPREPLY[*]}";
+    assertThat(Program.run(Map.of(), script, List.of("bash")).succeeds()).isEqualTo("purge");
+  }
+
+  private Program tideq(String... arguments) throws Exception {
+    return run("", arguments);
+  }
+
+  private Program run(String input, String... arguments) throws Exception {
+    var environment =
+        Map.of(
+            "TIDEQ_ENDPOINT", tenant.endpoints().getFirst().toString(),
+            "TIDEQ_ACCESS_KEY", tenant.credentials().accessKey(),
+            "TIDEQ_SECRET_KEY", tenant.credentials().secretKey());
+    var launcher = Stream.of(DevCluster.ROOT.resolve("bin/tideq").toString());
+    return Program.run(environment, input, Stream.concat(launcher, Stream.of(arguments)).toList());
+  }
+}

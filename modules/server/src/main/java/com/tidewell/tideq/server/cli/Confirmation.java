@@ -1,0 +1,22 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.server.UserException;
+import picocli.CommandLine.Option;
+
+/** The {@code --yes} option, and the question that is asked without it. */
+final class Confirmation {
+  @Option(names = "--yes", description = "Go ahead without asking.")
+  private boolean given;
+
+  /** Returns only if the user has agreed. Typing the name shows that it is the one meant. */
+  @SuppressWarnings("SystemConsoleNull") // It is null again, without a terminal, since JDK 25.
+  void require(String consequence, String name) {
+    if (given) return;
+    var console = System.console();
+    if (console == null || !console.isTerminal())
+      throw new UserException("this " + consequence + ". Add --yes to go ahead.");
+    String question = "This " + consequence + ". Type " + name + " to go ahead: ";
+    UserException.require(
+        name.equals(console.readLine("%s", Terminal.safeLine(question))), "nothing was changed.");
+  }
+}

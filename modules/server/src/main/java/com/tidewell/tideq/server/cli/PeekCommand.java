@@ -1,0 +1,88 @@
+package com.tidewell.tideq.server.cli;
+
+import com.google.common.base.Ascii;
+import com.tidewell.tideq.server.UserException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(
+    name = "peek",
+    description = "List a queue's messages, or show one, without receiving them.")
+final class PeekCommand extends Subcommand implements Runnable {
+  private static final int PREVIEW_CHARACTERS = 60;
+
+  @Parameters(index = "0", paramLabel = "QUEUE")
+  private String queue = "";
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "MESSAGE_ID",
+      description = "Show this one in full.")
+  private @Nullable String messageId;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "List at most this many (${DEFAULT-VALUE}).")
+  private int limit = 20;
+
+  @Mixin private Output output = new Output();
+
+  @Override
+  public void run() {
+    try (var session = new TenantSession(tideq())) {
+      if (messageId == null) {
+        output.print(list(session), PeekCommand::table);
+      } else {
+        var message = get(session, session.on(queue), messageId);
+        UserException.require(
+            message.isObject(),
+            "that message is not in the queue. It was deleted, purged or moved, or has expired.");
+        output.print(message, MessageText::of);
+      }
+    }
+  }
+
+  private JsonNode list(TenantSession session) {
+    var onQueue = session.on(queue);
+    var request = new HashMap<String, @Nullable Object>(onQueue);
+    var answer = JsonMapper.shared().createObjectNode();
+    var messages = answer.putArray("Messages");
+    for (var listed : session.list("ListMessages", request, "Messages", limit)) {
+      var message = get(session, onQueue, listed.path("MessageId").asString());
+      if (message.isObject()) messages.add(listed.asObject().setAll(message.asObject()));
+    }
+    if (request.get("NextToken") != null)
+      output.note("There may be more. Raise --limit to see them.");
+    return answer;
+  }
+
+  private static JsonNode get(
+      TenantSession session, Map<String, @Nullable Object> onQueue, String id) {
+    onQueue.put("MessageId", id);
+    return session.call("GetMessage", onQueue).path("Message");
+  }
+
+  private static Table table(JsonNode answer) {
+    var table = new Table("ID", "STATE", "RECEIVES", "AGE", "BODY");
+    for (var message : answer.path("Messages")) {
+      var sent = Instant.ofEpochMilli(message.path("Attributes").path("SentTimestamp").asLong());
+      table.row(
+          message.path("MessageId").asString(),
+          message.path("State").asString(),
+          message.path("ReceiveCount"),
+          Terminal.age(Math.max(0, sent.until(Instant.now()).toSeconds())),
+          Ascii.truncate(message.path("Body").asString(), PREVIEW_CHARACTERS, "..."));
+    }
+    return table;
+  }
+}

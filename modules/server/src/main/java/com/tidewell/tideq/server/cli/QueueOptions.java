@@ -1,0 +1,63 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.server.UserException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The settings of a new queue. */
+final class QueueOptions {
+  @Option(
+      names = "--visibility-seconds",
+      paramLabel = "N",
+      description = "How long a receive hides a message (30).")
+  private @Nullable Integer visibilitySeconds;
+
+  @Option(
+      names = "--retention-seconds",
+      paramLabel = "N",
+      description = "How long a message is kept (4 days).")
+  private @Nullable Integer retentionSeconds;
+
+  @Option(
+      names = "--dead-letter",
+      paramLabel = "QUEUE",
+      description = "Where messages go that keep failing.")
+  private @Nullable String deadLetter;
+
+  @Option(
+      names = "--max-receives",
+      paramLabel = "N",
+      description = "Deliveries before a message goes there (5).")
+  private @Nullable Integer maxReceives;
+
+  @Option(
+      names = "--attribute",
+      paramLabel = "NAME=VALUE",
+      description = "Any other SQS queue attribute.")
+  private Map<String, String> others = new TreeMap<>();
+
+  Map<String, String> attributes(String name, TenantSession session) {
+    UserException.require(
+        maxReceives == null || deadLetter != null, "--max-receives needs --dead-letter QUEUE");
+    var attributes = new TreeMap<>(others);
+    if (name.endsWith(".fifo")) attributes.put("FifoQueue", "true");
+    if (visibilitySeconds != null)
+      attributes.put("VisibilityTimeout", visibilitySeconds.toString());
+    if (retentionSeconds != null)
+      attributes.put("MessageRetentionPeriod", retentionSeconds.toString());
+    if (deadLetter != null) {
+      var policy =
+          Map.of(
+              "deadLetterTargetArn",
+              session.arn(deadLetter),
+              "maxReceiveCount",
+              Objects.requireNonNullElse(maxReceives, 5));
+      attributes.put("RedrivePolicy", JsonMapper.shared().writeValueAsString(policy));
+    }
+    return attributes;
+  }
+}

@@ -1,0 +1,104 @@
+package com.tidewell.tideq.server.cli;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.server.UserException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Calls on queues, under a tenant's key from the environment or else from the cluster file. */
+final class TenantSession implements AutoCloseable {
+  /** Longer than a long poll and a failover together. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(35);
+
+  private final Credentials key;
+  private final BlockingClient client;
+
+  TenantSession(Tideq tideq) {
+    key = key(tideq);
+    String endpoint = System.getenv("TIDEQ_ENDPOINT");
+    if (endpoint == null) {
+      var cluster = tideq.cluster();
+      client = new BlockingClient(cluster.endpoints(), cluster.trust(), TIMEOUT);
+    } else {
+      UserException.require(
+          endpoint.matches("https?://[\\w.-]+(:\\d{1,5})?/?"),
+          "TIDEQ_ENDPOINT must look like https://queues.example.com:9324");
+      client = new BlockingClient(List.of(URI.create(endpoint)), TIMEOUT);
+    }
+  }
+
+  /** Members that are null are left out of the request. */
+  @CanIgnoreReturnValue
+  JsonNode call(String action, Map<String, ? extends @Nullable Object> request) {
+    var present = new HashMap<String, Object>();
+    request.forEach((name, value) -> {
+      if (value != null) present.put(name, value);
+    });
+    return client.call(key, Actions.sqs(action), present);
+  }
+
+  /** A request that names the queue, to add more members to. */
+  Map<String, @Nullable Object> on(String queue) {
+    var request = new HashMap<String, @Nullable Object>();
+    request.put(
+        "QueueUrl",
+        queue.contains("://")
+            ? queue
+            : call("GetQueueUrl", Map.of("QueueName", queue)).path("QueueUrl").asString());
+    return request;
+  }
+
+  JsonNode attributes(String queue) {
+    var request = on(queue);
+    request.put("AttributeNames", List.of("All"));
+    return call("GetQueueAttributes", request).path("Attributes");
+  }
+
+  String arn(String queue) {
+    return attributes(queue).path("QueueArn").asString();
+  }
+
+  /** Follows a listing's pages until it has {@code limit} items or there are no more. */
+  List<JsonNode> list(
+      String action, Map<String, @Nullable Object> request, String member, int limit) {
+    UserException.require(limit > 0, "--limit must be at least 1");
+    var items = new ArrayList<JsonNode>();
+    do {
+      request.put("MaxResults", Math.min(limit - items.size(), 1000));
+      var page = call(action, request);
+      page.path(member).forEach(items::add);
+      request.put("NextToken", page.has("NextToken") ? page.path("NextToken").asString() : null);
+    } while (request.get("NextToken") != null && items.size() < limit);
+    return items;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static Credentials key(Tideq tideq) {
+    String accessKey = System.getenv("TIDEQ_ACCESS_KEY");
+    String secretKey = System.getenv("TIDEQ_SECRET_KEY");
+    if (accessKey != null && secretKey != null) return new Credentials(accessKey, secretKey);
+    UserException.require(
+        accessKey == null && secretKey == null,
+        "set both TIDEQ_ACCESS_KEY and TIDEQ_SECRET_KEY, or neither.");
+    return tideq
+        .cluster()
+        .tenant()
+        .orElseThrow(() ->
+            new UserException(
+                "queues need a tenant's key. Set TIDEQ_ACCESS_KEY and TIDEQ_SECRET_KEY;"
+                    + " 'tideq tenant create NAME' and 'tideq key create NAME' print them."));
+  }
+}
