@@ -1,6 +1,8 @@
 <configuration>
   <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
-    <encoder><pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%n</pattern></encoder>
+    <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
+      <layout class="com.tidewell.tideq.server.monitor.LogLines"><format>${TIDEQ_LOG_FORMAT:-text}</format></layout>
+    </encoder>
   </appender>
   <logger name="audit" level="INFO"/>
   <root level="${TIDEQ_LOG_LEVEL:-INFO}"><appender-ref ref="out"/></root>

@@ -91,6 +91,7 @@ class CommandLineTest {
 
       var report = tideq("inspect", dir, "--scan", "--json").json();
       assertThat(report.path("condition").asString()).isEqualTo("SOUND");
+      assertThat(tideq("inspect", dir).succeeds()).contains("shard 0 stream");
 
       var segment = Path.of(dir, "data", report.at("/segments/0/file").asString());
       try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
@@ -99,7 +100,7 @@ class CommandLineTest {
       }
       var damaged = tideq("inspect", dir, "--scan");
       assertThat(damaged.status()).isOne();
-      assertThat(damaged.output()).contains("Problem", "shard 0 stream");
+      assertThat(damaged.output()).contains("DAMAGED", "has a bad batch");
     }
   }
 

@@ -1,12 +1,25 @@
 package com.tidewell.tideq.api;
 
 import java.util.List;
+import java.util.Map;
 
 /** The nodes of a cluster, and each group's leader, replicas and lag. */
 public record ClusterStatus(List<NodeStatus> nodes, GroupStatus catalog, List<ShardStatus> shards) {
-  public record NodeStatus(int id, String endpoint, boolean up, long cpuMillis) {}
+  /**
+   * One node.
+   *
+   * @param vitals what its process says of its disk and its calls; empty if it is down
+   */
+  public record NodeStatus(
+      int id, String endpoint, boolean up, long cpuMillis, Map<String, Long> vitals) {}
 
-  public record ShardStatus(int shard, GroupStatus stream, GroupStatus state) {}
+  /**
+   * One shard.
+   *
+   * @param joining like {@code leaving}, a node in the move that is under way, or 0
+   */
+  public record ShardStatus(
+      int shard, GroupStatus stream, GroupStatus state, int joining, int leaving) {}
 
   /**
    * One Raft group.

@@ -20,6 +20,8 @@ import com.tidewell.tideq.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a cluster: all of it but its disk, its sockets and HTTP. Safe for any thread. */
@@ -29,11 +31,13 @@ public final class Node {
 
   private final Catalog catalog;
   private final Hosting hosting;
+  private final Control control;
   private final List<Backend> backends;
 
-  private Node(Catalog catalog, Hosting hosting, List<Backend> backends) {
+  private Node(Catalog catalog, Hosting hosting, Control control, List<Backend> backends) {
     this.catalog = catalog;
     this.hosting = hosting;
+    this.control = control;
     this.backends = backends;
   }
 
@@ -86,7 +90,7 @@ public final class Node {
               directory.tenants(),
               new LaneAdmin(loop, catalog, control)));
     }
-    return new Node(catalog, hosting, backends);
+    return new Node(catalog, hosting, control, backends);
   }
 
   /** To be used on that lane's loop. */
@@ -105,6 +109,13 @@ public final class Node {
    */
   public void handOver(Runnable done) {
     hosting.handOver(done);
+  }
+
+  /**
+   * Adds figures, none negative, to what this node says in the cluster's status. Any loop may ask.
+   */
+  public void shareVitals(Supplier<SortedMap<String, Long>> source) {
+    control.shareVitals(source);
   }
 
   /** The replicas of shards that run here now. */

@@ -22,15 +22,11 @@ import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes each request of one loop from its signature to its answer. Every request is answered. */
 final class Dispatcher implements HttpService {
-  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-  private static final long LOG_GAP_MILLIS = 1_000;
+
   private static final int FORM_PEEK_BYTES = 64;
 
   private final Backend backend;
@@ -38,9 +34,14 @@ final class Dispatcher implements HttpService {
   private final Callers callers;
   private final Gate gate;
   private final SignatureChecker signatures = new SignatureChecker();
-  private long quietUntilMillis = Long.MIN_VALUE;
+  private final Pages pages;
+  private final Traffic traffic;
+  private final FailureLog failures;
 
-  Dispatcher(GatewaySettings settings, Backend backend, Usage usage) {
+  Dispatcher(GatewaySettings settings, Backend backend, Usage usage, Pages pages, Traffic traffic) {
+    this.pages = pages;
+    this.traffic = traffic;
+    failures = new FailureLog(backend.loop());
     this.backend = backend;
     context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
@@ -52,7 +53,9 @@ final class Dispatcher implements HttpService {
     switch (call.path()) {
       case "/health/live" -> call.respond(Response.plain(200, "live\n"));
       case "/health/ready" -> call.respond(readiness());
-      default -> serveSigned(call, Protocol.of(call.headers()));
+      default -> {
+        if (!pages.serve(call, backend.loop())) serveSigned(call, Protocol.of(call.headers()));
+      }
     }
   }
 
@@ -69,7 +72,8 @@ final class Dispatcher implements HttpService {
           case TOO_SLOW -> SqsError.REQUEST_TIMEOUT.because("The request took too long to arrive.");
           case OVERLOADED -> Refusals.explain(Refusal.OVERLOADED);
         };
-    return Protocol.of(headers).failure(error, requestId());
+    traffic.failed(error.error());
+    return Protocol.of(headers).failure(error, HttpCall.newId());
   }
 
   private Response readiness() {
@@ -104,6 +108,7 @@ final class Dispatcher implements HttpService {
     private final HttpCall call;
     private final Protocol protocol;
     private final Signature signature;
+    private final long startMillis = backend.loop().nowMillis();
 
     Signed(HttpCall call, Protocol protocol, Signature signature) {
       this.call = call;
@@ -122,7 +127,8 @@ final class Dispatcher implements HttpService {
             .run(new Exchange(context, call, request, pass, signature))
             .thenAccept(result -> {
               pass.end(true);
-              call.respond(protocol.success(request.action(), result, requestId()));
+              call.respond(protocol.success(request.action(), result, call.id()));
+              traffic.succeeded(request.action(), backend.loop().nowMillis() - startMillis);
             })
             .whenComplete((_, failure) -> {
               if (failure != null) end(pass, failure);
@@ -169,34 +175,34 @@ final class Dispatcher implements HttpService {
   }
 
   private void fail(HttpCall call, Protocol protocol, Throwable failure) {
+    var cause = Refusals.unwrap(failure);
     var error =
-        switch (Refusals.unwrap(failure)) {
+        switch (cause) {
           case SqsException known -> known;
           case RefusedException refused -> Refusals.explain(refused.refusal());
           case RejectedException rejected -> SqsError.REJECTED.because(rejected.reason());
           case CancellationException _ -> Refusals.explain(Refusal.UNAVAILABLE);
           case Throwable bug -> report(bug);
         };
-    call.respond(protocol.failure(error, requestId()));
+    // A worker that stops hangs up on its long poll, and that is no failure of ours.
+    if (!(cause instanceof CancellationException)) {
+      traffic.failed(error.error());
+      failures.failed(
+          call, error.error(), error.error() == SqsError.INTERNAL_FAILURE ? cause : null);
+    }
+    call.respond(protocol.failure(error, call.id()));
   }
 
   private SqsException report(Throwable bug) {
-    var loop = backend.loop();
     if (bug instanceof Error fatal) {
       // A future has caught it, but a broken invariant must reach the loop and stop the node.
-      loop.execute(() -> {
-        throw fatal;
-      });
-    } else if (loop.nowMillis() >= quietUntilMillis) {
-      quietUntilMillis = loop.nowMillis() + LOG_GAP_MILLIS;
-      LOG.error("A request failed unexpectedly", bug);
+      backend
+          .loop()
+          .execute(() -> {
+            throw fatal;
+          });
     }
     return SqsError.INTERNAL_FAILURE.because(
         "The request failed unexpectedly. The node's log says why.");
-  }
-
-  private String requestId() {
-    var random = backend.loop().random();
-    return new UUID(random.nextLong(), random.nextLong()).toString();
   }
 }

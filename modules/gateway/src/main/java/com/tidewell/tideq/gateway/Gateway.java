@@ -12,6 +12,7 @@ import com.tidewell.tideq.gateway.tenancy.Usage;
 import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** The SQS API of one node. */
 public final class Gateway {
@@ -19,9 +20,14 @@ public final class Gateway {
   private final MemoryBudget budget;
   private final MemoryBudget footprints;
   private final Usage usage;
+  private final Pages pages;
+  private final Consumer<Traffic> watcher;
   private final Map<Loop, Connections> loops = new ConcurrentHashMap<>();
 
-  public Gateway(GatewaySettings settings) {
+  /** The watcher is given the counters of each loop, as it starts to serve. */
+  public Gateway(GatewaySettings settings, Pages pages, Consumer<Traffic> watcher) {
+    this.pages = pages;
+    this.watcher = watcher;
     this.settings = settings;
     budget = new MemoryBudget(settings.maxHeldBytes());
     footprints = new MemoryBudget(2 * settings.maxHeldBytes());
@@ -48,7 +54,11 @@ public final class Gateway {
   private Connections connectionsOf(Backend backend) {
     return loops.computeIfAbsent(
         backend.loop(),
-        loop ->
-            new Connections(loop, budget, footprints, new Dispatcher(settings, backend, usage)));
+        loop -> {
+          var traffic = new Traffic();
+          watcher.accept(traffic);
+          return new Connections(
+              loop, budget, footprints, new Dispatcher(settings, backend, usage, pages, traffic));
+        });
   }
 }

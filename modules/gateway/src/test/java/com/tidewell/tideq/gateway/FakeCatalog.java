@@ -116,7 +116,7 @@ final class FakeCatalog implements Directory, Admin {
 
   @Override
   public ClusterStatus.NodeStatus self() {
-    return new ClusterStatus.NodeStatus(1, "http://node.test", true, 0);
+    return new ClusterStatus.NodeStatus(1, "http://node.test", true, 0, Map.of());
   }
 
   @Override

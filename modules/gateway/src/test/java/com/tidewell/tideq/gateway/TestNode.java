@@ -38,7 +38,8 @@ final class TestNode {
   }
 
   TestNode(long maxHeldBytes) {
-    gateway = new Gateway(new GatewaySettings(SECRET, null, maxHeldBytes));
+    gateway =
+        new Gateway(new GatewaySettings(SECRET, null, maxHeldBytes), (_, _) -> false, _ -> {});
     gateway.attach(backend);
   }
 

@@ -27,5 +27,8 @@ public interface Engine {
   /** The shard's log clocks, from which callers work out their deadlines. */
   ShardTime time();
 
+  /** Answers once, perhaps inside this call. It writes nothing, and asks no other node. */
+  void census(Consumer<Census> done);
+
   void close();
 }

@@ -26,6 +26,10 @@ final class InFlight {
     return members.size();
   }
 
+  long countThrough(long last) {
+    return members.countThrough(last);
+  }
+
   long first() {
     return members.first();
   }

@@ -59,6 +59,11 @@ public final class QueueEngine implements Engine {
   }
 
   @Override
+  public void census(Consumer<Census> done) {
+    new CensusTaker(shard, done).proceed();
+  }
+
+  @Override
   public void close() {
     shard.close();
   }

@@ -143,6 +143,7 @@ final class QueueView {
           (sequence, tag) -> {
             show(sequence);
             order.changed(sequence, tag);
+            if (leads) stores.mishaps().lapsedLeases.count(subject);
           });
     }
     if (delayed != null) {

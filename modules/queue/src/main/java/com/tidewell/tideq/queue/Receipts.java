@@ -73,7 +73,7 @@ final class Receipts {
       var verdict = judge(view, state);
       if (verdict != Verdict.STALE_RECEIPT && state instanceof Leased lease)
         swap(view, seen, lease, verdict);
-      else if (confirmed) done.accept(verdict);
+      else if (confirmed) answer(view, verdict);
       else exchange.confirmState(current -> decide(current, true));
     }
 
@@ -119,11 +119,17 @@ final class Receipts {
           outcome -> {
             shard.unreserve(view, receipt.sequence());
             switch (outcome) {
-              case WriteOutcome.Written _ -> done.accept(verdict);
+              case WriteOutcome.Written _ -> answer(view, verdict);
               case WriteOutcome.Refused _ -> start();
               case WriteOutcome.Failed failed -> exchange.fail(failed.failure());
             }
           });
+    }
+
+    private void answer(QueueView view, Verdict verdict) {
+      if (verdict == Verdict.STALE_RECEIPT || verdict == Verdict.LAPSED)
+        stores.mishaps().refusedReceipts.count(view.subject());
+      done.accept(verdict);
     }
 
     private long untilMillis() {

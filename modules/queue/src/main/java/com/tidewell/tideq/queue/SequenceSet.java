@@ -41,6 +41,16 @@ final class SequenceSet {
     return chunk != null && chunk.contains(offset(sequence));
   }
 
+  long countThrough(long last) {
+    if (chunks == null) return Math.clamp(last - runFirst + 1, 0, size);
+    long index = last >>> CHUNK_BITS;
+    var chunk = chunks.get(index);
+    return chunks.headMap(index).values().stream()
+            .mapToLong(RoaringBitmap::getLongCardinality)
+            .sum()
+        + (chunk == null ? 0 : chunk.rankLong(offset(last)));
+  }
+
   long first() {
     return next(0);
   }
@@ -80,7 +90,7 @@ final class SequenceSet {
 
   void removeThrough(long last) {
     if (chunks == null) {
-      long count = Math.clamp(last - runFirst + 1, 0, size);
+      long count = countThrough(last);
       runFirst += count;
       size -= count;
     }

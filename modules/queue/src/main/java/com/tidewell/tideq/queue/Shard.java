@@ -86,6 +86,7 @@ final class Shard implements Views.Observer {
 
   @Override
   public void discarded(QueueView view) {
+    stores.mishaps().forget(view.subject());
 
     waitingRooms.dismiss(view.subject());
   }

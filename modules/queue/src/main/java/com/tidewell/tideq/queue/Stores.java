@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  * A shard's two stores as the engine uses them, and the rule of the seam between them: every write
  * to one names how much of the other it relies on.
  */
-record Stores(Loop loop, Stream stream, StateStore state) {
+record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
   /** What the stream knows of a message without reading its body. */
   record Entry(long sequence, long timeMillis, long tag, int bodyBytes) {}
+
+  Stores(Loop loop, Stream stream, StateStore state) {
+    this(loop, stream, state, new Mishaps());
+  }
 
   long streamMillis() {
     return stream.replica().timeMillis();

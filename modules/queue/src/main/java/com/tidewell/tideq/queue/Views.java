@@ -62,6 +62,10 @@ final class Views implements Stream.Listener, StateStore.Listener {
     return loaded.get(subject);
   }
 
+  long[] loadedSubjects() {
+    return loaded.keySet().toLongArray();
+  }
+
   boolean isCurrent(QueueView view) {
     return view.equals(loaded.get(view.subject()));
   }

@@ -23,6 +23,10 @@ final class Visible {
     return stragglers.size() + Math.max(0, lastSequence - tailAfter);
   }
 
+  long countThrough(long last) {
+    return stragglers.countThrough(last) + Math.max(0, last - tailAfter);
+  }
+
   /** The lowest that is not below {@code from}. It may be one that has not been sent yet. */
   long next(long from) {
     return Math.min(stragglers.next(from), Math.max(from, tailAfter + 1));

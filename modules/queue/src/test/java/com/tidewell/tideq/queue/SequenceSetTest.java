@@ -47,6 +47,7 @@ class SequenceSetTest {
       }
       long probe = base + random.nextInt(140);
       assertThat(set.size()).isEqualTo(model.size());
+      assertThat(set.countThrough(probe)).isEqualTo(model.headSet(probe, true).size());
       assertThat(set.contains(probe)).isEqualTo(model.contains(probe));
       assertThat(set.next(probe))
           .isEqualTo(Objects.requireNonNullElse(model.ceiling(probe), SequenceSet.NONE));

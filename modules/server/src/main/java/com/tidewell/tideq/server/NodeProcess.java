@@ -8,6 +8,7 @@ import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
+import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import com.tidewell.tideq.storage.local.LocalDisk;
@@ -37,6 +38,7 @@ public final class NodeProcess {
   private final NodeTls tls;
   private final List<NettyLoop> loops;
   private final Node node;
+  private final Monitor monitor;
 
   private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
     this.config = config;
@@ -77,6 +79,7 @@ public final class NodeProcess {
             .mapToObj(i -> new Lane(loops.get(i), mesh.peers(i)))
             .toList();
     node = Node.start(spec, storage, raft, lanes);
+    monitor = new Monitor(node, storage, Gateway.adminKey(config.secretBytes()).secret());
     addresses.learnFrom(node);
     mesh.listen(socketAddress("peerListen", config.peerListen()));
   }
@@ -112,7 +115,9 @@ public final class NodeProcess {
     var gateway =
         new Gateway(
             new GatewaySettings(
-                config.secretBytes(), config.publicUrl(), config.memoryBytes() / 16));
+                config.secretBytes(), config.publicUrl(), config.memoryBytes() / 16),
+            monitor,
+            monitor::watch);
     for (int i = 0; i < loops.size(); i++) {
       int lane = i;
       loops.get(lane).execute(() -> gateway.attach(node.backend(lane)));

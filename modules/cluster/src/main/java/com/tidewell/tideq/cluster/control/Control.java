@@ -13,8 +13,11 @@ import com.tidewell.tideq.cluster.rpc.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives {@link Orders} to other nodes, from any loop, and carries out theirs on the home loop. */
@@ -28,6 +31,7 @@ public final class Control {
   private final Catalog catalog;
   private final Hosting hosting;
   private final LongSupplier cpuMillis;
+  private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
 
   public Control(Loop home, Peers peers, Catalog catalog, Hosting hosting, LongSupplier cpuMillis) {
     this.self = peers.self();
@@ -65,6 +69,14 @@ public final class Control {
 
   Loop home() {
     return home;
+  }
+
+  public void shareVitals(Supplier<SortedMap<String, Long>> source) {
+    vitals = source;
+  }
+
+  SortedMap<String, Long> vitals() {
+    return vitals.get();
   }
 
   long cpuMillis() {
@@ -122,7 +134,8 @@ public final class Control {
                     self,
                     cpuMillis(),
                     catalog.restorableRevision(),
-                    groups.stream().flatMap(Optional::stream).toList())));
+                    groups.stream().flatMap(Optional::stream).toList(),
+                    vitals())));
   }
 
   private void align(Orders.Align order, Consumer<Boolean> done) {

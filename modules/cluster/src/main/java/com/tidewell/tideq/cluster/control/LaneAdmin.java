@@ -65,7 +65,11 @@ public final class LaneAdmin implements Admin {
   public ClusterStatus.NodeStatus self() {
     var member = topology.member(control.self());
     return new ClusterStatus.NodeStatus(
-        control.self(), member == null ? "" : member.endpoint(), true, control.cpuMillis());
+        control.self(),
+        member == null ? "" : member.endpoint(),
+        true,
+        control.cpuMillis(),
+        control.vitals());
   }
 
   @Override

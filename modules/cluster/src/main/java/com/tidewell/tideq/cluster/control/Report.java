@@ -5,13 +5,21 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * What one node says of itself and of each of its replicas.
  *
  * @param restorableRevision how new its copy of the catalog is, or 0 if that is not whole
  */
-record Report(int node, long cpuMillis, long restorableRevision, List<Seen> groups)
+record Report(
+    int node,
+    long cpuMillis,
+    long restorableRevision,
+    List<Seen> groups,
+    SortedMap<String, Long> vitals)
     implements Encodable {
   /** One replica's view of its group. */
   record Seen(int node, int group, ReplicaStatus status) implements Encodable {
@@ -52,9 +60,18 @@ record Report(int node, long cpuMillis, long restorableRevision, List<Seen> grou
   @Override
   public void encode(Encoder out) {
     out.number(node).number(cpuMillis).number(restorableRevision).list(groups);
+    out.list(vitals.entrySet(), (to, vital) -> to.text(vital.getKey()).number(vital.getValue()));
   }
 
   static Report decode(Decoder in) {
-    return new Report(in.smallNumber(), in.number(), in.number(), in.list(Seen::decode));
+    return new Report(
+        in.smallNumber(), in.number(), in.number(), in.list(Seen::decode), decodeVitals(in));
+  }
+
+  private static SortedMap<String, Long> decodeVitals(Decoder in) {
+    var vitals = new TreeMap<String, Long>();
+    in.list(from -> Map.entry(from.text(), from.number()))
+        .forEach(vital -> vitals.put(vital.getKey(), vital.getValue()));
+    return vitals;
   }
 }

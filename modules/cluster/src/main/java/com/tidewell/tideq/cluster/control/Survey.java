@@ -108,7 +108,8 @@ final class Survey {
                   member.id(),
                   member.endpoint(),
                   report != null,
-                  report == null ? 0 : report.cpuMillis());
+                  report == null ? 0 : report.cpuMillis(),
+                  report == null ? Map.of() : report.vitals());
             })
             .toList();
     var shards =
@@ -117,7 +118,9 @@ final class Survey {
                 new ClusterStatus.ShardStatus(
                     shard,
                     status(Groups.stream(shard), topology),
-                    status(Groups.state(shard), topology)))
+                    status(Groups.state(shard), topology),
+                    topology.placement(shard).joining(),
+                    topology.placement(shard).leaving()))
             .toList();
     return new ClusterStatus(nodes, status(Groups.CATALOG, topology), shards);
   }

@@ -47,6 +47,7 @@ final class AdminActions {
       out.text("endpoint", node.endpoint());
       out.bool("up", node.up());
       out.number("cpuMillis", node.cpuMillis());
+      out.structure("vitals", vitals -> node.vitals().forEach(vitals::number));
     };
   }
 
@@ -55,6 +56,8 @@ final class AdminActions {
       out.number("shard", shard.shard());
       out.structure("stream", group(shard.stream()));
       out.structure("state", group(shard.state()));
+      out.number("joining", shard.joining());
+      out.number("leaving", shard.leaving());
     };
   }
 

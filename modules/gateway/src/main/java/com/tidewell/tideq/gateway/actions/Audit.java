@@ -89,6 +89,7 @@ final class Audit {
   private static String facts(Exchange exchange) {
     var caller = exchange.caller();
     var facts = new StringBuilder("\"action\":").append(quote(exchange.action()));
+    facts.append(",\"requestId\":").append(quote(exchange.requestId()));
     facts.append(",\"byKey\":").append(quote(caller.keyId()));
     if (!caller.isAdmin()) {
       facts.append(",\"byTenant\":").append(quote(caller.tenantName()));

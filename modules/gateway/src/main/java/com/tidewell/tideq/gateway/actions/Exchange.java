@@ -67,6 +67,10 @@ public final class Exchange {
     return pass.caller();
   }
 
+  String requestId() {
+    return http.id();
+  }
+
   String path() {
     return http.path();
   }

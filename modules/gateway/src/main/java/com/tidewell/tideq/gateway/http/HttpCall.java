@@ -3,6 +3,8 @@ package com.tidewell.tideq.gateway.http;
 import com.tidewell.tideq.base.Bytes;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its head to its answer. */
@@ -20,6 +22,7 @@ public final class HttpCall {
   private final MemoryBudget budget;
   private byte[] body = NO_BODY;
   private int size;
+  private @Nullable String id;
   private long heldBytes;
   private boolean abandoned;
   private @Nullable Runnable onAbandon;
@@ -28,6 +31,17 @@ public final class HttpCall {
     this.connection = connection;
     this.head = head;
     this.budget = budget;
+  }
+
+  /** Names the call in its answer and in the log. */
+  public String id() {
+    if (id == null) id = newId();
+    return id;
+  }
+
+  public static String newId() {
+    var random = ThreadLocalRandom.current();
+    return new UUID(random.nextLong(), random.nextLong()).toString();
   }
 
   public String method() {

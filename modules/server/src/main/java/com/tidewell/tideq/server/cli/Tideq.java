@@ -48,6 +48,7 @@ import tools.jackson.databind.JsonNode;
       NodesCommand.class,
       ShardCommand.class,
       InspectCommand.class,
+      MetricsTokenCommand.class,
       BenchCommand.class,
       CompletionCommand.class
     })

@@ -1,0 +1,109 @@
+# Prometheus alert rules. docs/operations.md has a runbook entry under each name.
+groups:
+  - name: tideq
+    rules:
+      - alert: TideqNodeDown
+        expr: up{job="tideq"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/operations.md#tideqnodedown
+      - alert: TideqNodeNotReady
+        expr: tideq_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up"
+          runbook: docs/operations.md#tideqnodenotready
+      - alert: TideqShardHasNoLeader
+        expr: max by (shard, store) (tideq_group_leading) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader for its {{ $labels.store }}"
+          runbook: docs/operations.md#tideqshardhasnoleader
+      - alert: TideqShardLacksAReplica
+        expr: max by (shard) (tideq_group_missing_replicas) > 0
+        for: 20m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} is one failure from an outage"
+          runbook: docs/operations.md#tideqshardlacksareplica
+      - alert: TideqReplicaLags
+        expr: max by (shard) (tideq_group_lag_entries) > 100000
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A replica of shard {{ $labels.shard }} is far behind"
+          runbook: docs/operations.md#tideqreplicalags
+      - alert: TideqLeadersKeepChanging
+        expr: max by (shard) (delta(tideq_group_term[15m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} keeps holding elections"
+          runbook: docs/operations.md#tideqleaderskeepchanging
+      - alert: TideqCallsFail
+        expr: sum(rate(tideq_call_errors_total{fault="server"}[5m])) > 0.01 * sum(rate(tideq_call_duration_seconds_count[5m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 1% of calls fail with a server error"
+          runbook: docs/operations.md#tideqcallsfail
+      - alert: TideqSendsAreSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tideq_call_duration_seconds_bucket{action="send"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of sends take over 250 ms"
+          runbook: docs/operations.md#tideqsendsareslow
+      - alert: TideqDiskFillsUp
+        expr: tideq_disk_room_bytes < 0.2 * (tideq_disk_room_bytes + tideq_disk_used_bytes)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has under 20% of its disk left"
+          runbook: docs/operations.md#tideqdiskfillsup
+      - alert: TideqDiskIsFull
+        expr: tideq_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is full, so its shards refuse sends"
+          runbook: docs/operations.md#tideqdiskisfull
+      - alert: TideqDiskStalls
+        expr: tideq_log_stall_seconds > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not finish its writes"
+          runbook: docs/operations.md#tideqdiskstalls
+      - alert: TideqLogIsDamaged
+        expr: tideq_log_damaged_segments > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has damage that it has not repaired"
+          runbook: docs/operations.md#tideqlogisdamaged
+      - alert: TideqLeasesLapse
+        expr: sum(increase(tideq_lapsed_leases_total[15m])) > 100
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Workers keep taking messages without deleting them"
+          runbook: docs/operations.md#tideqleaseslapse
+      - alert: TideqReceiptsAreRefused
+        expr: sum(increase(tideq_refused_receipts_total[15m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Workers finish jobs that were already handed to others"
+          runbook: docs/operations.md#tideqreceiptsarerefused
+      - alert: TideqMessagesNearRetention
+        expr: sum(tideq_nearing_retention_messages) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} messages will soon expire unprocessed"
+          runbook: docs/operations.md#tideqmessagesnearretention

@@ -1,0 +1,112 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class MetricsTest {
+  private static final Pattern METRIC = Pattern.compile("\\b(tideq|jvm|process)_\\w+");
+  private static final String QUEUE = "slow-invoices";
+
+  private static DevCluster cluster;
+  private static String token;
+
+  /** Gives a queue a slow worker, so that every family has a series. */
+  @BeforeAll
+  static void causeTrouble(DevCluster shared, Tenant tenant) throws Exception {
+    cluster = shared;
+    token = cluster.tideq("metrics-token").path("token").asString();
+    String url = tenant.createQueue(QUEUE);
+    tenant.send(url, "invoice 881");
+    var first = tenant.take(url);
+    tenant.hide(url, first, 0);
+    tenant.hide(url, tenant.take(url), 3_600);
+    Tenant.assertRefused("ReceiptHandleIsInvalid", () -> tenant.delete(url, first));
+    DevCluster.await(
+        "the census has the refusal",
+        () ->
+            Pattern.compile("refused_receipts_total.*" + QUEUE + ".* 1.0")
+                .matcher(scrape("/metrics/queues"))
+                .find());
+  }
+
+  @Test
+  void aQueueInTroubleIsNamedOnlyToTheHolderOfTheToken() {
+    assertThat(scrape("/metrics/queues"))
+        .containsPattern("tideq_queue_lapsed_leases_total.*" + QUEUE + ".* 1.0")
+        .containsPattern("tideq_queue_in_flight_messages.*" + QUEUE + ".* 1.0");
+    assertThat(scrape("/metrics/queues?tenant=nobody")).doesNotContain(QUEUE);
+
+    assertThat(get(1, "/metrics/queues", "wrong").statusCode()).isEqualTo(401);
+    assertThat(get(1, "/metrics", "wrong").statusCode()).isEqualTo(200);
+    assertThat(scrape("/metrics"))
+        .doesNotContain(QUEUE, "tenant=", "queue=")
+        .containsPattern(
+            "tideq_call_errors_total\\{code=\"ReceiptHandleIsInvalid\",fault=\"client\"} [1-9]")
+        .containsPattern("tideq_call_duration_seconds_count\\{action=\"send\"} [1-9]");
+  }
+
+  @Test
+  void everyMetricInTheAlertsTheDashboardAndTheRunbookExists() throws IOException {
+    var exported =
+        (scrape("/metrics") + scrape("/metrics/queues"))
+            .lines()
+            .filter(line -> !line.startsWith("#"))
+            .flatMap(MetricsTest::names)
+            .collect(Collectors.toSet());
+
+    for (String file :
+        List.of("deploy/alerts.yaml", "deploy/dashboard.json", "docs/operations.md")) {
+      var named = names(read(file)).filter(name -> !name.endsWith("_")).toList();
+      assertThat(named).as(file).isNotEmpty().isSubsetOf(exported);
+    }
+  }
+
+  @Test
+  void everyAlertHasARunbookEntry() throws IOException {
+    assertThat(found("(?<=- alert: )\\w+", read("deploy/alerts.yaml")))
+        .isNotEmpty()
+        .isEqualTo(found("(?<=### )\\w+", read("docs/operations.md")));
+  }
+
+  private static List<String> found(String pattern, String text) {
+    return Pattern.compile(pattern).matcher(text).results().map(MatchResult::group).toList();
+  }
+
+  private static Stream<String> names(String text) {
+    return METRIC.matcher(text).results().map(MatchResult::group);
+  }
+
+  private static String read(String file) throws IOException {
+    return Files.readString(DevCluster.ROOT.resolve(file));
+  }
+
+  private static String scrape(String path) {
+    return cluster.ids().stream()
+        .map(node -> get(node, path, token).body())
+        .collect(Collectors.joining());
+  }
+
+  private static HttpResponse<String> get(int node, String path, String bearer) {
+    var request =
+        HttpRequest.newBuilder(cluster.endpoint(node).resolve(path))
+            .header("Authorization", "Bearer " + bearer)
+            .build();
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    }
+  }
+}

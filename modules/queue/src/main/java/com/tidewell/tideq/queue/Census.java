@@ -1,0 +1,27 @@
+package com.tidewell.tideq.queue;
+
+import java.util.List;
+
+/**
+ * A shard's queues in figures, for monitoring only: no quorum has confirmed them.
+ *
+ * @param queues those that hold messages or have had a mishap; none unless this replica leads
+ * @param lapsedLeases like {@code refusedReceipts}, all that this engine has seen as the leader
+ */
+public record Census(List<Figures> queues, long lapsedLeases, long refusedReceipts) {
+  /**
+   * One queue's part on this shard.
+   *
+   * @param nearingRetention visible and in-flight messages in the last fifth of their retention
+   */
+  public record Figures(
+      long subject,
+      long sent,
+      long visible,
+      long inFlight,
+      long delayed,
+      long oldestAgeMillis,
+      long nearingRetention,
+      long lapsedLeases,
+      long refusedReceipts) {}
+}

@@ -1,0 +1,130 @@
+package com.tidewell.tideq.server.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Suppliers;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.Node;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.gateway.Pages;
+import com.tidewell.tideq.gateway.Traffic;
+import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.http.Response;
+import com.tidewell.tideq.raft.ReplicaStatus;
+import com.tidewell.tideq.storage.NodeStorage;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the metrics and the console. No page makes a loop wait. */
+public final class Monitor implements Pages {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+  private static final String TEXT_FORMAT =
+      "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n";
+  private static final Pattern TENANT_QUERY = Pattern.compile("tenant=([\\w-]+)");
+  private static final int MAX_WAITING_SCRAPES = 16;
+
+  /** Anyone may scrape, so the loops are asked no more often than this. */
+  private static final Duration FRESH = Duration.ofSeconds(5);
+
+  private final Node node;
+  private final byte[] authorization;
+  private final List<Traffic> traffic = new CopyOnWriteArrayList<>();
+  private final Supplier<List<ShardReading>> shards;
+  private final Supplier<byte[]> nodeText;
+  private final Executor scraper =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(MAX_WAITING_SCRAPES),
+          Thread.ofPlatform().name("metrics").daemon().factory());
+
+  public Monitor(Node node, NodeStorage storage, String adminSecret) {
+    this.node = node;
+    authorization = ("Bearer " + MetricsToken.of(adminSecret)).getBytes(UTF_8);
+    shards = Suppliers.memoizeWithExpiration(() -> ShardReading.takeAll(node), FRESH);
+    // A node that nobody scrapes never loads the library.
+    var metrics =
+        Suppliers.memoize(() -> new NodeMetrics(node.backend(0).admin(), storage, traffic));
+    nodeText =
+        Suppliers.memoizeWithExpiration(
+            () -> metrics.get().render(shards.get(), catalog()), Duration.ofSeconds(1));
+    node.shareVitals(() -> Vitals.of(storage, traffic));
+  }
+
+  /** Includes a loop's calls in the figures. */
+  public void watch(Traffic loopTraffic) {
+    traffic.add(loopTraffic);
+  }
+
+  @Override
+  public boolean serve(HttpCall call, Loop loop) {
+    switch (call.path()) {
+      case "/metrics" -> scrape(call, loop, nodeText);
+      case "/metrics/queues" -> serveQueues(call, loop);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void serveQueues(HttpCall call, Loop loop) {
+    var query = TENANT_QUERY.matcher(call.query());
+    String tenant = query.matches() ? query.group(1) : null;
+    if (!MessageDigest.isEqual(
+        call.headers().get("authorization", "").getBytes(UTF_8), authorization)) {
+      var refusal =
+          Response.plain(401, "This needs the bearer token that 'tideq metrics-token' prints.\n");
+      call.respond(
+          new Response(401, refusal.headers() + "WWW-Authenticate: Bearer\r\n", refusal.body()));
+    } else if (tenant == null && !call.query().isEmpty()) {
+      call.respond(Response.plain(400, "The only parameter is tenant=NAME.\n"));
+    } else {
+      scrape(call, loop, () -> QueueMetrics.render(node.backend(0), shards.get(), tenant));
+    }
+  }
+
+  private void scrape(HttpCall call, Loop loop, Supplier<byte[]> text) {
+    try {
+      scraper.execute(() -> {
+        var response = render(text);
+        loop.execute(() -> call.respond(response));
+      });
+    } catch (RejectedExecutionException _) {
+      call.respond(Response.plain(503, "Too many scrapes are waiting.\n"));
+    }
+  }
+
+  private static Response render(Supplier<byte[]> text) {
+    try {
+      byte[] bytes = text.get();
+      return new Response(200, TEXT_FORMAT, out -> out.writeBytes(bytes));
+    } catch (RuntimeException e) {
+      LOG.warn("A scrape failed", e);
+      return Response.plain(503, "The metrics could not be gathered. The node's log says why.\n");
+    }
+  }
+
+  private @Nullable ReplicaStatus catalog() {
+    var replica = node.replicas().get(Groups.CATALOG);
+    if (replica == null) return null;
+    return CompletableFuture.supplyAsync(replica::status, node.backend(0).loop())
+        .orTimeout(FRESH.toSeconds(), TimeUnit.SECONDS)
+        .join();
+  }
+}

@@ -1,0 +1,201 @@
+package com.tidewell.tideq.server.monitor;
+
+import com.google.common.base.Ascii;
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.gateway.Traffic;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.queue.Census;
+import com.tidewell.tideq.raft.ReplicaStatus;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.StorageStats;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The text of {@code /metrics}. Its series grow with the node's shards, and with nothing else. */
+final class NodeMetrics {
+  private final Admin admin;
+  private final NodeStorage storage;
+  private final List<Traffic> traffic;
+  private final PrometheusRegistry jvm = new PrometheusRegistry();
+
+  NodeMetrics(Admin admin, NodeStorage storage, List<Traffic> traffic) {
+    this.admin = admin;
+    this.storage = storage;
+    this.traffic = traffic;
+    JvmMemoryMetrics.builder().register(jvm);
+    JvmGarbageCollectorMetrics.builder().register(jvm);
+    ProcessMetrics.builder().register(jvm);
+  }
+
+  byte[] render(List<ShardReading> shards, @Nullable ReplicaStatus catalog) {
+    var out = new Families();
+    out.gauge(
+        "tideq_ready", "1 if the node has its catalog and has caught up.", admin.isReady() ? 1 : 0);
+    latencies(out);
+    errors(out);
+    groups(out, shards, catalog);
+    queues(out, shards);
+    disk(out, storage.stats());
+    jvm.scrape().forEach(out::add);
+    return out.toText();
+  }
+
+  private void latencies(Families out) {
+    double[] bounds =
+        DoubleStream.concat(
+                Traffic.BOUNDS_MILLIS.stream().mapToDouble(millis -> millis / 1e3),
+                DoubleStream.of(Double.POSITIVE_INFINITY))
+            .toArray();
+    var family =
+        HistogramSnapshot.builder()
+            .name("tideq_call_duration_seconds")
+            .help("Successful calls. A receive's time includes its long poll.");
+    for (var kind : Traffic.Kind.values()) {
+      family.dataPoint(
+          HistogramSnapshot.HistogramDataPointSnapshot.builder()
+              .labels(Labels.of("action", Ascii.toLowerCase(kind.name())))
+              .classicHistogramBuckets(
+                  ClassicHistogramBuckets.of(bounds, Traffic.buckets(traffic, kind)))
+              .sum(Traffic.totalMillis(traffic, kind) / 1e3)
+              .build());
+    }
+    out.add(family.build());
+  }
+
+  private void errors(Families out) {
+    var errors = new HashMap<Labels, Long>();
+    for (var error : SqsError.values()) {
+      errors.merge(
+          Labels.of("code", error.code(), "fault", error.isSendersFault() ? "client" : "server"),
+          Traffic.failures(traffic, error),
+          Long::sum);
+    }
+    out.counters("tideq_call_errors", "Failed calls.", errors, Long::doubleValue);
+  }
+
+  private void groups(Families out, List<ShardReading> shards, @Nullable ReplicaStatus catalog) {
+    var groups = new HashMap<Labels, ReplicaStatus>();
+    if (catalog != null) groups.put(Labels.of("shard", "catalog", "store", "catalog"), catalog);
+    for (var each : shards) {
+      groups.put(labels(each).add("store", "stream"), each.stream());
+      groups.put(labels(each).add("store", "state"), each.state());
+    }
+    int self = admin.self().id();
+    out.gauges(
+        "tideq_group_leading",
+        "1 if this node leads the group.",
+        groups,
+        group -> group.leader() == self ? 1 : 0);
+    out.gauges("tideq_group_term", "Rises with each election.", groups, ReplicaStatus::term);
+    out.gauges(
+        "tideq_group_suspect",
+        "1 if this replica may have forgotten data.",
+        groups,
+        group -> group.suspect() ? 1 : 0);
+    groups.values().removeIf(group -> group.leader() != self);
+    out.gauges(
+        "tideq_group_lag_entries",
+        "How far the slowest voter is behind. From the leader.",
+        groups,
+        group -> voters(group).mapToLong(ReplicaStatus.Member::lagEntries).max().orElse(0));
+    out.gauges(
+        "tideq_group_missing_replicas",
+        "Voters that are silent or suspect. From the leader.",
+        groups,
+        group ->
+            (double) voters(group).filter(voter -> !voter.active() || voter.suspect()).count());
+  }
+
+  private static void queues(Families out, List<ShardReading> readings) {
+    var shards =
+        readings.stream().collect(Collectors.toMap(NodeMetrics::labels, Function.identity()));
+    out.gauges(
+        "tideq_visible_messages",
+        "In the shards that this node leads.",
+        shards,
+        each -> each.sum(Census.Figures::visible));
+    out.gauges(
+        "tideq_in_flight_messages",
+        "In the shards that this node leads.",
+        shards,
+        each -> each.sum(Census.Figures::inFlight));
+    out.gauges(
+        "tideq_delayed_messages",
+        "In the shards that this node leads.",
+        shards,
+        each -> each.sum(Census.Figures::delayed));
+    out.gauges(
+        "tideq_nearing_retention_messages",
+        QueueMetrics.NEARING_HELP,
+        shards,
+        each -> each.sum(Census.Figures::nearingRetention));
+    out.gauges(
+        "tideq_oldest_message_age_seconds",
+        "In the shards that this node leads.",
+        shards,
+        each ->
+            each.census().queues().stream()
+                    .mapToLong(Census.Figures::oldestAgeMillis)
+                    .max()
+                    .orElse(0)
+                / 1e3);
+    out.counters(
+        "tideq_lapsed_leases",
+        QueueMetrics.LAPSED_HELP,
+        shards,
+        each -> each.census().lapsedLeases());
+    out.counters(
+        "tideq_refused_receipts",
+        QueueMetrics.REFUSED_HELP,
+        shards,
+        each -> each.census().refusedReceipts());
+  }
+
+  private static void disk(Families out, StorageStats disk) {
+    out.gauge(
+        "tideq_disk_used_bytes",
+        "The log and the page database.",
+        disk.logBytes() + disk.pagesBytes());
+    out.gauge(
+        "tideq_disk_live_bytes", "The part of the log that is still needed.", disk.liveBytes());
+    out.gauge(
+        "tideq_disk_room_bytes",
+        "What may still be stored, the reserve included.",
+        disk.roomBytes());
+    out.gauge(
+        "tideq_disk_full", "1 while sends are refused for lack of room.", disk.full() ? 1 : 0);
+    out.gauge(
+        "tideq_log_stall_seconds",
+        "How long the log has been waiting for the disk.",
+        disk.stalledMillis() / 1e3);
+    out.gauge(
+        "tideq_log_damaged_segments",
+        "Bad or missing, and not yet repaired.",
+        disk.damagedSegments());
+    out.counter("tideq_log_written_bytes", "Synced to the log.", disk.writtenBytes());
+    out.counter("tideq_log_syncs", "Syncs of the log.", disk.syncs());
+    out.counter("tideq_log_cold_reads", "Bodies read from the disk.", disk.coldReads());
+    out.counter(
+        "tideq_log_evacuated_bytes", "Copied out of mostly dead segments.", disk.evacuatedBytes());
+  }
+
+  private static Stream<ReplicaStatus.Member> voters(ReplicaStatus group) {
+    return group.members().stream().filter(ReplicaStatus.Member::voter);
+  }
+
+  private static Labels labels(ShardReading reading) {
+    return Labels.of("shard", Integer.toString(reading.shard()));
+  }
+}

@@ -1,0 +1,90 @@
+package com.tidewell.tideq.server.monitor;
+
+import com.google.common.collect.Comparators;
+import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.queue.Census;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The text of {@code /metrics/queues}: the worst of the queues that this node leads. */
+final class QueueMetrics {
+  static final String LAPSED_HELP = "Leases that ended without a delete.";
+  static final String REFUSED_HELP =
+      "Deletes and visibility changes with a stale or lapsed receipt.";
+  static final String NEARING_HELP = "Messages in the last fifth of their retention.";
+
+  private static final int WORST = 100;
+  private static final int WORST_OF_A_TENANT = 1_000;
+  private static final List<ToLongFunction<Census.Figures>> MEASURES =
+      List.of(
+          queue -> queue.visible() + queue.inFlight() + queue.delayed(),
+          Census.Figures::oldestAgeMillis,
+          Census.Figures::nearingRetention,
+          Census.Figures::lapsedLeases,
+          Census.Figures::refusedReceipts);
+
+  private record Row(String tenant, String queue, int shard, Census.Figures figures) {}
+
+  private QueueMetrics() {}
+
+  static byte[] render(Backend backend, List<ShardReading> shards, @Nullable String tenant) {
+    var rows =
+        rows(backend, shards).stream()
+            .filter(row -> tenant == null || row.tenant.equals(tenant))
+            .toList();
+    var worst = new HashMap<Labels, Census.Figures>();
+    for (var measure : MEASURES) {
+      rows.stream()
+          .filter(row -> measure.applyAsLong(row.figures) > 0)
+          .collect(
+              Comparators.greatest(
+                  tenant == null ? WORST : WORST_OF_A_TENANT,
+                  Comparator.comparingLong((Row row) -> measure.applyAsLong(row.figures))))
+          .forEach(row ->
+              worst.put(
+                  Labels.of("tenant", row.tenant, "queue", row.queue, "shard", "" + row.shard),
+                  row.figures));
+    }
+    var out = new Families();
+    out.counters(
+        "tideq_queue_sent_messages", "Since the queue was created.", worst, Census.Figures::sent);
+    out.gauges(
+        "tideq_queue_visible_messages", "Waiting for a worker.", worst, Census.Figures::visible);
+    out.gauges(
+        "tideq_queue_in_flight_messages", "Held by a worker.", worst, Census.Figures::inFlight);
+    out.gauges("tideq_queue_delayed_messages", "Not yet due.", worst, Census.Figures::delayed);
+    out.gauges(
+        "tideq_queue_oldest_message_age_seconds",
+        "In any state.",
+        worst,
+        queue -> queue.oldestAgeMillis() / 1e3);
+    out.gauges(
+        "tideq_queue_nearing_retention_messages",
+        NEARING_HELP,
+        worst,
+        Census.Figures::nearingRetention);
+    out.counters("tideq_queue_lapsed_leases", LAPSED_HELP, worst, Census.Figures::lapsedLeases);
+    out.counters(
+        "tideq_queue_refused_receipts", REFUSED_HELP, worst, Census.Figures::refusedReceipts);
+    return out.toText();
+  }
+
+  /** Both look-ups read the node's copy of the catalog, which any thread may. */
+  private static List<Row> rows(Backend backend, List<ShardReading> shards) {
+    var rows = new ArrayList<Row>();
+    for (var shard : shards) {
+      for (var figures : shard.census().queues()) {
+        var queue = backend.directory().queueOf(figures.subject());
+        if (queue == null) continue;
+        var owner = backend.tenants().withAccount(queue.account());
+        if (owner != null) rows.add(new Row(owner.name(), queue.name(), shard.shard(), figures));
+      }
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,37 @@
+package com.tidewell.tideq.server.monitor;
+
+import com.tidewell.tideq.gateway.Traffic;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.storage.NodeStorage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The few figures that each node adds to the cluster's status, which the console charts. */
+final class Vitals {
+  private Vitals() {}
+
+  static SortedMap<String, Long> of(NodeStorage storage, List<Traffic> traffic) {
+    var vitals = new TreeMap<String, Long>();
+    var disk = storage.stats();
+    vitals.put("diskUsedBytes", disk.logBytes() + disk.pagesBytes());
+    vitals.put("diskRoomBytes", disk.roomBytes());
+    vitals.put("diskFull", disk.full() ? 1L : 0L);
+    vitals.put("receives", Arrays.stream(Traffic.buckets(traffic, Traffic.Kind.RECEIVE)).sum());
+    vitals.put("deletes", Arrays.stream(Traffic.buckets(traffic, Traffic.Kind.DELETE)).sum());
+    vitals.put(
+        "serverErrors",
+        Stream.of(SqsError.values())
+            .filter(error -> !error.isSendersFault())
+            .mapToLong(error -> Traffic.failures(traffic, error))
+            .sum());
+    long[] sends = Traffic.buckets(traffic, Traffic.Kind.SEND);
+    Arrays.parallelPrefix(sends, Long::sum);
+    vitals.put("sends", sends[sends.length - 1]);
+    for (int i = 0; i < sends.length - 1; i++)
+      vitals.put("sendsWithin" + Traffic.BOUNDS_MILLIS.get(i), sends[i]);
+    return vitals;
+  }
+}
