@@ -124,10 +124,10 @@ public final class NodeProcess {
     }
     Acceptor.listen(
         socketAddress("clientListen", config.clientListen()),
-        loops,
+        loops.subList(Integer.getInteger("core", 0), loops.size()),
         (channel, lane) -> {
           tls.secureClient(channel);
-          gateway.serve(channel, node.backend(lane));
+          gateway.serve(channel, node.backend(lane + Integer.getInteger("core", 0)));
         });
     tls.followRenewals();
     LOG.info(
