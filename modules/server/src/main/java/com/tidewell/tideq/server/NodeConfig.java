@@ -181,7 +181,6 @@ public record NodeConfig(
    * Leaves some of this node's share of the cores to the log writer, checkpoints and the collector.
    */
   int loopCount() {
-    if (Integer.getInteger("loops") != null) return Integer.getInteger("loops");
     if (threads != null) return threads;
     var machine =
         founders.stream().filter(member -> member.id == id).findAny().map(Member::machine);

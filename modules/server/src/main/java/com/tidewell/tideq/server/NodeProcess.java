@@ -124,10 +124,10 @@ public final class NodeProcess {
     }
     Acceptor.listen(
         socketAddress("clientListen", config.clientListen()),
-        loops.subList(Integer.getInteger("core", 0), loops.size()),
+        loops,
         (channel, lane) -> {
           tls.secureClient(channel);
-          gateway.serve(channel, node.backend(lane + Integer.getInteger("core", 0)));
+          gateway.serve(channel, node.backend(lane));
         });
     tls.followRenewals();
     LOG.info(

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class LogWriter {
   private static final long NO_ROOM_RETRY_MILLIS = 100;
 
-  private static final long SYNC_PAUSE_NANOS = 1000 * Long.getLong("syncPause", 0);
   private final Loop worker;
   private final LogBuffer buffer;
   private final Segments segments;
@@ -82,7 +81,6 @@ final class LogWriter {
     syncs.increment();
     buffer.oldestIsSynced();
     listeners.forEach(Runnable::run);
-    if (SYNC_PAUSE_NANOS > 0) java.util.concurrent.locks.LockSupport.parkNanos(SYNC_PAUSE_NANOS);
     write();
   }
 }

@@ -58,7 +58,7 @@ public record StorageSettings(
         /* maxDiskBytes= */ Long.MAX_VALUE,
         /* evacuateAfterMillis= */ 30_000,
         /* readers= */ Math.clamp(memoryBytes / (512 * MIB), 2, 8),
-        /* directWrites= */ !Boolean.getBoolean("buffered"));
+        /* directWrites= */ true);
   }
 
   /** So small that segments roll, die and are evacuated within seconds of light, simulated load. */

@@ -26,7 +26,6 @@ final class InboundLink extends LinkHandler {
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(512, 16 << 10, 2 * Batch.FULL_BYTES));
     var lane = mesh.loop(hello.lane());
-    channel.config().setAutoRead(false);
     channel
         .deregister()
         .addListener(_ ->
@@ -34,7 +33,6 @@ final class InboundLink extends LinkHandler {
                 channel,
                 () -> {
                   loop = lane;
-                  lane.execute(() -> channel.config().setAutoRead(true));
                   mesh.greeter()
                       .greeted(
                           hello.from(),

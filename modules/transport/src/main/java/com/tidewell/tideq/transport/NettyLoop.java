@@ -17,7 +17,6 @@ import java.util.random.RandomGenerator;
 public final class NettyLoop implements Loop {
   private static final long ORIGIN_NANOS = System.nanoTime();
 
-  private static final long TURN_NANOS = 1000 * Long.getLong("turn", 0);
   private final Thread thread;
   private final ManualIoEventLoop events;
   private final Consumer<Throwable> onFailure;
@@ -101,17 +100,8 @@ public final class NettyLoop implements Loop {
 
   private void takeTurns() {
     while (!events.isTerminated()) {
-      long start = System.nanoTime();
       events.run(0);
       while (!endOfTurn.isEmpty()) endOfTurn.remove().run();
-      if (Sockets.URING) {
-        do {
-          while (!endOfTurn.isEmpty()) endOfTurn.remove().run();
-          events.runNow();
-        } while (!endOfTurn.isEmpty());
-      }
-      long left = TURN_NANOS - (System.nanoTime() - start);
-      if (left > 20_000) java.util.concurrent.locks.LockSupport.parkNanos(left);
     }
   }
 }

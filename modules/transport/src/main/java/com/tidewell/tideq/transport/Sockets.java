@@ -20,25 +20,18 @@ final class Sockets {
   /** After a partition, a new connection is quicker than TCP's ever slower retransmissions. */
   private static final int UNACKNOWLEDGED_MILLIS = 4_000;
 
-  static final boolean URING = Boolean.getBoolean("uring");
-
   private Sockets() {}
 
   static IoHandlerFactory ioHandler() {
-    if (URING) return io.netty.channel.uring.IoUringIoHandler.newFactory(4096);
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   static ServerChannel newListener() {
-    if (URING) return new io.netty.channel.uring.IoUringServerSocketChannel();
     return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
   static Channel newLink() {
-    Channel channel =
-        URING
-            ? new io.netty.channel.uring.IoUringSocketChannel()
-            : EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    Channel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
     return channel;

@@ -8,8 +8,6 @@ public final class Groups {
   public static final int CATALOG = 0;
   public static final int CATALOG_SHARD = Admin.CATALOG;
 
-  public static final int CORE = Integer.getInteger("core", 0);
-
   private Groups() {}
 
   public static int stream(int shard) {
@@ -39,6 +37,6 @@ public final class Groups {
 
   /** The loop that owns a shard, on a node with that many. */
   public static int lane(int shard, int lanes) {
-    return shard == CATALOG_SHARD ? 0 : shard % (CORE > 0 ? CORE : lanes);
+    return shard == CATALOG_SHARD ? 0 : shard % lanes;
   }
 }
