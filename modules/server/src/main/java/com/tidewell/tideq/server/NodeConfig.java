@@ -190,7 +190,7 @@ public record NodeConfig(
             .count();
     long cores = Runtime.getRuntime().availableProcessors() / Math.max(1, sharers);
     return Math.clamp(
-        Math.min((cores + 1) * 3 / 5, memoryBytes() / MIN_BYTES_PER_LOOP), 1, MAX_DEFAULT_THREADS);
+        Math.min((2 * cores + 1) / 3, memoryBytes() / MIN_BYTES_PER_LOOP), 1, MAX_DEFAULT_THREADS);
   }
 
   /** Leaves the secret out. */
