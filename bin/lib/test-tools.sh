@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs the stock clients that the acceptance tests drive into .tools/, unless they are there.
 #
-#   test-tools.sh [boto3] [debian] [js] [tofu]    (all of them if none is named)
+#   test-tools.sh [boto3] [debian] [js] [browser] [tofu]    (all of them if none is named)
 set -euo pipefail
 
 tools=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)/.tools
@@ -57,10 +57,30 @@ install_tofu() {
   micromamba create -q -y -p "$1" --override-channels -c conda-forge opentofu=1.11 terraform-provider-aws=6.46
 }
 
-(($#)) || set -- boto3 debian js tofu
+# Playwright, and a link to the system's Chromium: .tools/browser/{node_modules,chromium}
+install_browser() {
+  local chromium
+  need npm Playwright
+  if ! command -v chromium chromium-browser >/dev/null && ((EUID == 0)); then
+    need apt-get Chromium
+    apt-get update -q
+    DEBIAN_FRONTEND=noninteractive apt-get install -q -y --no-install-recommends chromium fonts-dejavu-core
+  fi
+  chromium=$(command -v chromium || command -v chromium-browser) || {
+    echo "test-tools: the console's test needs chromium on PATH (sudo apt-get install chromium)." >&2
+    exit 1
+  }
+  mkdir -p "$1"
+  npm install --silent --no-audit --no-fund --prefix "$1" playwright-core@1
+  ln -s "$chromium" "$1/chromium"
+}
+
+(($#)) || set -- boto3 debian js browser tofu
 mkdir -p "$tools"
 exec 9>"$tools/lock"
 flock 9
+# The system may have lost its Chromium since the link was made.
+[[ -e $tools/browser/chromium ]] || rm -rf "$tools/browser"
 for tool; do
   [[ $(type -t "install_$tool") == function ]] || {
     echo "test-tools: unknown tool $tool" >&2

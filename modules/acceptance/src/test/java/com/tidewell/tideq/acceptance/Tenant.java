@@ -66,6 +66,27 @@ final class Tenant implements AutoCloseable {
     return cluster.file().endpoints();
   }
 
+  /** Points a stock client in another process at this tenant, and at nothing of the user's. */
+  Map<String, String> awsEnvironment() {
+    return Map.of(
+        "AWS_ENDPOINT_URL",
+        endpoints().getFirst().toString(),
+        "AWS_ACCESS_KEY_ID",
+        credentials().accessKey(),
+        "AWS_SECRET_ACCESS_KEY",
+        credentials().secretKey(),
+        "AWS_DEFAULT_REGION",
+        "us-east-1",
+        "AWS_REGION",
+        "us-east-1",
+        "AWS_EC2_METADATA_DISABLED",
+        "true",
+        "AWS_CONFIG_FILE",
+        "/dev/null",
+        "AWS_SHARED_CREDENTIALS_FILE",
+        "/dev/null");
+  }
+
   SqsClient sqs() {
     return sqs(turn++ % sdks.size() + 1);
   }

@@ -40,6 +40,7 @@ public final class Monitor implements Pages {
   private static final Duration FRESH = Duration.ofSeconds(5);
 
   private final Node node;
+  private final ConsoleFiles console = new ConsoleFiles();
   private final byte[] authorization;
   private final List<Traffic> traffic = new CopyOnWriteArrayList<>();
   private final Supplier<List<ShardReading>> shards;
@@ -77,7 +78,8 @@ public final class Monitor implements Pages {
       case "/metrics" -> scrape(call, loop, nodeText);
       case "/metrics/queues" -> serveQueues(call, loop);
       default -> {
-        return false;
+        if (!ConsoleFiles.covers(call.path())) return false;
+        call.respond(console.get(call.path()));
       }
     }
     return true;

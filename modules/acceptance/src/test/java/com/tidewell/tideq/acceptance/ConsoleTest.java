@@ -1,0 +1,110 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Credentials;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** The console in Chromium. Each story is in console.cjs, and leaves pictures in target/console. */
+@ExtendWith(SharedCluster.class)
+class ConsoleTest {
+  private static final Path MODULE = DevCluster.ROOT.resolve("modules/acceptance");
+
+  private static Path browser;
+
+  @BeforeAll
+  static void installBrowser() throws Exception {
+    browser = Program.install("browser");
+  }
+
+  @Test
+  void onlyTheRightSecretSignsInAndNoOtherTenantsQueueShows(Tenant tenant, Tenant other)
+      throws Exception {
+    other.createQueue("private");
+    play("login", tenant);
+  }
+
+  @Test
+  void queuesArePagedAndSearchedByName(Tenant tenant) throws Exception {
+    for (int i = 10; i < 40; i++) tenant.send(tenant.createQueue("depot-" + i), "ping");
+    play("search", tenant);
+  }
+
+  @Test
+  void markupThatIsSentStaysTextAndAPurgeNeedsTheQueuesName(Tenant tenant) throws Exception {
+    String url = tenant.createQueue("jobs.fifo", "FifoQueue", "true");
+    play("sendAndPurge", tenant);
+    assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void aDeadLetterIsSeenAndRedriven(Tenant tenant) throws Exception {
+    String failed = tenant.createQueue("failed");
+    String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));
+    tenant.send(url, "load 7");
+    tenant.hide(url, tenant.take(url), 0);
+    DevCluster.await(
+        "it is a dead letter",
+        () -> tenant.receive(url).isEmpty() && tenant.counts(failed).getFirst() == 1);
+
+    play("redrive", tenant);
+    assertThat(tenant.take(url).body()).isEqualTo("load 7");
+  }
+
+  @Test
+  void anOperatorSeesADeadNodeAndTheTrafficOfAnother() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "4");
+        var client = new BlockingClient(List.of(cluster.endpoint(2)))) {
+      var key = cluster.file().tenant().orElseThrow();
+      var url =
+          client
+              .call(key, Actions.sqs("CreateQueue"), Map.of("QueueName", "jobs"))
+              .path("QueueUrl");
+      cluster.kill(3);
+      var send = Map.of("QueueUrl", url, "MessageBody", "ping");
+      try (var sender = Executors.newSingleThreadScheduledExecutor()) {
+        var _ =
+            sender.scheduleWithFixedDelay(
+                () -> client.call(key, Actions.sqs("SendMessage"), send),
+                0,
+                50,
+                TimeUnit.MILLISECONDS);
+        play("outage", cluster.endpoint(1), cluster.file().admin());
+      }
+    }
+  }
+
+  private static void play(String story, Tenant tenant) throws Exception {
+    play(story, tenant.endpoints().getFirst(), tenant.credentials());
+  }
+
+  private static void play(String story, URI endpoint, Credentials key) throws Exception {
+    var environment =
+        Map.of(
+            "ENDPOINT",
+            endpoint.toString(),
+            "ACCESS_KEY",
+            key.accessKey(),
+            "SECRET_KEY",
+            key.secretKey(),
+            "CHROMIUM",
+            browser.resolve("chromium").toString(),
+            "NODE_PATH",
+            browser.resolve("node_modules").toString(),
+            "SCREENSHOTS",
+            MODULE.resolve("target/console").toString());
+    Program.run(
+            environment, "", List.of("node", MODULE.resolve("src/test/clients/console.cjs"), story))
+        .succeeds();
+  }
+}

@@ -1,0 +1,39 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class ExamplesTest {
+  @Test
+  void theWorkerKeepsAJobThatTakesOverTwiceItsLease(Tenant tenant) throws Exception {
+    var python = Program.install("boto3").resolve("bin/python");
+    String url = tenant.createQueue("jobs");
+    String id = tenant.send(url, "{\"seconds\": 10}");
+    var command =
+        List.of(
+            python,
+            DevCluster.ROOT.resolve("examples/worker.py"),
+            "jobs",
+            "--lease-seconds=4",
+            "--drain");
+
+    try (var background = Executors.newSingleThreadExecutor()) {
+      var worker = background.submit(() -> Program.run(tenant.awsEnvironment(), "", command));
+      DevCluster.await(
+          "the worker has the job", () -> worker.isDone() || tenant.counts(url).get(1) == 1);
+      DevCluster.await(
+          "the worker ends",
+          () -> {
+            assertThat(tenant.receive(url)).as("what a rival receives").isEmpty();
+            return worker.isDone();
+          });
+      assertThat(worker.get()).isEqualTo(new Program(0, "", "finished " + id + "\n"));
+    }
+    assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
+  }
+}

@@ -1,0 +1,50 @@
+// Signs in, and shows the view that the address names. What a key may see is decided by the server alone.
+
+import { signIn } from "./api.js";
+import { clusterView } from "./cluster.js";
+import { field, form, h } from "./dom.js";
+import { queueView } from "./queue.js";
+import { queuesView } from "./queues.js";
+
+let session;
+let shown = new AbortController();
+
+function loginView() {
+  const accessKey = h("input", {
+    required: "",
+    autofocus: "",
+    autocomplete: "username",
+    spellcheck: "false",
+  });
+  const secretKey = h("input", { required: "", type: "password", autocomplete: "current-password" });
+  async function submit() {
+    session = await signIn(accessKey.value.trim(), secretKey.value.trim());
+    document.querySelector("#who").textContent = session.isOperator ? "Operator" : session.accessKey;
+    document.querySelector("#sign-out").hidden = false;
+    show();
+  }
+  const hint = h(
+    "p",
+    { class: "quiet" },
+    "A tenant's key shows its queues. The admin key shows the cluster.",
+  );
+  const fields = [field("Access key", accessKey), field("Secret key", secretKey)];
+  return h("div", { class: "card login" }, form("Sign in", submit, h("h1", {}, "Sign in"), hint, fields));
+}
+
+function view(signal) {
+  if (!session) return loginView();
+  if (session.isOperator) return clusterView(session, signal);
+  const queue = location.hash.match(/^#\/queues\/([\w.-]+)$/);
+  return queue ? queueView(session, signal, queue[1]) : queuesView(session, signal);
+}
+
+function show() {
+  shown.abort();
+  shown = new AbortController();
+  document.querySelector("main").replaceChildren(view(shown.signal));
+}
+
+addEventListener("hashchange", show);
+document.querySelector("#sign-out").addEventListener("click", () => location.replace("/console"));
+show();

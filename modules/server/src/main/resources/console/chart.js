@@ -1,0 +1,43 @@
+import { h, svg } from "./dom.js";
+import { count } from "./format.js";
+
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [560, 150, 52, 8, 130];
+const MIN_SPAN_MILLIS = 30_000;
+
+const label = (value) => (value < 10 ? String(Number(value.toFixed(1))) : count(value));
+
+function roundUp(value) {
+  const power = 10 ** Math.floor(Math.log10(value));
+  return [1, 2, 4, 6, 10].find((step) => step * power >= value) * power;
+}
+
+/** A legend and a line for each of `series`, which maps a sample's member to its name. Null is no value. */
+export function chart(samples, series) {
+  const keys = Object.keys(series);
+  const top = roundUp(Math.max(1, ...samples.flatMap((sample) => keys.map((key) => sample[key] ?? 0))));
+  const end = samples.at(-1)?.millis ?? 0;
+  const span = Math.max(MIN_SPAN_MILLIS, end - (samples[0]?.millis ?? 0));
+  const x = (millis) => WIDTH - ((end - millis) / span) * (WIDTH - LEFT);
+  const y = (value) => BOTTOM - (value / top) * (BOTTOM - TOP);
+
+  const grid = [0, top / 2, top].flatMap((value) => [
+    svg("line", { x1: LEFT, x2: WIDTH, y1: y(value), y2: y(value) }),
+    svg("text", { x: LEFT - 6, y: y(value) + 4, "text-anchor": "end" }, label(value)),
+  ]);
+  const times = [
+    svg("text", { x: LEFT, y: HEIGHT - 3 }, `${count(span / 1000)} s ago`),
+    svg("text", { x: WIDTH, y: HEIGHT - 3, "text-anchor": "end" }, "now"),
+  ];
+  const lines = keys.map((key, i) => {
+    const points = samples
+      .filter((sample) => sample[key] !== null)
+      .map((sample) => `${x(sample.millis)},${y(sample[key])}`);
+    return svg("polyline", { class: `series-${i}`, points: points.join(" ") });
+  });
+  const legend = keys.map((key, i) => {
+    const now = samples.at(-1)?.[key] ?? null;
+    return h("span", { class: `series-${i}` }, `● ${series[key]} ${now === null ? "–" : label(now)}`);
+  });
+  const picture = { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, "aria-hidden": "true" };
+  return [h("div", { class: "row" }, legend), svg("svg", picture, grid, times, lines)];
+}

@@ -1,0 +1,52 @@
+import { field, form, h, row, showDialog, table } from "./dom.js";
+
+/** Typing the queue's name shows that it is the one meant. */
+export function confirmDialog(action, name, consequence, run) {
+  const typed = h("input", { autofocus: "", autocomplete: "off", spellcheck: "false" });
+  async function submit() {
+    if (typed.value !== name) throw new Error("That is not the queue's name. Nothing was changed.");
+    await run();
+    dialog.close();
+  }
+  const dialog = showDialog(
+    `${action} ${name}`,
+    form(action, submit, h("p", {}, consequence), field(`Type ${name} to go ahead`, typed)),
+  );
+}
+
+export function sendDialog(queue, sent) {
+  // Trying again after a lost answer keeps the ID, and so makes no duplicate. An edit is a new message.
+  let dedupId;
+  const oninput = () => (dedupId = crypto.randomUUID());
+  const body = h("textarea", { rows: 8, required: "", autofocus: "", spellcheck: "false", oninput });
+  const group = h("input", { required: "", oninput });
+  const isFifo = queue.name.endsWith(".fifo");
+  async function submit() {
+    const message = {
+      MessageBody: body.value,
+      MessageDeduplicationId: dedupId,
+      MessageGroupId: isFifo ? group.value : undefined,
+    };
+    sent((await queue.call("SendMessage", message)).MessageId);
+    dialog.close();
+  }
+  const dialog = showDialog(
+    `Send to ${queue.name}`,
+    form("Send", submit, field("Body", body), isFifo && field("Group", group)),
+  );
+}
+
+export function messageDialog(message) {
+  if (!message) throw new Error("That message has left the queue.");
+  const facts = Object.entries(message.Attributes).map(([name, value]) =>
+    row(name, name.endsWith("Timestamp") ? new Date(Number(value)).toISOString() : value),
+  );
+  const own = Object.entries(message.MessageAttributes ?? {}).map(([name, value]) =>
+    row(`@${name}`, value.StringValue ?? value.BinaryValue),
+  );
+  showDialog(
+    message.MessageId,
+    h("pre", {}, message.Body),
+    table(["Attribute", "Value"], [row("State", message.State), ...facts, ...own]),
+  );
+}
