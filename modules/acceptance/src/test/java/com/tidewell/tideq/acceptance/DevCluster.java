@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -43,19 +44,12 @@ final class DevCluster implements AutoCloseable {
   private volatile ClusterFile file;
   private final Map<Integer, ProcessHandle> processes = new ConcurrentHashMap<>();
 
-  private DevCluster(Path launcher, int nodes, String... options) throws IOException {
+  private DevCluster(Path launcher, Path dir, int nodes, int port, String... options)
+      throws IOException {
     this.launcher = launcher;
-    dir = Files.createTempDirectory("tideq-test");
+    this.dir = dir;
     var arguments =
-        new ArrayList<>(
-            List.of(
-                "dev",
-                "--dir",
-                dir.toString(),
-                "--nodes",
-                "" + nodes,
-                "--port",
-                "" + freePorts(nodes)));
+        new ArrayList<>(List.of("dev", "--dir=" + dir, "--nodes=" + nodes, "--port=" + port));
     arguments.addAll(List.of(options));
     dev = command(arguments).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     assertThat(dev.inputReader().readLine()).as("the first line of tideq dev").startsWith("ready");
@@ -70,7 +64,53 @@ final class DevCluster implements AutoCloseable {
   }
 
   static DevCluster start(Path launcher, int nodes, String... options) throws IOException {
-    return new DevCluster(launcher, nodes, options);
+    return new DevCluster(
+        launcher, Files.createTempDirectory("tideq-test"), nodes, freePorts(nodes), options);
+  }
+
+  /** Starts the cluster in an archive of another's directory, on ports that are free now. */
+  static DevCluster restore(Path archive) throws IOException, InterruptedException {
+    var dir = Files.createTempDirectory("tideq-test");
+    tar("-xf", archive, dir);
+    var nodes = ClusterFile.read(dir.resolve("cluster.json")).nodes();
+    int port = freePorts(nodes.size());
+    int shift = port - nodes.getFirst().endpoint().getPort();
+    var settings = new ArrayList<>(List.of(dir.resolve("cluster.json")));
+    nodes.forEach(node -> settings.add(dir.resolve("node" + node.id()).resolve("node.yaml")));
+    for (var file : settings) {
+      var ports = Pattern.compile("(?<=127.0.0.1:)\\d+").matcher(Files.readString(file));
+      Files.writeString(
+          file, ports.replaceAll(old -> "" + (Integer.parseInt(old.group()) + shift)));
+    }
+    return new DevCluster(ROOT.resolve("bin/tideq"), dir, nodes.size(), port);
+  }
+
+  /** Kills every node, and packs the cluster's directory. */
+  void archive(Path archive) throws IOException, InterruptedException {
+    ids().forEach(this::kill);
+    file.withNodes(
+            file.nodes().stream()
+                .map(node -> new ClusterFile.Node(node.id(), node.endpoint(), null, null))
+                .toList())
+        .write(clusterFile());
+    tar(
+        "-cSzf",
+        archive,
+        dir,
+        "--exclude=node.log",
+        "--exclude=tls",
+        "--exclude=founding.yaml",
+        "--exclude=LOG*",
+        "--exclude=OPTIONS*",
+        ".");
+  }
+
+  private static void tar(String mode, Path archive, Path dir, String... more)
+      throws IOException, InterruptedException {
+    var line = new ArrayList<>(List.of("tar", mode, archive.toString(), "-C", dir.toString()));
+    line.addAll(List.of(more));
+    var tar = new ProcessBuilder(line).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    assertThat(tar.waitFor()).as("the exit status of %s", line).isZero();
   }
 
   /** Adds and starts a node, and returns its ID. */

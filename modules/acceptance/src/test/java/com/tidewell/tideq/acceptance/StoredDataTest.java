@@ -1,0 +1,167 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.Message;
+import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
+import software.amazon.awssdk.services.sqs.model.QueueAttributeName;
+import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
+
+/**
+ * A whole cluster's files, as a kill left them, open whole. To keep a new format, copy the archive
+ * that this test leaves in {@code target} to {@code src/test/formats}. Never replace a released
+ * one.
+ */
+@Timeout(300)
+class StoredDataTest {
+  private static final Path MODULE = DevCluster.ROOT.resolve("modules/acceptance");
+  private static final String NOTES = "answers.properties";
+  private static final String LARGE_BODY = "pallet 4711; ".repeat(500);
+
+  /**
+   * Long enough for a checkpoint, so that some of the data is in pages and some only in the log.
+   */
+  private static final Duration CHECKPOINT_WAIT = Duration.ofSeconds(8);
+
+  static List<Path> keptFormats() throws IOException {
+    try (var archives = Files.list(MODULE.resolve("src/test/formats"))) {
+      return archives.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("keptFormats")
+  void whatAnEarlierBuildStoredOpensWhole(Path archive) throws Exception {
+    check(archive);
+  }
+
+  @Test
+  void whatThisBuildStoresOpensWhole() throws Exception {
+    var archive = MODULE.resolve("target/cluster.tar.gz");
+    try (var cluster = DevCluster.start(3, "--shards", "2");
+        var sqs = cluster.sdk(1).build()) {
+      var notes = new Properties();
+      fill(sqs, "early", notes);
+      Thread.sleep(CHECKPOINT_WAIT);
+      fill(sqs, "late", notes);
+      try (var out = Files.newOutputStream(cluster.clusterFile().resolveSibling(NOTES))) {
+        notes.store(out, null);
+      }
+      cluster.archive(archive);
+    }
+    check(archive);
+  }
+
+  private static void fill(SqsClient sqs, String name, Properties notes) {
+    sqs.createQueue(r ->
+        r.queueName(name)
+            .tags(Map.of("team", "dispatch"))
+            .attributesWithStrings(Map.of("VisibilityTimeout", "3600")));
+    send(sqs, name, "purged");
+    sqs.purgeQueue(r -> r.queueUrl(name));
+    notes.put(name + ".deletedId", send(sqs, name, "deleted"));
+    var finished = receive(sqs, name).getFirst().receiptHandle();
+    sqs.deleteMessage(r -> r.queueUrl(name).receiptHandle(finished));
+    notes.put(name + ".finished", finished);
+    send(sqs, name, "leased");
+    notes.put(name + ".leased", receive(sqs, name).getFirst().receiptHandle());
+    sqs.sendMessage(r -> r.queueUrl(name).messageBody("delayed").delaySeconds(900));
+    var attribute = MessageAttributeValue.builder().dataType("Number").stringValue("7").build();
+    sqs.sendMessage(
+        r -> r.queueUrl(name).messageBody(LARGE_BODY).messageAttributes(Map.of("dock", attribute)));
+
+    var fifo = name + ".fifo";
+    sqs.createQueue(r ->
+        r.queueName(fifo)
+            .attributesWithStrings(
+                Map.of("FifoQueue", "true", "ContentBasedDeduplication", "true")));
+    for (var body : List.of("first", "second"))
+      sqs.sendMessage(r -> r.queueUrl(fifo).messageBody(body).messageGroupId("truck"));
+
+    sqs.createQueue(r -> r.queueName(name + "-dead"));
+    var policy =
+        "{\"deadLetterTargetArn\":\"%s\",\"maxReceiveCount\":1}"
+            .formatted(attributes(sqs, name + "-dead").get("QueueArn"));
+    var failing = name + "-failing";
+    sqs.createQueue(r ->
+        r.queueName(failing)
+            .attributesWithStrings(Map.of("RedrivePolicy", policy, "VisibilityTimeout", "0")));
+    notes.put(name + ".deadId", send(sqs, failing, "poison"));
+    assertThat(receive(sqs, failing)).hasSize(1);
+    assertThat(receive(sqs, failing)).isEmpty();
+
+    sqs.createQueue(r -> r.queueName(name + "-gone"));
+    sqs.deleteQueue(r -> r.queueUrl(name + "-gone"));
+  }
+
+  private static void check(Path archive) throws Exception {
+    try (var cluster = DevCluster.restore(archive);
+        var sqs = cluster.sdk(2).build()) {
+      var notes = new Properties();
+      try (var in = Files.newInputStream(cluster.clusterFile().resolveSibling(NOTES))) {
+        notes.load(in);
+      }
+      check(sqs, "early", notes);
+      check(sqs, "late", notes);
+    }
+  }
+
+  private static void check(SqsClient sqs, String name, Properties notes) {
+    assertThat(send(sqs, name, "deleted")).isEqualTo(notes.get(name + ".deletedId"));
+    assertThat(sqs.listQueueTags(r -> r.queueUrl(name)).tags()).containsEntry("team", "dispatch");
+    assertThat(attributes(sqs, name))
+        .containsEntry("VisibilityTimeout", "3600")
+        .containsEntry("ApproximateNumberOfMessages", "1")
+        .containsEntry("ApproximateNumberOfMessagesNotVisible", "1")
+        .containsEntry("ApproximateNumberOfMessagesDelayed", "1");
+    for (var receipt : List.of(".finished", ".leased")) {
+      sqs.deleteMessage(r -> r.queueUrl(name).receiptHandle(notes.getProperty(name + receipt)));
+    }
+    assertThat(receive(sqs, name))
+        .singleElement()
+        .satisfies(message -> {
+          assertThat(message.body()).isEqualTo(LARGE_BODY);
+          assertThat(message.messageAttributes().get("dock").stringValue()).isEqualTo("7");
+        });
+    assertThat(receive(sqs, name + ".fifo"))
+        .extracting(Message::body)
+        .containsExactly("first", "second");
+    assertThat(receive(sqs, name + "-dead"))
+        .extracting(Message::messageId)
+        .containsExactly(notes.getProperty(name + ".deadId"));
+    assertThatThrownBy(() -> sqs.getQueueUrl(r -> r.queueName(name + "-gone")))
+        .isInstanceOf(QueueDoesNotExistException.class);
+  }
+
+  private static String send(SqsClient sqs, String queue, String body) {
+    return sqs.sendMessage(r -> r.queueUrl(queue).messageBody(body).messageDeduplicationId(body))
+        .messageId();
+  }
+
+  private static List<Message> receive(SqsClient sqs, String queue) {
+    return sqs.receiveMessage(r ->
+            r.queueUrl(queue)
+                .maxNumberOfMessages(10)
+                .messageAttributeNames("All")
+                .waitTimeSeconds(1))
+        .messages();
+  }
+
+  private static Map<String, String> attributes(SqsClient sqs, String queue) {
+    return sqs.getQueueAttributes(r -> r.queueUrl(queue).attributeNames(QueueAttributeName.ALL))
+        .attributesAsStrings();
+  }
+}
