@@ -50,17 +50,10 @@ final class DedupLog {
     newestMillis = in.number();
     first = savedFirst;
     end = first - first % ROW_ENTRIES;
-    for (long row = first / ROW_ENTRIES; end < savedEnd; row++) {
-      var entries = new Decoder(Invariant.present(table.get(rowKey(row)), "a row of dedup keys"));
-      while (entries.remaining() > 0) {
-        put(
-            entries.fixed64(),
-            entries.fixed64(),
-            entries.number(),
-            entries.fixed32(),
-            entries.fixed32());
-      }
+    if (end < savedEnd) {
+      table.scan(rowKey(first / ROW_ENTRIES), RowKind.DEDUP_ENTRIES.end(), this::loadRow);
     }
+    Invariant.check(end == savedEnd, "dedup keys end at %d, not at %d", end, savedEnd);
   }
 
   /** The number of the oldest entry that has not expired. */
@@ -156,6 +149,14 @@ final class DedupLog {
       out.fixed32(firstAttempt(entry)).fixed32(shortTime(entry));
     }
     return out.toBytes();
+  }
+
+  private boolean loadRow(Bytes key, Bytes row) {
+    Invariant.check(key.equals(rowKey(end / ROW_ENTRIES)), "dedup keys from %d are missing", end);
+    for (var in = new Decoder(row); in.remaining() > 0; ) {
+      put(in.fixed64(), in.fixed64(), in.number(), in.fixed32(), in.fixed32());
+    }
+    return end < savedEnd;
   }
 
   private void put(long high, long low, long sequence, int firstAttempt, int shortTime) {
