@@ -55,6 +55,7 @@ final class Checkpointer {
     save();
     storage.beforeCheckpoint(() -> {});
     storage.keepFrom(Long.MAX_VALUE);
+    storage.pinFrom(Long.MAX_VALUE);
   }
 
   private void save() {

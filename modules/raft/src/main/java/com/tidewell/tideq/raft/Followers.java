@@ -91,6 +91,22 @@ final class Followers {
     return held;
   }
 
+  /** The lowest index, from the base on, after which a follower that is there needs the log. */
+  long awaitedAfter(long baseIndex) {
+    long lowest = RaftLog.NO_PIN;
+    for (var follower : all) {
+      long index =
+          switch (follower.mode) {
+            case STREAMING -> follower.syncedIndex;
+            case SNAPSHOT -> follower.snapshotIndex;
+            case PROBING -> -1;
+          };
+      boolean heard = follower.silentTicks < group.longestElectionTicks();
+      if (heard && index >= baseIndex) lowest = Math.min(lowest, index);
+    }
+    return lowest;
+  }
+
   private boolean isReached(long candidate, long own, ToLongFunction<Progress> value) {
     int count = own >= candidate ? 1 : 0;
     for (var follower : all) {

@@ -113,6 +113,7 @@ final class Leadership {
       core.withdraw();
       return;
     }
+    log.pin(followers.awaitedAfter(log.baseIndex()));
     replication.tick();
     vouching.tick();
     handOver.tick();
@@ -138,6 +139,7 @@ final class Leadership {
     rounds.end();
     reconfiguration.finish(false);
     donor.end();
+    log.pin(RaftLog.NO_PIN);
   }
 
   private void onAck(Progress follower, Ack ack) {

@@ -88,6 +88,12 @@ final class LogWindow {
     }
   }
 
+  void shrinkToFit() {
+    int entries = (int) (lastIndex - baseIndex);
+    int capacity = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(entries));
+    if (capacity < terms.length) resize(capacity);
+  }
+
   /** The newest index up to {@code from} whose term is at most that; below the base if none. */
   long newestWithTermAtMost(long from, long term) {
     long index = Math.min(from, lastIndex);

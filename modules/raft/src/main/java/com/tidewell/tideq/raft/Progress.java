@@ -23,6 +23,9 @@ final class Progress {
   long neededIndex;
   boolean reading;
 
+  /** Where the snapshot that it was last given ends, or -1. */
+  long snapshotIndex = -1;
+
   /** 0 until it has answered. */
   long incarnation;
 

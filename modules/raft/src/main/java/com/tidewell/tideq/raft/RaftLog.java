@@ -11,9 +11,12 @@ import com.tidewell.tideq.storage.Location;
  * so there is no separate commit index.
  */
 final class RaftLog {
+  static final long NO_PIN = Long.MAX_VALUE;
+
   private final Group group;
   private final Runnable onSynced;
   private final Runnable syncSoon;
+  private final WindowLimit limit;
   private LogWindow window;
   private long appliedIndex;
   private long appliedTimeMillis;
@@ -25,10 +28,14 @@ final class RaftLog {
   /** Counts removals of entries, so that a sync asked for before one vouches for nothing. */
   private long rewrites;
 
+  /** A follower will go on from here, so the window outgrows its bounds to keep what follows. */
+  private long pinnedIndex = NO_PIN;
+
   RaftLog(Group group, Membership founders, Runnable onSynced) {
     this.group = group;
     this.onSynced = onSynced;
     syncSoon = group.oncePerTurn(this::awaitSync);
+    limit = group.node.newWindowLimit();
     window = new LogWindow(0, 0);
     appliedMembership = founders;
     membership = founders;
@@ -123,7 +130,21 @@ final class RaftLog {
     unappliedBytes -= entry.weightBytes();
     appliedMembership = after(appliedMembership, entry);
     window.letGo(appliedIndex);
-    window.moveBase(Math.min(appliedIndex, lastIndex() - group.settings.windowEntries() + 1));
+    long base = usualBase();
+    if (base > pinnedIndex && !limit.stretchTo(lastIndex() - pinnedIndex)) pin(NO_PIN);
+    window.moveBase(Math.min(base, pinnedIndex));
+  }
+
+  /** Keeps the entries after that index, which is in the window, while the node can spare room. */
+  void pin(long index) {
+    pinnedIndex = index;
+    long base = usualBase();
+    if (base > index) return;
+    window.moveBase(base);
+    if (limit.isStretched()) {
+      window.shrinkToFit();
+      limit.giveBack();
+    }
   }
 
   /** Forgets applied entries that no member will ask for. */
@@ -134,15 +155,21 @@ final class RaftLog {
   /** Keeps the window within its bytes, and asks storage to keep its records. */
   void boundWindow() {
 
-    while (baseIndex() < appliedIndex && window.bytes() > group.settings.windowBytes()) {
+    long highestBase = Math.min(appliedIndex, pinnedIndex);
+    while (baseIndex() < highestBase && window.bytes() > group.settings.windowBytes()) {
       window.moveBase(baseIndex() + 1);
     }
     window.shrinkIfSparse();
-    group.storage.keepFrom(baseIndex() < lastIndex() ? firstAddress() : Long.MAX_VALUE);
+    group.storage.keepFrom(addressAfter(baseIndex()));
+    group.storage.pinFrom(addressAfter(Math.max(baseIndex(), pinnedIndex)));
   }
 
-  private long firstAddress() {
-    return window.location(baseIndex() + 1).address();
+  private long usualBase() {
+    return Math.min(appliedIndex, lastIndex() - group.settings.windowEntries() + 1);
+  }
+
+  private long addressAfter(long index) {
+    return index < lastIndex() ? window.location(index + 1).address() : Long.MAX_VALUE;
   }
 
   private void add(Entry entry, Location location) {

@@ -18,6 +18,7 @@ public final class RaftNode {
   private final RaftSettings settings;
   private final Witness witness;
   private final Semaphore snapshotSlots;
+  private final Semaphore spareWindowEntries;
   private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
 
   /** Call it on the housekeeping loop, before any peer is heard. It attaches storage group -1. */
@@ -27,6 +28,7 @@ public final class RaftNode {
     this.settings = settings;
     this.witness = new Witness(storage, housekeepingLoop);
     this.snapshotSlots = new Semaphore(settings.concurrentSnapshots());
+    this.spareWindowEntries = new Semaphore(settings.spareWindowEntries());
   }
 
   /** What the transport must show every greeting and stamp to. */
@@ -57,6 +59,10 @@ public final class RaftNode {
   /** Only ever tried, never waited for. */
   Semaphore snapshotSlots() {
     return snapshotSlots;
+  }
+
+  WindowLimit newWindowLimit() {
+    return new WindowLimit(settings.windowEntries(), spareWindowEntries);
   }
 
   Ticker ticker(Loop loop) {

@@ -8,6 +8,8 @@ package com.tidewell.tideq.raft;
  * @param stallMillis how long a leader's disk may stall before it hands over
  * @param windowEntries how many applied entries a group remembers for lagging peers, at 24 bytes of
  *     heap each
+ * @param spareWindowEntries how many more a node lends, in all, to groups with a follower that is
+ *     catching up
  * @param windowBytes how much log those entries may take
  * @param pendingBytes how much a group may hold unapplied before it refuses proposals
  * @param batchBytes the size of one append message or snapshot chunk
@@ -21,6 +23,7 @@ public record RaftSettings(
     int requestMillis,
     int stallMillis,
     int windowEntries,
+    int spareWindowEntries,
     long windowBytes,
     long pendingBytes,
     int batchBytes,
@@ -30,7 +33,8 @@ public record RaftSettings(
 
   public static RaftSettings defaults() {
     return new RaftSettings(
-        100, 600, 3_000, 2_000, 1 << 18, 1L << 30, 8 << 20, 256 << 10, 4 << 20, 32 << 20, 4);
+        100, 600, 3_000, 2_000, 1 << 18, 1 << 23, 1L << 30, 8 << 20, 256 << 10, 4 << 20, 32 << 20,
+        4);
   }
 
   /** The same, with windows and buffers that let that many groups share that much heap. */
@@ -39,16 +43,22 @@ public record RaftSettings(
     int entries =
         Integer.highestOneBit(Math.clamp(share / LogWindow.BYTES_PER_ENTRY, 1 << 10, 1 << 20));
     long pending = Math.clamp(share, 1 << 20, 32 << 20);
-    return withWindow(entries, windowBytes).withBuffers(pending, batchBytes, pending / 2);
+    int spare = Math.clamp(heapBytes / 2 / LogWindow.BYTES_PER_ENTRY, 0, 1 << 26);
+    return withWindow(entries, spare, windowBytes).withBuffers(pending, batchBytes, pending / 2);
   }
 
   public RaftSettings withWindow(int entries, long bytes) {
+    return withWindow(entries, 32 * entries, bytes);
+  }
+
+  private RaftSettings withWindow(int entries, int spareEntries, long bytes) {
     return new RaftSettings(
         heartbeatMillis,
         electionMillis,
         requestMillis,
         stallMillis,
         entries,
+        spareEntries,
         bytes,
         pendingBytes,
         batchBytes,
@@ -64,6 +74,7 @@ public record RaftSettings(
         requestMillis,
         stallMillis,
         windowEntries,
+        spareWindowEntries,
         windowBytes,
         pending,
         batch,

@@ -82,6 +82,8 @@ final class SnapshotDonor {
     drop(follower.node);
     var snapshot = new Snapshot(core);
     snapshots.put(follower.node, snapshot);
+    follower.snapshotIndex = snapshot.point.index();
+    core.log.pin(followers.awaitedAfter(core.log.baseIndex()));
     return snapshot;
   }
 

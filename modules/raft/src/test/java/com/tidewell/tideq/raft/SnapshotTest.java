@@ -79,6 +79,40 @@ class SnapshotTest {
     assertThat(trio.nodes.get(follower).snapshots).isOne();
   }
 
+  @Story
+  void snapshotThatOutlastsTheUsualWindowIsNotRepeated(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    trio.nodes.get(follower).prepareMillis = 2_000;
+
+    writeSlowly(trio, 301, 700, 20);
+
+    assertThat(trio.values(follower)).hasSizeGreaterThan(690);
+    assertThat(trio.nodes.get(follower).snapshots).isOne();
+  }
+
+  @Story
+  void snapshotThatOutlastsTheSpareEntriesTooIsFollowedByAnother(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW, 0);
+    int follower = leaveBehind(trio, 300);
+    trio.nodes.get(follower).prepareMillis = 20_000;
+    trio.simulation.runUntil(() -> trio.nodes.get(follower).snapshots == 1);
+    trio.nodes.get(follower).prepareMillis = 2_000;
+
+    trio.write(301, 900);
+    writeSlowly(trio, 901, 1_200, 100);
+
+    assertThat(trio.values(follower)).hasSizeGreaterThan(1_190);
+    assertThat(trio.nodes.get(follower).snapshots).isEqualTo(2);
+  }
+
+  private static void writeSlowly(Trio trio, long first, long last, long pauseMillis) {
+    for (long value = first; value <= last; value++) {
+      trio.write(value, value);
+      trio.simulation.runFor(pauseMillis);
+    }
+  }
+
   /** Writes that many numbers while a follower is down, and starts it again. */
   private static int leaveBehind(Trio trio, int count) {
     int follower = trio.follower(0);

@@ -48,6 +48,7 @@ final class Group implements GroupStorage {
   private boolean saving;
   private volatile boolean hasData;
   private volatile long keepFrom = Long.MAX_VALUE;
+  private volatile long pinFrom = Long.MAX_VALUE;
 
   Group(int id, SavedGroup saved, Shared node, SyncWaits syncWaits) {
     this.id = id;
@@ -125,6 +126,11 @@ final class Group implements GroupStorage {
   }
 
   @Override
+  public void pinFrom(long address) {
+    pinFrom = address;
+  }
+
+  @Override
   public long segmentBytes() {
     return Addresses.SEGMENT_SPAN;
   }
@@ -171,6 +177,7 @@ final class Group implements GroupStorage {
     save = null;
     evacuator = null;
     keepFrom = Long.MAX_VALUE;
+    pinFrom = Long.MAX_VALUE;
     changed(0);
     hasData = false;
   }
@@ -189,6 +196,10 @@ final class Group implements GroupStorage {
 
   long keptFrom() {
     return keepFrom;
+  }
+
+  long pinnedFrom() {
+    return pinFrom;
   }
 
   /** Has the owner save, and hands over all that has changed since the last cut. */

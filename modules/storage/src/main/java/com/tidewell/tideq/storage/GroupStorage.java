@@ -56,6 +56,9 @@ public interface GroupStorage {
   /** Asks that the log from this address on be kept while there is room, for lagging peers. */
   void keepFrom(long address);
 
+  /** As {@link #keepFrom}, under a far wider bound, for a peer that is catching up right now. */
+  void pinFrom(long address);
+
   /** The log is freed in aligned stretches of this many addresses. */
   long segmentBytes();
 

@@ -53,4 +53,8 @@ final class Groups {
   synchronized long keepFrom() {
     return attached.values().stream().mapToLong(Group::keptFrom).min().orElse(Long.MAX_VALUE);
   }
+
+  synchronized long pinFrom() {
+    return attached.values().stream().mapToLong(Group::pinnedFrom).min().orElse(Long.MAX_VALUE);
+  }
 }

@@ -147,10 +147,13 @@ final class Reclaimer {
   /** The segments that only retained records keep alive, oldest first. */
   private List<Segments.Segment> unwanted() {
     long firstKept = room.isShort() ? Long.MAX_VALUE : Addresses.segment(groups.keepFrom());
+    long firstPinned = room.isShort() ? Long.MAX_VALUE : Addresses.segment(groups.pinFrom());
     var unwanted = new ArrayList<Segments.Segment>();
     long newerBytes = 0;
     for (var segment : segments.newestFirst()) {
-      boolean kept = segment.number() >= firstKept && newerBytes < settings.keepBytes();
+      boolean kept =
+          (segment.number() >= firstKept && newerBytes < settings.keepBytes())
+              || (segment.number() >= firstPinned && newerBytes < settings.pinBytes());
       if (!kept && segment.number() < firstUncoveredSegment) unwanted.add(segment);
       newerBytes += segment.bytes();
     }

@@ -115,6 +115,11 @@ public record StorageSettings(
         direct);
   }
 
+  /** The most log that is kept for a peer that is catching up. */
+  long pinBytes() {
+    return 8 * keepBytes;
+  }
+
   /** How often room is measured, and checkpoints and evacuation are considered. */
   long tickMillis() {
     return checkpointMillis / 5;

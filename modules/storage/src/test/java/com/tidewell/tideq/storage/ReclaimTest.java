@@ -78,6 +78,20 @@ class ReclaimTest {
   }
 
   @Test
+  void pinnedLogOutlastsTheUsualBoundButNotItsOwn() {
+    var wanted = node.commit(1, "wanted");
+    node.group(1).pinFrom(wanted.address());
+    node.churn(2, 2 * (int) SETTINGS.keepBytes());
+    node.simulation.runFor(5_000);
+    assertThat(node.read(1, wanted)).isNotNull();
+
+    node.churn(2, (int) SETTINGS.pinBytes());
+    node.simulation.runFor(5_000);
+
+    assertThat(node.read(1, wanted)).isNull();
+  }
+
+  @Test
   void logIsNotKeptForPeersWhenRoomIsShort() {
     var wanted = node.commit(1, "wanted");
     node.group(1).keepFrom(wanted.address());

@@ -121,6 +121,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public void pinFrom(long address) {
+    real.pinFrom(address);
+  }
+
+  @Override
   public long segmentBytes() {
     return real.segmentBytes();
   }
