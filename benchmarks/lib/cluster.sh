@@ -27,6 +27,22 @@ node_pids() {
   jq -r '.nodes[].pid' "$cluster_dir/cluster.json"
 }
 
+# usage: node_field ID pid|dir|endpoint
+node_field() {
+  jq -er ".nodes[] | select(.id == $1).$2" "$cluster_dir/cluster.json"
+}
+
+# Starts a node that was killed, and notes its new pid.
+restart_node() {
+  local dir noted
+  dir=$(node_field "$1" dir)
+  "$root/bin/tideq" node --dir "$dir" >>"$dir/node.log" 2>&1 3>&- &
+  echo $! >"$cluster_dir/restarted-$1.pid"
+  noted=$(mktemp "$cluster_dir/cluster.XXXXXX")
+  jq "(.nodes[] | select(.id == $1).pid) = $!" "$cluster_dir/cluster.json" >"$noted"
+  mv "$noted" "$cluster_dir/cluster.json"
+}
+
 start_cluster() {
   local dev_args
   read -ra dev_args <<<"${TIDEQ_DEV_ARGS:-}"
@@ -41,6 +57,10 @@ start_cluster() {
 
 stop_cluster() {
   [[ -n $cluster_dir ]] || return 0
+  local file
+  for file in "$cluster_dir"/restarted-*.pid; do
+    [[ ! -e $file ]] || kill -KILL "$(<"$file")" 2>/dev/null || true
+  done
   kill "$dev_pid" 2>/dev/null || true
   wait "$dev_pid" 2>/dev/null || true
   if [[ -n ${TIDEQ_LOGS:-} ]]; then

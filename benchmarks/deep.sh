@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# One node with a deep backlog of 64-byte messages: its memory, restarts, counts, purges and main job.
+# usage: benchmarks/deep.sh MESSAGES     each takes about 200 bytes of disk
+#
+# The fill is several times as fast as real traffic, and its dedup window as much larger. So the node
+# is killed every $KILL_EVERY (80) seconds while that window empties. The main job runs at $RATE (5000).
+set -euo pipefail
+source "$(dirname "$0")/lib/cluster.sh"
+source "$(dirname "$0")/lib/usage.sh"
+
+# Calls the deepest queue, prints the answer and the time, and fails unless the call succeeds.
+# usage: call_deepest ACTION [JSON members]
+call_deepest() {
+  local key endpoint url
+  key=$(jq -r '."0" | "\(.accessKey):\(.secretKey)"' "$cluster_dir"/keys/backlog-*.json)
+  endpoint=$(node_field 1 endpoint)
+  sqs() {
+    curl -sf --aws-sigv4 aws:amz:us-east-1:sqs --user "$key" -H 'Content-Type: application/x-amz-json-1.0' \
+      -H "X-Amz-Target: AmazonSQS.$1" -d "$2" "${@:3}" "$endpoint/"
+  }
+  url=$(sqs GetQueueUrl '{"QueueName": "queue-0"}' | jq -er .QueueUrl) || return
+  sqs "$1" "{\"QueueUrl\": \"$url\"${2:+, $2}}" -w " $1 took %{time_total} s\n"
+}
+
+count_deepest() {
+  call_deepest GetQueueAttributes '"AttributeNames": ["ApproximateNumberOfMessages"]'
+}
+
+kill_and_time_restart() {
+  local pid began_ms
+  pid=$(node_pids)
+  echo "resident before the kill: $(resident_mb "$pid") MB"
+  began_ms=$(date +%s%3N)
+  kill -KILL "$pid"
+  while [[ -n $(ls "/proc/$pid/fd" 2>/dev/null) ]]; do sleep 0.02; done
+  restart_node 1
+  until curl -sf -o /dev/null "$(node_field 1 endpoint)/health/ready" &&
+    call_deepest ReceiveMessage '"VisibilityTimeout": 0' | grep -q ReceiptHandle; do
+    kill -0 "$(node_pids)" || die "the node did not start."
+    sleep 0.1
+  done
+  echo "ready and receiving $(($(date +%s%3N) - began_ms)) ms after SIGKILL"
+}
+
+main_job_on() {
+  echo "== the main job on $1"
+  bench "${main_job[@]}" --rate "${RATE:-5000}" --warmup 30s --duration 30s 2>/dev/null
+  echo "resident: $(resident_mb "$(node_pids)") MB"
+}
+
+(($# == 1)) || die "usage: $0 MESSAGES"
+export TIDEQ_DEV_ARGS="--nodes 1"
+start_cluster
+main_job_on "an empty node"
+stop_cluster
+
+start_cluster
+bench --mode fill --messages "$1" "${main_job[@]}" --batch 10 --size 64 --body random --window 16384
+echo "stored: $(stored_mb) MB"
+for _ in 1 2 3 4 5; do
+  kill_and_time_restart
+  sleep "${KILL_EVERY:-80}"
+done
+main_job_on "the deep node"
+count_deepest
+call_deepest PurgeQueue
+count_deepest
