@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.state.WriteOutcome;

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.MessageState.Finished;
 import com.tidewell.tideq.queue.MessageState.Moving;

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.queue.MessageState.Finished;
 import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.state.Revisioned;

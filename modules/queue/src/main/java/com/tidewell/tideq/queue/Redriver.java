@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.state.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

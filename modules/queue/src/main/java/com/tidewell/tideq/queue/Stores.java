@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.queue.MessageState.Moving;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.Gather;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.LogRecord;

@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
@@ -9,7 +10,6 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Exchange;
-import com.tidewell.tideq.cluster.rpc.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Collection;
 import java.util.Optional;

@@ -2,11 +2,11 @@ package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.rpc.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Collections;
 import java.util.Comparator;

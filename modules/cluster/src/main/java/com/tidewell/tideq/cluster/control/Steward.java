@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
 import com.google.common.collect.Maps;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -9,7 +10,6 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Health;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Planner;
-import com.tidewell.tideq.cluster.rpc.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -4,11 +4,11 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.routing.Router;
-import com.tidewell.tideq.cluster.rpc.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
 
 /**

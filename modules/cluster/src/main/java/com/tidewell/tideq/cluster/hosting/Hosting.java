@@ -1,10 +1,10 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.rpc.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.Storage;

@@ -6,7 +6,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
-import com.tidewell.tideq.cluster.rpc.Gather;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
