@@ -5,6 +5,18 @@ package com.tidewell.tideq.base;
  * disk learns of it before it hears any message. Called from any thread.
  */
 public interface Greeter {
+  /** What two runs have said to each other on one connection. */
+  interface Meeting {
+    /** Takes the stamp of a batch, even of one that is then dropped as stale. */
+    void stamped(long stamp);
+
+    /**
+     * Whether another run of the peer has been met since, or there is more to tell this one. No
+     * message may then be sent or delivered on the connection: the two must greet again.
+     */
+    boolean isStale();
+  }
+
   /** Said to a peer before any message, on every new connection, whichever side opened it. */
   Bytes greeting(int peer);
 
@@ -14,6 +26,6 @@ public interface Greeter {
   /** Goes with each batch of messages that this node sends: how far its log is synced. */
   long stamp();
 
-  /** Takes the stamp of a batch before its messages are delivered, with its sender's greeting. */
-  void stamped(int peer, Bytes greeting, long stamp);
+  /** Called at each end of a connection, as soon as it knows both greetings. */
+  Meeting meet(int peer, Bytes said, Bytes heard);
 }

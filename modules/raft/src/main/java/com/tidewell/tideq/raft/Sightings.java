@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.Loop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,12 @@ final class Sightings {
     private final LinkedHashMap<Long, Long> addresses = new LinkedHashMap<>();
     private boolean unsaved;
 
+    /**
+     * The run that was met last. Boot IDs cannot say which run is alive, since a clock may have
+     * been set back. Should a dead run be met late, the living one just greets again.
+     */
+    private long lastMet;
+
     /** Returns whether this is the first news since the last save. */
     synchronized boolean note(long boot, long address) {
       if (address <= addresses.getOrDefault(boot, 0L)) return false;
@@ -31,6 +38,20 @@ final class Sightings {
       return addresses.entrySet().stream()
           .map(e -> new Sighting(e.getKey(), e.getValue()))
           .toList();
+    }
+
+    synchronized void met(long boot) {
+      lastMet = boot;
+    }
+
+    /** Whether that run is still the one to talk to, and has been told all about the others. */
+    synchronized boolean isCurrent(long boot, List<Sighting> told) {
+      if (boot != lastMet) return false;
+      for (var seen : addresses.entrySet()) {
+        if (seen.getKey() != boot && !told.contains(new Sighting(seen.getKey(), seen.getValue())))
+          return false;
+      }
+      return true;
     }
 
     synchronized void markSaved() {
@@ -52,14 +73,34 @@ final class Sightings {
     });
   }
 
-  void note(int node, long boot, long address) {
-    if (!peer(node).note(boot, address)) return;
-    // Aligned, so that the news of all peers shares one write.
-    loop.execute(() -> loop.schedule(Ticker.untilNext(loop, SAVE_MILLIS), () -> save(node)));
+  /**
+   * A dead run's last messages can arrive after its successor has been greeted. They must not
+   * count, since the successor may have forgotten what they promise. Their stamps still do, and the
+   * successor must hear of them, since the dead run may have committed on the strength of its disk.
+   */
+  Meeting meet(int node, long boot, List<Sighting> told) {
+    var peer = peer(node);
+    peer.met(boot);
+    return new Meeting() {
+      @Override
+      public void stamped(long stamp) {
+        if (peer.note(boot, stamp)) saveSoon(node);
+      }
+
+      @Override
+      public boolean isStale() {
+        return !peer.isCurrent(boot, told);
+      }
+    };
   }
 
   List<Sighting> of(int node) {
     return peer(node).list();
+  }
+
+  /** Aligned, so that the news of all peers shares one write. */
+  private void saveSoon(int node) {
+    loop.execute(() -> loop.schedule(Ticker.untilNext(loop, SAVE_MILLIS), () -> save(node)));
   }
 
   private void save(int node) {

@@ -2,10 +2,12 @@ package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.storage.Storage;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,18 @@ final class Witness implements Greeter {
   // Positive numbers in the notebook are the peers' sightings.
   private static final int HISTORY = -1;
   private static final int DOUBTS = -2;
+
+  private record Greeting(long boot, List<Sighting> seen) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.fixed64(boot).list(seen);
+    }
+
+    static Greeting decode(Bytes bytes) {
+      var in = new Decoder(bytes);
+      return new Greeting(in.fixed64(), in.list(Sighting::decode));
+    }
+  }
 
   private final Storage storage;
   private final Loop loop;
@@ -86,14 +100,12 @@ final class Witness implements Greeter {
 
   @Override
   public Bytes greeting(int peer) {
-    return new Encoder(64).fixed64(boot).list(sightings.of(peer)).toBytes();
+    return new Greeting(boot, sightings.of(peer)).toBytes();
   }
 
   @Override
   public void greeted(int peer, Bytes greeting, Runnable proceed) {
-    var in = new Decoder(greeting);
-    in.fixed64();
-    var seen = in.list(Sighting::decode);
+    var seen = Greeting.decode(greeting).seen();
     loop.execute(() -> {
       seen.forEach(sighting -> check(peer, sighting));
       if (unsyncedDoubts > 0) notebook.whenSynced(proceed);
@@ -107,8 +119,8 @@ final class Witness implements Greeter {
   }
 
   @Override
-  public void stamped(int peer, Bytes greeting, long stamp) {
-    sightings.note(peer, new Decoder(greeting).fixed64(), stamp);
+  public Meeting meet(int peer, Bytes said, Bytes heard) {
+    return sightings.meet(peer, Greeting.decode(heard).boot(), Greeting.decode(said).seen());
   }
 
   private void check(int peer, Sighting sighting) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.raft.Proposal.Failed;
 import com.tidewell.tideq.raft.Proposal.Failure;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 class SuspicionTest {
   /** A wiped node helped to elect a lagging one (nats-server issues 2792 and 7038). */
@@ -50,6 +52,32 @@ class SuspicionTest {
     trio.nodes.restart(a);
 
     for (int node : Trio.FOUNDERS) assertThat(trio.read(node)).isEqualTo(numbers(1, 20));
+  }
+
+  @Story
+  void acknowledgementThatArrivesAfterItsSenderWasRolledBackCommitsNothing(long seed) {
+    var trio = new Trio(seed);
+    int a = trio.leader();
+    var outcomes = new ArrayList<Proposal<Integer>>();
+    int b = rollBackWithAnAcknowledgementUnderWay(trio, outcomes::add);
+    trio.nodes.network().cut(a, b);
+
+    trio.simulation.runFor(500);
+    trio.nodes.crash(a);
+    trio.nodes.heal();
+
+    assertThat(trio.read(b)).isEmpty();
+    assertThat(outcomes).noneMatch(Proposal.Applied.class::isInstance);
+  }
+
+  @Story
+  void witnessTellsOfWhatItLearnsAfterItsGreeting(long seed) {
+    var trio = new Trio(seed);
+    int b = rollBackWithAnAcknowledgementUnderWay(trio, _ -> {});
+
+    trio.simulation.runFor(500);
+
+    assertThat(trio.isSuspect(b)).isTrue();
   }
 
   @Story
@@ -190,6 +218,28 @@ class SuspicionTest {
       trio.nodes.restart(node);
       assertThat(trio.read(node)).isEqualTo(numbers(1, 10));
     }
+  }
+
+  /**
+   * Returns a follower that has acknowledged an entry, lost it, and been greeted by the leader, all
+   * before the acknowledgement arrives. The other follower is cut off.
+   */
+  private static int rollBackWithAnAcknowledgementUnderWay(
+      Trio trio, Consumer<Proposal<Integer>> done) {
+    int a = trio.leader();
+    int b = trio.follower(0);
+    trio.simulation.runFor(1_000);
+    trio.nodes.isolate(trio.follower(1));
+    var image = trio.nodes.image(b);
+    trio.nodes.network().delay(b, a, 300);
+    trio.replica(a).propose(Ledger.command(1, 100), Replica.NO_DEADLINE, done);
+    trio.simulation.runFor(10);
+
+    trio.nodes.rollBack(b, image);
+    trio.nodes.restart(b);
+    trio.simulation.runUntil(() -> trio.replica(b).leader() == a);
+    assertThat(trio.isSuspect(b)).isFalse();
+    return b;
   }
 
   private static void assertStaysClosed(Trio trio, int... nodes) {

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.simkit;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter;
+import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Switchboard;
@@ -18,13 +18,15 @@ public final class SimHost {
   /** What has come from one process of a peer. It is held back until the greeting is done. */
   private final class Connection {
     private final int peer;
-    private final Bytes greeting;
+    private final Meeting sender;
+    private final Meeting receiver;
     private final List<Runnable> held = new ArrayList<>();
     private boolean greeted;
 
-    Connection(int peer, Bytes greeting) {
+    Connection(int peer, Meeting sender, Meeting receiver) {
       this.peer = peer;
-      this.greeting = greeting;
+      this.sender = sender;
+      this.receiver = receiver;
     }
 
     void take(long stamp, List<Parcel> parcels) {
@@ -32,8 +34,8 @@ public final class SimHost {
         held.add(() -> take(stamp, parcels));
         return;
       }
-      greeter.stamped(peer, greeting, stamp);
-      deliver(peer, parcels);
+      receiver.stamped(stamp);
+      if (!receiver.isStale()) deliver(peer, parcels);
     }
 
     void proceed() {
@@ -91,10 +93,22 @@ public final class SimHost {
 
   private Connection connection(SimHost from) {
     var known = connections.get(from);
-    if (known != null) return known;
-    var connection = new Connection(from.node, from.greeter.greeting(node));
+    if (known != null) {
+      // A dead run cannot dial again when it is turned away.
+      boolean greetsAgain = known.receiver.isStale() ? from.isAlive() : known.sender.isStale();
+      if (!greetsAgain) return known;
+    }
+    var greeting = from.greeter.greeting(node);
+    // The answer only says who is there. What it has seen must come by the opposite connection,
+    // which can be cut or late.
+    var answer = greeter.greeting(from.node);
+    var connection =
+        new Connection(
+            from.node,
+            from.greeter.meet(node, greeting, answer),
+            greeter.meet(from.node, answer, greeting));
     connections.put(from, connection);
-    greeter.greeted(from.node, connection.greeting, () -> reader.execute(connection::proceed));
+    greeter.greeted(from.node, greeting, () -> reader.execute(connection::proceed));
     return connection;
   }
 

@@ -1,9 +1,11 @@
 package com.tidewell.tideq.transport;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a link. */
 final class InboundLink extends LinkHandler {
@@ -11,7 +13,7 @@ final class InboundLink extends LinkHandler {
   private NettyLoop loop;
 
   /** Until our greeter has let us answer, the peer may send nothing more. */
-  private boolean greeted;
+  private @Nullable Meeting meeting;
 
   InboundLink(Mesh mesh, NettyLoop loop) {
     super(mesh, LinkSecurity.End.LISTENER);
@@ -42,11 +44,18 @@ final class InboundLink extends LinkHandler {
   }
 
   @Override
-  void onFrame(Hello hello, Bytes frame) {
-    if (!greeted) throw new MalformedException("messages before the greeting");
+  void onFrame(Channel channel, Hello hello, Bytes frame) {
+    var met = meeting;
+    if (met == null) throw new MalformedException("messages before the greeting");
     var contents = Batch.decode(frame);
     loop.guard(() -> {
-      mesh.greeter().stamped(hello.from(), hello.greeting(), contents.stamp());
+      met.stamped(contents.stamp());
+      if (isParted()) return;
+      if (met.isStale()) {
+        // Closing at once would lose the stamps of a dead run's last batches.
+        var _ = askToPart(channel);
+        return;
+      }
       for (var parcel : contents.parcels()) {
         mesh.switchboard().deliver(loop, hello.from(), parcel.port(), parcel.message());
       }
@@ -54,7 +63,8 @@ final class InboundLink extends LinkHandler {
   }
 
   private void answer(Channel channel, Hello hello) {
-    greeted = true;
-    sayHello(channel, hello.from(), hello.lane());
+    var own = mesh.hello(hello.from(), hello.lane());
+    meeting = mesh.greeter().meet(hello.from(), own.greeting(), hello.greeting());
+    sayHello(channel, own);
   }
 }

@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.transport.LinkSecurity.End;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What both ends of a link do. Each sends a random challenge, and answers the other's with a signed
  * {@link Hello}, the dialler first. Batches follow, and an empty frame if the link closes for want
- * of use.
+ * of use or for a new greeting.
  */
 abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   private static final long HELLO_TIMEOUT_MILLIS = 3_000;
@@ -43,7 +44,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   abstract void onHello(Channel channel, Hello hello);
 
-  abstract void onFrame(Hello hello, Bytes frame);
+  abstract void onFrame(Channel channel, Hello hello, Bytes frame);
 
   /** Begins the exchange on a connected channel. */
   final void challenge(Channel channel) {
@@ -55,17 +56,24 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     var _ = channel.eventLoop().schedule(giveUp, HELLO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  final void sayHello(Channel channel, int peer, int lane) {
-    var signed = mesh.security().sign(end, requireNonNull(peersChallenge), mesh.hello(peer, lane));
+  final void sayHello(Channel channel, Hello own) {
+    var signed = mesh.security().sign(end, requireNonNull(peersChallenge), own);
     var _ = channel.writeAndFlush(Frames.frame(channel, signed));
   }
 
   /** Closes the link so that neither end takes the other for dead. */
   final void part(Channel channel) {
+    askToPart(channel).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  /** Has the other end close the link. What it has sent until then is still read. */
+  final ChannelFuture askToPart(Channel channel) {
     parted = true;
-    channel
-        .writeAndFlush(Frames.frame(channel, Bytes.EMPTY))
-        .addListener(ChannelFutureListener.CLOSE);
+    return channel.writeAndFlush(Frames.frame(channel, Bytes.EMPTY));
+  }
+
+  final boolean isParted() {
+    return parted;
   }
 
   @Override
@@ -116,8 +124,9 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
       onHello(channel, hello);
     } else if (frame.length() == 0) {
       parted = true;
+      close(channel);
     } else {
-      onFrame(hello, frame);
+      onFrame(channel, hello, frame);
     }
   }
 }

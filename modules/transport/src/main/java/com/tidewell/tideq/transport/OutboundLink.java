@@ -2,6 +2,7 @@ package com.tidewell.tideq.transport;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.channel.Channel;
 import io.netty.channel.ConnectTimeoutException;
@@ -20,6 +21,8 @@ final class OutboundLink {
   /** Past this much unsent, batches are lost, as they may be on any network. */
   private static final long MAX_UNSENT_BYTES = 24 << 20;
 
+  private record Open(Meeting meeting, Runnable hangUp) {}
+
   private final Mesh mesh;
   private final NettyLoop loop;
   private final int lane;
@@ -27,7 +30,10 @@ final class OutboundLink {
   private final Runnable flushTask = this::flushAtEndOfTurn;
   private Batch batch = new Batch();
   private @Nullable Channel channel;
-  private boolean greeted;
+
+  /** Present once the greetings are done. */
+  private @Nullable Open open;
+
   private boolean flushDue;
   private boolean usedLately;
   private long redialAtMillis;
@@ -43,7 +49,7 @@ final class OutboundLink {
     if (channel == null) dial();
     if (channel == null || unsentBytes() > MAX_UNSENT_BYTES) return;
     // While the link is being opened, one batch waits for it.
-    if (!greeted && batch.sizeBytes() >= Batch.FULL_BYTES) return;
+    if (open == null && batch.sizeBytes() >= Batch.FULL_BYTES) return;
     batch.add(port, message);
     if (batch.sizeBytes() >= Batch.FULL_BYTES) {
       flush();
@@ -54,7 +60,7 @@ final class OutboundLink {
   }
 
   boolean isCongested() {
-    return greeted ? unsentBytes() > CONGESTED_BYTES : batch.sizeBytes() >= Batch.FULL_BYTES;
+    return open != null ? unsentBytes() > CONGESTED_BYTES : batch.sizeBytes() >= Batch.FULL_BYTES;
   }
 
   private long unsentBytes() {
@@ -68,7 +74,11 @@ final class OutboundLink {
   }
 
   private void flush() {
-    if (channel == null || !greeted || batch.sizeBytes() == 0) return;
+    if (channel == null || open == null || batch.sizeBytes() == 0) return;
+    if (open.meeting().isStale()) {
+      open.hangUp().run();
+      return;
+    }
     usedLately = true;
     var _ =
         channel.writeAndFlush(
@@ -106,54 +116,66 @@ final class OutboundLink {
   private void forget(Channel ended) {
     if (!ended.equals(channel)) return;
     channel = null;
-    greeted = false;
+    open = null;
     batch = new Batch();
   }
 
   /** The peer sends nothing on this connection but its hello. */
   private final class Answers extends LinkHandler {
+    private Bytes said = Bytes.EMPTY;
+
     Answers() {
       super(mesh, LinkSecurity.End.DIALLER);
     }
 
     @Override
     void onChallenge(Channel answered) {
-      sayHello(answered, peer, lane);
+      var own = mesh.hello(peer, lane);
+      said = own.greeting();
+      sayHello(answered, own);
     }
 
     @Override
     void onHello(Channel answered, Hello hello) {
       if (hello.from() != peer)
         throw new MalformedException("node " + hello.from() + " answers for node " + peer);
-      Runnable open =
-          () -> {
-            if (!answered.equals(channel)) return;
-            greeted = true;
-            flush();
-            watchForIdleness(answered, 0);
-          };
-      loop.guard(() -> mesh.greeter().greeted(peer, hello.greeting(), () -> loop.execute(open)));
+      loop.guard(() -> {
+        var meeting = mesh.greeter().meet(peer, said, hello.greeting());
+        mesh.greeter()
+            .greeted(peer, hello.greeting(), () -> loop.execute(() -> begin(answered, meeting)));
+      });
     }
 
     @Override
-    void onFrame(Hello hello, Bytes frame) {
+    void onFrame(Channel answered, Hello hello, Bytes frame) {
       throw new MalformedException("messages on a link that only sends");
     }
 
+    private void begin(Channel answered, Meeting meeting) {
+      if (!answered.equals(channel)) return;
+      open = new Open(meeting, () -> hangUp(answered));
+      flush();
+      watchForIdleness(answered, 0);
+    }
+
+    private void hangUp(Channel answered) {
+      forget(answered);
+      part(answered);
+    }
+
     /** Looks now and then, which spares each send a reading of the clock. */
-    private void watchForIdleness(Channel open, int idleLooks) {
+    private void watchForIdleness(Channel answered, int idleLooks) {
       if (idleLooks == LOOKS_TO_BE_IDLE) {
-        forget(open);
-        part(open);
+        hangUp(answered);
         return;
       }
       usedLately = false;
       loop.schedule(
           mesh.idleMillis() / LOOKS_TO_BE_IDLE,
           () -> {
-            if (!open.equals(channel)) return;
+            if (!answered.equals(channel)) return;
             boolean busy = usedLately || batch.sizeBytes() > 0 || unsentBytes() > 0;
-            watchForIdleness(open, busy ? 0 : idleLooks + 1);
+            watchForIdleness(answered, busy ? 0 : idleLooks + 1);
           });
     }
   }

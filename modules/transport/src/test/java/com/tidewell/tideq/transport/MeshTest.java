@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class MeshTest {
@@ -49,6 +51,30 @@ class MeshTest {
     assertThat(two.received.poll(200, TimeUnit.MILLISECONDS)).isNull();
     proceed.run();
     assertThat(two.received.take()).isEqualTo(Bytes.utf8("vote for me"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStaleLinkCarriesNothingUntilItsEndsHaveGreetedAgain(boolean atSender) throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    one.send(2, Bytes.utf8("first"));
+    assertThat(two.received.take()).isEqualTo(Bytes.utf8("first"));
+    two.holdsGreetings = true;
+    two.lastStamp = 0;
+
+    (atSender ? one : two).news.incrementAndGet();
+    Runnable proceed;
+    do {
+      one.send(2, Bytes.utf8("second"));
+    } while ((proceed = two.heldGreetings.poll(100, TimeUnit.MILLISECONDS)) == null);
+
+    assertThat(two.received).isEmpty();
+    assertThat(two.lastStamp).isEqualTo(atSender ? 0 : TestNetwork.STAMP);
+    proceed.run();
+    assertThat(two.received.take()).isEqualTo(Bytes.utf8("second"));
+    assertThat(one.lost).isEmpty();
+    assertThat(two.lost).isEmpty();
   }
 
   @Test

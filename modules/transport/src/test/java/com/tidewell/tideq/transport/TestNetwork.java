@@ -16,6 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Nodes on real loopback sockets, which record what reaches them. */
 final class TestNetwork implements AutoCloseable {
@@ -51,6 +52,10 @@ final class TestNetwork implements AutoCloseable {
     final BlockingQueue<Integer> lost = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> greetedBy = new LinkedBlockingQueue<>();
     final BlockingQueue<Runnable> heldGreetings = new LinkedBlockingQueue<>();
+
+    /** Raising it makes every meeting so far stale. */
+    final AtomicInteger news = new AtomicInteger();
+
     final InetSocketAddress address;
     volatile boolean holdsGreetings;
     volatile long lastStamp;
@@ -112,8 +117,19 @@ final class TestNetwork implements AutoCloseable {
     }
 
     @Override
-    public void stamped(int peer, Bytes greeting, long stamp) {
-      lastStamp = stamp;
+    public Meeting meet(int peer, Bytes said, Bytes heard) {
+      int newsThen = news.get();
+      return new Meeting() {
+        @Override
+        public void stamped(long stamp) {
+          lastStamp = stamp;
+        }
+
+        @Override
+        public boolean isStale() {
+          return news.get() != newsThen;
+        }
+      };
     }
   }
 }
