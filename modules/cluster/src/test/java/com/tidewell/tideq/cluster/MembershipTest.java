@@ -339,6 +339,22 @@ class MembershipTest {
   }
 
   @Test
+  void nodesThatJoinAtOnceGetAnIdEach() {
+    var cluster = new TestCluster(41, 3, 1);
+
+    List<Integer> ids =
+        cluster.on(
+            1,
+            node -> {
+              var first = node.admin().addNode(new Member(0, "x", "", "", "", Member.Role.ACTIVE));
+              var second = node.admin().addNode(new Member(0, "y", "", "", "", Member.Role.ACTIVE));
+              return first.thenCombine(second, (a, b) -> List.of(a.id(), b.id()));
+            });
+
+    assertThat(ids).containsExactlyInAnyOrder(4, 5);
+  }
+
+  @Test
   void nodeMayStopOnlyWhileItsGroupsCanSpareIt() {
     var cluster = new TestCluster(40, 3, 1);
     Function<Integer, List<String>> obstacles =

@@ -37,20 +37,19 @@ final class Roster {
         .toList();
   }
 
-  void add(Job<Member> job, Member node) {
+  /** A node with ID 0 gets the next free one, and another if it loses that to a concurrent join. */
+  void add(Job<Member> job, Member asked) {
     long asOf = catalog.revision();
+    var node =
+        new Member(
+            asked.id() == 0 ? topology.highestId() + 1 : asked.id(),
+            asked.peer(),
+            asked.endpoint(),
+            asked.zone(),
+            asked.machine(),
+            asked.role());
     var known = topology.member(node.id());
-    if (node.id() == 0) {
-      add(
-          job,
-          new Member(
-              topology.highestId() + 1,
-              node.peer(),
-              node.endpoint(),
-              node.zone(),
-              node.machine(),
-              node.role()));
-    } else if (node.equals(known)) {
+    if (node.equals(known)) {
       job.succeed(node);
     } else if (known != null) {
       job.reject("The ID %d has been used. Give the new node one that never was.", node.id());
@@ -60,7 +59,10 @@ final class Roster {
       job.reject("Another node has the address %s. Remove that one first.", node.peer());
     } else {
       catalog.write(
-          job, asOf, List.of(catalog.tables().members.put(node.id(), node)), _ -> add(job, node));
+          job,
+          asOf,
+          List.of(catalog.tables().members.put(node.id(), node)),
+          _ -> add(job, node.equals(topology.member(node.id())) ? node : asked));
     }
   }
 
