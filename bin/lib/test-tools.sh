@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs the stock clients that the acceptance tests drive into .tools/, unless they are there.
 #
-#   test-tools.sh [boto3] [debian] [js] [browser] [tofu]    (all of them if none is named)
+#   test-tools.sh [boto3] [debian] [js] [browser] [tofu]    (all but tofu if none is named)
 set -euo pipefail
 
 tools=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)/.tools

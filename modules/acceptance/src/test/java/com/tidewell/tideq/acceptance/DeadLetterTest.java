@@ -168,6 +168,18 @@ class DeadLetterTest {
         .endsWith("/welcome");
   }
 
+  @Test
+  void aDeadLetterQueueThatIsCreatedAgainIsUsedAgain() {
+
+    tenant.sqs().deleteQueue(r -> r.queueUrl(dead));
+
+    String again = tenant.createQueue("dead");
+    String id = tenant.send(jobs, "poison");
+    failTwice(jobs);
+
+    assertThat(tenant.take(again).messageId()).isEqualTo(id);
+  }
+
   private void failTwice(String url) {
     for (int i = 0; i < 2; i++) tenant.hide(url, tenant.take(url), 0);
     assertThat(tenant.receive(url)).isEmpty();

@@ -1,61 +1,59 @@
 package com.tidewell.tideq.acceptance;
 
+import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
+import static com.tidewell.tideq.acceptance.StockClients.TOOLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Clients in other languages, unmodified. The first run installs them into .tools/. */
 @ExtendWith(SharedCluster.class)
 class StockClientsTest {
-  private static final Path TOOLS = DevCluster.ROOT.resolve(".tools");
-  private static final Path SCRIPTS =
-      DevCluster.ROOT.resolve("modules/acceptance/src/test/clients");
 
   @TempDir Path scratch;
 
   private Tenant tenant;
+  private StockClients clients;
 
   @BeforeEach
   void takeTenant(Tenant newTenant) {
     tenant = newTenant;
+    clients = new StockClients(tenant, scratch);
   }
 
   @Test
   void aCurrentBoto3UsesEveryOperationInJson() throws Exception {
-    install("boto3");
-    assertThat(run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("tour.py")))
+    clients.install("boto3");
+    assertThat(clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("tour.py")))
         .endsWith("23 operations in json");
   }
 
   @Test
   void aCeleryWorkerRunsEachJobOnce() throws Exception {
-    install("boto3");
-    assertThat(run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("celery_jobs.py")))
+    clients.install("boto3");
+    assertThat(clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("celery_jobs.py")))
         .endsWith("ran 20 jobs once each");
   }
 
   @Test
   void debiansBoto3UsesEveryOperationInQuery() throws Exception {
-    install("debian");
-    assertThat(run(TOOLS.resolve("debian/python"), SCRIPTS.resolve("tour.py")))
+    clients.install("debian");
+    assertThat(clients.run(TOOLS.resolve("debian/python"), SCRIPTS.resolve("tour.py")))
         .endsWith("operations in query");
   }
 
   @Test
   void debiansAwsCliCarriesAMessage() throws Exception {
-    install("debian");
+    clients.install("debian");
     String url = aws("create-queue", "--queue-name", "jobs", "--query", "QueueUrl");
     aws("send-message", "--queue-url", url, "--message-body", "a & <b>");
     var received =
@@ -75,12 +73,35 @@ class StockClientsTest {
 
   @Test
   void theSdkForJavaScriptCarriesAMessageThroughEachNode() throws Exception {
-    install("js");
-    assertThat(run("node", SCRIPTS.resolve("carry.cjs"))).endsWith("carried 3 messages");
+    clients.install("js");
+    assertThat(clients.run("node", SCRIPTS.resolve("carry.cjs"))).endsWith("carried 3 messages");
   }
 
-  private void install(String tool) throws Exception {
-    run(DevCluster.ROOT.resolve("bin/lib/test-tools.sh"), tool);
+  @Test
+  void aMoveTaskIsStartedListedAndCancelledInQuery() throws Exception {
+    clients.install("boto3");
+
+    assertThat(
+            clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("query_move_tasks.py")))
+        .endsWith("started, listed and cancelled");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(
+      named = "tideq.slowClients",
+      matches = "true",
+      disabledReason = "The provider spends five minutes in waits of its own")
+  void openTofuAppliesPlansNothingAndDestroys() throws Exception {
+    clients.install("tofu");
+    var tofu = TOOLS.resolve("tofu/bin/tofu");
+    Files.copy(SCRIPTS.resolve("queues.tf"), scratch.resolve("queues.tf"));
+    String endpoint = "-var=endpoint=" + tenant.endpoints().getFirst();
+    clients.run(tofu, "init", "-plugin-dir=" + TOOLS.resolve("tofu/plugins"));
+
+    assertThat(clients.run(tofu, "apply", "-auto-approve", endpoint)).contains("3 added");
+    assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
+    assertThat(clients.run(tofu, "destroy", "-auto-approve", endpoint)).contains("3 destroyed");
+    assertThat(tenant.sqs().listQueues().queueUrls()).isEmpty();
   }
 
   @CanIgnoreReturnValue
@@ -93,47 +114,6 @@ class StockClientsTest {
             "--output",
             "text",
             "sqs");
-    return run(Stream.concat(start, Stream.of(arguments)).toArray());
-  }
-
-  /**
-   * Runs a command as the tenant, apart from any AWS settings of the user's, and gives its output.
-   */
-  @CanIgnoreReturnValue
-  private String run(Object... command) throws Exception {
-    var output = scratch.resolve("output");
-    var errors = scratch.resolve("errors");
-    var builder =
-        new ProcessBuilder(Stream.of(command).map(Object::toString).toList())
-            .directory(scratch.toFile())
-            .redirectOutput(output.toFile())
-            .redirectError(errors.toFile());
-    builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "AWS_ACCESS_KEY_ID", tenant.credentials().accessKey(),
-                "AWS_SECRET_ACCESS_KEY", tenant.credentials().secretKey(),
-                "AWS_DEFAULT_REGION", "us-east-1",
-                "AWS_REGION", "us-east-1",
-                "AWS_EC2_METADATA_DISABLED", "true",
-                "AWS_CONFIG_FILE", scratch.resolve("none").toString(),
-                "AWS_SHARED_CREDENTIALS_FILE", scratch.resolve("none").toString(),
-                "NODE_PATH", TOOLS.resolve("js/node_modules").toString(),
-                "TIDEQ_ENDPOINTS",
-                    tenant.endpoints().stream()
-                        .map(URI::toString)
-                        .collect(Collectors.joining(" "))));
-    var process = builder.start();
-    try {
-      assertThat(process.waitFor(Duration.ofMinutes(10))).as("%s ends", command[0]).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
-    assertThat(process.exitValue())
-        .as("%s%s", Files.readString(output), Files.readString(errors))
-        .isZero();
-    return Files.readString(output).strip();
+    return clients.run(Stream.concat(start, Stream.of(arguments)).toArray());
   }
 }

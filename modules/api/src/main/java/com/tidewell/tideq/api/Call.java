@@ -44,6 +44,12 @@ public sealed interface Call<R extends Reply> {
 
   record Purge(DedupKey key) implements Call<Reply.Done> {}
 
+  /** Looks for earlier sends with these keys, and stores nothing. */
+  record FindSends(List<DedupKey> keys) implements Call<Reply.Found> {}
+
+  /** Looks for an earlier purge with this key, and purges nothing. */
+  record FindPurge(DedupKey key) implements Call<Reply.Found> {}
+
   /** Confirms with a quorum that the route is current. */
   record Check() implements Call<Reply.Done> {}
 

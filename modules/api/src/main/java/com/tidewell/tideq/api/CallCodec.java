@@ -21,7 +21,9 @@ final class CallCodec {
     CANCEL_REDRIVE,
     LIST_REDRIVES,
     ADMIT,
-    FIND_DEAD_LETTER
+    FIND_DEAD_LETTER,
+    FIND_SENDS,
+    FIND_PURGE
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -45,6 +47,8 @@ final class CallCodec {
       case Call.FindDeadLetter find ->
           out.choice(Kind.FIND_DEAD_LETTER).number(find.idSubject()).number(find.idSequence());
       case Call.Purge purge -> out.choice(Kind.PURGE).value(purge.key());
+      case Call.FindSends find -> out.choice(Kind.FIND_SENDS).list(find.keys());
+      case Call.FindPurge find -> out.choice(Kind.FIND_PURGE).value(find.key());
       case Call.Check _ -> out.choice(Kind.CHECK);
       case Call.Configure configure -> out.choice(Kind.CONFIGURE).value(configure.rules());
       case Call.Drop _ -> out.choice(Kind.DROP);
@@ -75,6 +79,8 @@ final class CallCodec {
       case GET -> new Call.Get(in.number());
       case FIND_DEAD_LETTER -> new Call.FindDeadLetter(in.number(), in.number());
       case PURGE -> new Call.Purge(DedupKey.decode(in));
+      case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
+      case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
       case CHECK -> new Call.Check();
       case CONFIGURE -> new Call.Configure(Rules.decode(in));
       case DROP -> new Call.Drop();

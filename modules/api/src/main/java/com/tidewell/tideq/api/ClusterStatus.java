@@ -4,7 +4,15 @@ import java.util.List;
 import java.util.Map;
 
 /** The nodes of a cluster, and each group's leader, replicas and lag. */
-public record ClusterStatus(List<NodeStatus> nodes, GroupStatus catalog, List<ShardStatus> shards) {
+public record ClusterStatus(
+    List<NodeStatus> nodes,
+    GroupStatus catalog,
+    List<ShardStatus> shards,
+    List<BusyQueue> busyQueues) {
+  /** A standard queue that puts more than a node's share of all sends on one shard. */
+  public record BusyQueue(
+      String tenant, String name, long sendsPerSecond, int width, int advisedWidth) {}
+
   /**
    * One node.
    *

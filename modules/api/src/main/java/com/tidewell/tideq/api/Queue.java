@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.google.common.hash.Hashing;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -22,6 +23,19 @@ public record Queue(
     long createdSeconds,
     long modifiedSeconds)
     implements Encodable {
+  /**
+   * Where a send goes. The key alone picks the part, even one that is down, or a retry could land
+   * beside its original.
+   */
+  public Part partFor(DedupKey key) {
+    return partFor(key, parts.size());
+  }
+
+  /** Where it went at that width. Widening moves keys only to the new parts. */
+  Part partFor(DedupKey key, int width) {
+    return parts.get(width == 1 ? 0 : Hashing.consistentHash(key.low(), width));
+  }
+
   public Queue withVersion(long newVersion) {
     return new Queue(
         account, name, newVersion, parts, formerWidths, settings, createdSeconds, modifiedSeconds);

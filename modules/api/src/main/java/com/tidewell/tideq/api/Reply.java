@@ -11,7 +11,26 @@ public sealed interface Reply extends Encodable {
   record Done() implements Reply {}
 
   /** A sequence number for each message, in order. A duplicate has its original's. */
-  record Sent(List<Long> sequences) implements Reply {}
+  record Sent(List<Long> sequences) implements Reply, Places {
+    @Override
+    public Part part(int index, Part asked) {
+      return asked;
+    }
+
+    @Override
+    public long sequence(int index) {
+      return sequences.get(index);
+    }
+  }
+
+  /** For each key, in order, the sequence number that it was given, or {@link #NOTHING}. */
+  record Found(List<Long> sequences) implements Reply {
+    public static final long NOTHING = -1;
+
+    public boolean has(int index) {
+      return sequences.get(index) != NOTHING;
+    }
+  }
 
   record Messages(List<Message> messages) implements Reply {}
 
@@ -31,7 +50,18 @@ public sealed interface Reply extends Encodable {
   }
 
   record Counts(long visible, long inFlight, long delayed, long oldestAgeMillis, long storedBytes)
-      implements Reply {}
+      implements Reply {
+    public static final Counts NONE = new Counts(0, 0, 0, 0, 0);
+
+    public Counts plus(Counts other) {
+      return new Counts(
+          visible + other.visible,
+          inFlight + other.inFlight,
+          delayed + other.delayed,
+          Math.max(oldestAgeMillis, other.oldestAgeMillis),
+          storedBytes + other.storedBytes);
+    }
+  }
 
   /**
    * A page of a listing.

@@ -15,7 +15,8 @@ final class ReplyCodec {
     REDRIVES,
     ADMITTED,
     REFUSED,
-    RETRY
+    RETRY,
+    FOUND
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -27,6 +28,7 @@ final class ReplyCodec {
     switch (reply) {
       case Reply.Done _ -> out.choice(Kind.DONE);
       case Reply.Sent sent -> out.choice(Kind.SENT).list(sent.sequences(), Encoder::number);
+      case Reply.Found found -> out.choice(Kind.FOUND).list(found.sequences(), Encoder::signed);
       case Reply.Messages messages -> out.choice(Kind.MESSAGES).list(messages.messages());
       case Reply.Verdicts all -> out.choice(Kind.VERDICTS).list(all.verdicts(), Encoder::choice);
       case Reply.Counts counts -> {
@@ -48,6 +50,7 @@ final class ReplyCodec {
     return switch (in.choice(KINDS)) {
       case DONE -> new Reply.Done();
       case SENT -> new Reply.Sent(in.list(Decoder::number));
+      case FOUND -> new Reply.Found(in.list(Decoder::signed));
       case MESSAGES -> new Reply.Messages(in.list(Message::decode));
       case VERDICTS -> new Reply.Verdicts(in.list(each -> each.choice(VERDICTS)));
       case COUNTS ->

@@ -29,6 +29,8 @@ class CodecTest {
         new Call.FindDeadLetter(5, 6),
         new Call.Purge(KEY),
         new Call.Check(),
+        new Call.FindSends(List.of(KEY)),
+        new Call.FindPurge(KEY),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
         new Call.Configure(new Rules(false, 60, 100, null)),
         new Call.Drop(),
@@ -62,6 +64,7 @@ class CodecTest {
         new Reply.Listing(List.of(new Reply.Listed(1, Message.State.VISIBLE, 2, 3, origin)), 4),
         new Reply.Redrives(List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 5))),
         new Reply.Admitted(3),
+        new Reply.Found(List.of(Reply.Found.NOTHING, 3L)),
         new Reply.Refused(Refusal.DISK_FULL),
         new Reply.Retry(2));
   }

@@ -44,7 +44,8 @@ record LoadReport(
       long receives,
       long emptyReceives,
       long expiredDeliveries,
-      long callsPastSdkAttempts) {}
+      long callsPastSdkAttempts,
+      long idBalance) {}
 
   @Override
   public boolean passed() {

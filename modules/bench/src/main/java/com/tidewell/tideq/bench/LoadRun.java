@@ -134,6 +134,7 @@ final class LoadRun {
   /** Polls stop when all is accounted for, so only a count can show a copy at a queue's tail. */
   private Checks check(long[] expected) {
     session.say("counting what the queues hold");
+    if (options.sharesQueue()) awaitOtherParts();
     long[] held = load.queues().count();
     session.await(() -> tally.deleteCallsUnderWay.sum() == 0);
     long lost = sent() - done();
@@ -143,6 +144,17 @@ final class LoadRun {
       leftOver += Math.max(0, held[queue] - expected[queue]);
     }
     return new Checks(lost, tally.duplicated.sum(), tally.changed.sum(), leftOver);
+  }
+
+  private void awaitOtherParts() {
+    session.say(
+        "ID balance %d: over all parts it must add up to 0".formatted(tally.idBalance.sum()));
+    var held = new AtomicLong();
+    BooleanSupplier stuck = unchangedFor(2 * SECOND_NANOS * options.visibilitySeconds, held::get);
+    do {
+      watchFor("others", Duration.ofSeconds(1));
+      held.set(load.queues().count()[0]);
+    } while (held.get() > 0 && !stuck.getAsBoolean());
   }
 
   private void watchFor(String phase, Duration duration) {
@@ -237,7 +249,8 @@ final class LoadRun {
             tally.receiveCalls.sum(),
             tally.emptyReceiveCalls.sum(),
             tally.expired.sum(),
-            session.troubles.pastSdkAttempts()),
+            session.troubles.pastSdkAttempts(),
+            tally.idBalance.sum()),
         session.troubles.failedAttempts(),
         checks);
   }

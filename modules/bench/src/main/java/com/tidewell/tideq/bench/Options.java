@@ -81,6 +81,13 @@ final class Options {
   double zipf = 1;
 
   @Option(
+      names = "--width",
+      paramLabel = "N",
+      description =
+          "Shards for the busiest queue; the next get fewer, in step with their traffic (${DEFAULT-VALUE}).")
+  int width = 1;
+
+  @Option(
       names = "--batch",
       paramLabel = "N",
       description = "Messages a call, 1 to 10 (${DEFAULT-VALUE}).")
@@ -177,7 +184,8 @@ final class Options {
       names = "--part",
       paramLabel = "I/N",
       converter = PartName.class,
-      description = "Drive only this share of the tenants; run 1/N to N/N at once.")
+      description =
+          "Drive only this share of the tenants; run 1/N to N/N at once. With --queues 1 they share the queue.")
   Part part = Part.WHOLE;
 
   @Option(
@@ -203,6 +211,15 @@ final class Options {
     return tenants != null ? tenants : Math.ceilDiv(queues, QUEUES_PER_TENANT);
   }
 
+  /** Whether several generators send to and receive from one queue. */
+  boolean sharesQueue() {
+    return queues == 1 && part.count() > 1;
+  }
+
+  int widthOf(int rank) {
+    return (int) Math.max(1, Math.round(width * Math.pow(rank + 1, -zipf)));
+  }
+
   int window() {
     return Objects.requireNonNullElse(window, batch == 1 ? 2048 : 8192);
   }
@@ -222,7 +239,13 @@ final class Options {
     within("--duration in ms", duration.toMillis(), 1, TimeUnit.HOURS.toMillis(20));
     within("--timeout in ms", timeout.toMillis(), 1, TimeUnit.MINUTES.toMillis(1));
     within("--queues", queues, 1, 10_000_000);
-    within("--tenants", tenants(), part.count(), queues);
+    within("--tenants", tenants(), sharesQueue() ? 1 : part.count(), queues);
+    within("--width", width, 1, 64);
+    require(
+        !sharesQueue()
+            || (mode == Mode.RUN && startAt != null && part.count() <= Labels.MOST_PARTS),
+        "parts that share one queue need --mode run and --start-at, and number at most "
+            + Labels.MOST_PARTS);
     within("--batch", batch, 1, 10);
     within("--size", sizeBytes, Bodies.MIN_BYTES, Bodies.MAX_BYTES / batch);
     within("--messages", messages, 0, 50_000_000_000L);

@@ -117,7 +117,10 @@ final class Producer {
   private void send(long send, long dueNanos) {
     int queue = session.traffic.queueOf(send);
     Call call =
-        requests.send(queues.get(queue), send * batch, (dueNanos - plan.startNanos()) / 1000);
+        requests.send(
+            queues.get(queue),
+            Labels.firstId(session.options) + send * batch,
+            (dueNanos - plan.startNanos()) / 1000);
     messagesUnderWay += batch;
     caller.call(
         call,
@@ -145,6 +148,8 @@ final class Producer {
     }
     for (int i = 0; i < batch; i++) {
       tally.ledger.acknowledge(send * batch + i);
+      if (session.options.sharesQueue())
+        tally.idBalance.add(Labels.checksum(Labels.firstId(session.options) + send * batch + i));
     }
     if (session.options.receiveAfterAck) {
       receiver.expect(queue, batch);

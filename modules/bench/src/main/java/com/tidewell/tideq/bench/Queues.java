@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -55,7 +56,12 @@ final class Queues {
                 new BenchQueue(
                     key.apply(i), name.apply(i), result.required("QueueUrl").asString()));
     var ready = new Queues(session, queues);
-    if (!draining && wanted.stream().anyMatch(tenants::isReused)) {
+    ready.widen();
+    boolean purges =
+        session.options.sharesQueue()
+            ? session.options.part.number() == 1
+            : !draining && wanted.stream().anyMatch(tenants::isReused);
+    if (purges) {
       ready.purgeLeftovers();
     }
     session.say("set up in %.1f s".formatted((System.nanoTime() - startNanos) / 1e9));
@@ -88,6 +94,22 @@ final class Queues {
                     .mapToLong(name -> result.required("Attributes").required(name).asLong())
                     .sum());
     return counts;
+  }
+
+  private void widen() {
+    IntUnaryOperator width = queue -> session.options.widthOf(session.traffic.rankOf(queue));
+    int wide =
+        (int)
+            IntStream.range(0, queues.length)
+                .takeWhile(queue -> width.applyAsInt(queue) > 1)
+                .count();
+    session.callAll(
+        wide,
+        i ->
+            queues[i].call(
+                "SetQueueAttributes",
+                Map.of("Attributes", Map.of("Width", Integer.toString(width.applyAsInt(i))))),
+        (_, _) -> {});
   }
 
   private void purgeLeftovers() {

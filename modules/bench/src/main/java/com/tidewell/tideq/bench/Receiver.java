@@ -97,7 +97,7 @@ final class Receiver {
     var label = ours(queue, delivery);
     if (label == null || !delivery.intact()) {
       tally.changed.increment();
-    } else if (plan.mode() == Options.Mode.RUN) {
+    } else if (plan.mode() == Options.Mode.RUN && Labels.isOwn(session.options, label.id())) {
       tally.sendToReceive.record(System.nanoTime() - plan.startNanos() - label.dueMicros() * 1000);
     }
   }
@@ -105,8 +105,8 @@ final class Receiver {
   /** The label, if a message with that ID was sent to this queue. */
   private Bodies.@Nullable Label ours(int queue, Delivery delivery) {
     var label = delivery.label();
-    if (label == null) {
-      return null;
+    if (label == null || session.options.sharesQueue()) {
+      return label;
     }
     long send = label.id() / session.options.batch;
     return send < tally.sends.get() && session.traffic.queueOf(send) == queue ? label : null;
@@ -151,7 +151,7 @@ final class Receiver {
             System.nanoTime() - askedNanos
                 >= TimeUnit.SECONDS.toNanos(session.options.visibilitySeconds);
         (mayHaveExpired ? tally.expired : tally.duplicated).increment();
-      } else if (label != null && tally.ledger.delete(label.id())) {
+      } else if (label != null && markDeleted(label.id())) {
         ended++;
       } else if (label != null) {
         tally.duplicated.increment();
@@ -160,5 +160,14 @@ final class Receiver {
     // A delivery that ended no message used up a poll that another message still needs.
     expect(queue, deliveries.size() - ended);
     finished.accept(ended);
+  }
+
+  /**
+   * In a shared queue any message stands for one of this part's, and a checksum tells them apart.
+   */
+  private boolean markDeleted(long id) {
+    if (!session.options.sharesQueue()) return tally.ledger.delete(id);
+    tally.idBalance.add(-Labels.checksum(id));
+    return tally.ledger.delete(tally.sharedDeletes.getAndIncrement());
   }
 }

@@ -32,4 +32,10 @@ final class Tally {
   List<Timer> timers() {
     return List.of(send, sendToReceive, delete, lateStart);
   }
+
+  /** In a shared queue: how many deletes ended a message, whoever sent it. */
+  final AtomicLong sharedDeletes = new AtomicLong();
+
+  /** In a shared queue: the checksums of the IDs sent, less those of the IDs deleted. */
+  final LongAdder idBalance = new LongAdder();
 }

@@ -42,7 +42,11 @@ final class Tenants {
     file =
         options.keysDir.resolve(
             "%s-%dof%d-%s.json"
-                .formatted(options.name(), options.part.number(), options.part.count(), clusterId));
+                .formatted(
+                    options.sharesQueue() ? sharedName() : options.name(),
+                    options.part.number(),
+                    options.part.count(),
+                    clusterId));
     if (Files.exists(file)) {
       keys.putAll(Json.MAPPER.readValue(file, new TypeReference<Map<Integer, Key>>() {}));
       session.say("reusing the tenants in " + file);
@@ -58,7 +62,8 @@ final class Tenants {
   /** Returns the keys of the tenants wanted, and creates those that are missing. */
   Map<Integer, Credentials> obtain(Set<Integer> wanted) throws IOException {
     while (!keys.keySet().containsAll(wanted)) {
-      create(wanted.stream().filter(tenant -> !keys.containsKey(tenant)).toList());
+      if (session.options.sharesQueue()) joinShared();
+      else create(wanted.stream().filter(tenant -> !keys.containsKey(tenant)).toList());
       save();
     }
     var credentials = new HashMap<Integer, Credentials>();
@@ -71,26 +76,47 @@ final class Tenants {
   private void create(List<Integer> tenants) {
     String prefix =
         "%s-%08x-".formatted(session.options.name(), ThreadLocalRandom.current().nextInt());
-    IntFunction<Call> calls =
-        i ->
-            new Call(
-                admin,
-                Actions.admin("CreateTenant"),
-                Json.MAPPER.writeValueAsBytes(Map.of("name", prefix + tenants.get(i))));
+    IntFunction<Call> calls = i -> adminCall("CreateTenant", "name", prefix + tenants.get(i));
     session.tryAll(
         tenants.size(),
         calls,
         (answer, i) -> {
           if (answer.isSuccess()) {
-            JsonNode key = answer.json();
-            keys.put(
-                tenants.get(i),
-                new Key(
-                    key.required("accessKey").asString(), key.required("secretKey").asString()));
+            keys.put(tenants.get(i), keyIn(answer.json()));
           } else if (!answer.errorCode().equals("TenantExists")) {
             session.troubles.abandon(calls.apply(i), answer);
           }
         });
+  }
+
+  /** Whichever part comes first creates the tenant, and each gets a key of its own. */
+  private void joinShared() {
+    var create = adminCall("CreateTenant", "name", sharedName());
+    session.tryAll(
+        1,
+        _ -> create,
+        (answer, _) -> {
+          if (!answer.isSuccess() && !answer.errorCode().equals("TenantExists"))
+            session.troubles.abandon(create, answer);
+        });
+    session.callAll(
+        1,
+        _ -> adminCall("CreateKey", "tenant", sharedName()),
+        (key, _) -> keys.put(0, keyIn(key)));
+  }
+
+  private String sharedName() {
+    return session.options.name() + "-shared";
+  }
+
+  private Call adminCall(String action, String member, String value) {
+    return new Call(
+        admin, Actions.admin(action), Json.MAPPER.writeValueAsBytes(Map.of(member, value)));
+  }
+
+  private static Key keyIn(JsonNode issued) {
+    return new Key(
+        issued.required("accessKey").asString(), issued.required("secretKey").asString());
   }
 
   private void save() throws IOException {

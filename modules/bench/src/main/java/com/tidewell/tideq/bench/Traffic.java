@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * <p>The queue of rank r, from 0, has weight 1 / (r + 1)^exponent and belongs to tenant r %
  * tenants. Parts take whole tenants, so no message crosses from one generator to another, and each
  * can check and time its own messages with its own clock. Within a part, queues are numbered
- * densely.
+ * densely. If there is only one queue, all parts share it.
  */
 public final class Traffic {
   private final long seed;
@@ -26,7 +26,7 @@ public final class Traffic {
     for (int rank = 0; rank < queues; rank++) {
       tenantWeights[rank % tenants] += weight(rank, exponent);
     }
-    BitSet mine = tenantsOf(part, tenantWeights);
+    BitSet mine = tenantsOf(queues == 1 ? Part.WHOLE : part, tenantWeights);
     ranks = IntStream.range(0, queues).filter(rank -> mine.get(rank % tenants)).toArray();
     cumulative = new double[ranks.length];
     double sum = 0;
@@ -34,7 +34,10 @@ public final class Traffic {
       sum += weight(ranks[queue], exponent);
       cumulative[queue] = sum;
     }
-    share = part.count() == 1 ? 1 : sum / Arrays.stream(tenantWeights).sum();
+    share =
+        part.count() == 1 || queues == 1
+            ? 1.0 / part.count()
+            : sum / Arrays.stream(tenantWeights).sum();
   }
 
   private static double weight(int rank, double exponent) {

@@ -88,7 +88,7 @@ public final class Node {
               directory.queues(),
               directory,
               directory.tenants(),
-              new LaneAdmin(loop, catalog, control)));
+              new LaneAdmin(loop, catalog, index, control)));
     }
     return new Node(catalog, hosting, control, backends);
   }

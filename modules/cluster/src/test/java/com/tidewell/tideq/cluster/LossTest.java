@@ -11,7 +11,9 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.ArrayList;
 import java.util.List;
@@ -264,5 +266,28 @@ class LossTest {
     acceptLoss(Admin.CATALOG);
 
     assertThat(cluster.drain(2, cluster.lookUp(2, queue.name()))).containsExactly("job");
+  }
+
+  @Test
+  void wideQueueKeepsEveryPartThroughALoss() {
+    Queue old =
+        cluster.on(1, node -> node.directory().create(ACCOUNT, "wide", SETTINGS.withWidth(4)));
+    for (var part : old.parts())
+      cluster.on(2, node -> node.queues().call(old, part, cluster.sendOf("job")));
+    cluster.simulation.runFor(500);
+
+    wipeAndStart(4, 5);
+    acceptLoss(SHARD);
+    cluster.eventually(
+        60_000,
+        () ->
+            old.parts().stream()
+                .filter(part -> part.shard() == SHARD)
+                .allMatch(part ->
+                    cluster.node(2).backend(0).directory().queueOf(part.subject()) == null));
+
+    var fresh = cluster.lookUp(2, "wide");
+    assertThat(cluster.<Reply.Counts>on(2, node -> WideCalls.count(node.queues(), fresh)).visible())
+        .isEqualTo(4);
   }
 }

@@ -32,7 +32,7 @@ final class FakeCatalog implements Directory, Admin {
   private final Map<QueueName, Queue> current = new HashMap<>();
   private final Map<QueueName, Queue> staleCopy = new HashMap<>();
   private long lastSubject;
-  int width = 1;
+
   boolean ready = true;
   final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
 
@@ -65,7 +65,9 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
     var parts =
-        IntStream.range(0, width).mapToObj(shard -> new Part(shard, ++lastSubject)).toList();
+        IntStream.range(0, settings.width())
+            .mapToObj(shard -> new Part(shard, ++lastSubject))
+            .toList();
     return completedFuture(
         current.computeIfAbsent(
             new QueueName(account, name),
@@ -111,7 +113,7 @@ final class FakeCatalog implements Directory, Admin {
   public CompletableFuture<ClusterStatus> status() {
     return completedFuture(
         new ClusterStatus(
-            List.of(self()), new ClusterStatus.GroupStatus(1, 1, List.of()), List.of()));
+            List.of(self()), new ClusterStatus.GroupStatus(1, 1, List.of()), List.of(), List.of()));
   }
 
   @Override

@@ -17,8 +17,8 @@ class WideQueueTest {
 
   @BeforeEach
   void fillAQueueOfThreeParts() {
-    node.catalog.width = 3;
-    node.call("CreateQueue", "{'QueueName':'wide'}");
+
+    node.call("CreateQueue", "{'QueueName':'wide','Attributes':{'Width':'3'}}");
     for (int i = 0; i < MESSAGES; i += 2) {
       String entry = "{'Id':'%1$d','MessageBody':'m%1$d','MessageDeduplicationId':'%1$d'}";
       var sent =

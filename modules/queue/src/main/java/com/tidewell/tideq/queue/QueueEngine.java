@@ -18,6 +18,7 @@ public final class QueueEngine implements Engine {
   private final Quota receives;
   private final Quota otherCalls;
   private final Sends sends;
+  private final LookUps lookUps;
   private final Receipts receipts;
   private final Inspection inspection;
   private final Management management;
@@ -33,6 +34,7 @@ public final class QueueEngine implements Engine {
     receives = new Quota(limits.receives());
     otherCalls = new Quota(limits.otherCalls());
     sends = new Sends(stores, this.shard.views());
+    lookUps = new LookUps(stream);
     receipts = new Receipts(this.shard);
     inspection = new Inspection(stores);
     management = new Management(stores);
@@ -77,6 +79,8 @@ public final class QueueEngine implements Engine {
       }
       case Call.Send call -> sends.send(exchange, call);
       case Call.Admit call -> sends.admit(exchange, call);
+      case Call.FindSends call -> lookUps.findSends(exchange, call);
+      case Call.FindPurge call -> lookUps.findPurge(exchange, call);
       case Call.Delete call -> receipts.delete(exchange, call);
       case Call.ChangeVisibility call -> receipts.changeVisibility(exchange, call);
       case Call.Count _ -> inspection.count(exchange);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,6 +36,21 @@ class SimulationTest {
             "Purge OK",
             "redriven deliveries",
             "messages seen to expire");
+  }
+
+  @Test
+  void promisesHoldWhileAQueueIsWidened() {
+    var sweep = new Sweep(10, _ -> {});
+
+    sweep.run(
+        Workload.FIRST_WIDE_SEED,
+        Workload.FIRST_WIDE_SEED + 199,
+        Runtime.getRuntime().availableProcessors());
+
+    assertThat(sweep.failures().stream().map(Report::headline))
+        .as("replay with bin/simulate --seed N")
+        .isEmpty();
+    assertThat(sweep.tally()).containsKey("widenings");
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,6 +17,9 @@ import java.util.List;
 public record QueueEntry(Phase phase, Queue queue) implements Encodable {
   /** Written for a version or a subject that is to be the revision of the write. */
   public static final long THIS_REVISION = 0;
+
+  /** Parts that are made by one write differ in the bits above its revision. */
+  private static final int REVISION_BITS = 48;
 
   /** Whether the queue's shards have been told. */
   public enum Phase {
@@ -49,10 +53,16 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
 
   /** What the queue becomes when a change to it begins at that revision. */
   public static Queue at(long revision, Queue queue) {
-    var parts =
-        queue.parts().stream()
-            .map(part -> part.subject() == THIS_REVISION ? new Part(part.shard(), revision) : part)
-            .toList();
-    return queue.withVersion(revision).withParts(parts, queue.formerWidths());
+    var parts = new ArrayList<Part>();
+    for (var part : queue.parts()) {
+      long subject = (long) parts.size() << REVISION_BITS | revision;
+      parts.add(part.subject() == THIS_REVISION ? new Part(part.shard(), subject) : part);
+    }
+    return queue.withVersion(revision).withParts(List.copyOf(parts), queue.formerWidths());
+  }
+
+  /** The revision of the write that made the subject. */
+  static long revisionOf(long subject) {
+    return subject & ((1L << REVISION_BITS) - 1);
   }
 }

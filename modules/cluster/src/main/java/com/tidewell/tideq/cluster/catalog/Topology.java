@@ -78,7 +78,7 @@ public final class Topology implements Exchange.AddressBook {
    */
   public boolean isClosed(int shard, long subject) {
     var lostAt = tables.losses.get(shard);
-    return lostAt != null && subject < lostAt;
+    return lostAt != null && QueueEntry.revisionOf(subject) < lostAt;
   }
 
   public boolean isClosed(Part part) {

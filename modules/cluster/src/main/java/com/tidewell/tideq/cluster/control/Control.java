@@ -135,6 +135,9 @@ public final class Control {
                     cpuMillis(),
                     catalog.restorableRevision(),
                     groups.stream().flatMap(Optional::stream).toList(),
+                    hosting.shards().stream()
+                        .map(shard -> shard.sends().read(home.nowMillis()))
+                        .toList(),
                     vitals())));
   }
 

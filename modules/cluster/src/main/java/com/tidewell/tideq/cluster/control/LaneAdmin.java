@@ -10,6 +10,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.Set;
@@ -25,13 +26,15 @@ public final class LaneAdmin implements Admin {
   private final Control control;
   private final Roster roster;
   private final Repairs repairs;
+  private final BusyQueues busyQueues;
 
-  public LaneAdmin(Loop loop, Catalog catalog, Control control) {
+  public LaneAdmin(Loop loop, Catalog catalog, QueueIndex index, Control control) {
     this.loop = loop;
     this.catalog = catalog;
     this.tables = catalog.tables();
     this.topology = catalog.topology();
     this.control = control;
+    busyQueues = new BusyQueues(tables, index);
     roster = new Roster(catalog);
     repairs = new Repairs(catalog, control);
   }
@@ -58,7 +61,10 @@ public final class LaneAdmin implements Admin {
   @Override
   public CompletableFuture<ClusterStatus> status() {
     return Job.start(
-        loop, job -> control.surveyAll(job, survey -> job.succeed(survey.status(topology))));
+        loop,
+        job ->
+            control.surveyAll(
+                job, survey -> job.succeed(survey.status(topology, busyQueues.in(survey)))));
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.control;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.routing.SendMeter;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +14,14 @@ import java.util.TreeMap;
  * What one node says of itself and of each of its replicas.
  *
  * @param restorableRevision how new its copy of the catalog is, or 0 if that is not whole
+ * @param sends one for each of its shards
  */
 record Report(
     int node,
     long cpuMillis,
     long restorableRevision,
     List<Seen> groups,
+    List<SendMeter.Reading> sends,
     SortedMap<String, Long> vitals)
     implements Encodable {
   /** One replica's view of its group. */
@@ -59,13 +62,18 @@ record Report(
 
   @Override
   public void encode(Encoder out) {
-    out.number(node).number(cpuMillis).number(restorableRevision).list(groups);
+    out.number(node).number(cpuMillis).number(restorableRevision).list(groups).list(sends);
     out.list(vitals.entrySet(), (to, vital) -> to.text(vital.getKey()).number(vital.getValue()));
   }
 
   static Report decode(Decoder in) {
     return new Report(
-        in.smallNumber(), in.number(), in.number(), in.list(Seen::decode), decodeVitals(in));
+        in.smallNumber(),
+        in.number(),
+        in.number(),
+        in.list(Seen::decode),
+        in.list(SendMeter.Reading::decode),
+        decodeVitals(in));
   }
 
   private static SortedMap<String, Long> decodeVitals(Decoder in) {

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.hosting.Steering;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.routing.SendMeter;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -99,7 +100,11 @@ final class Survey {
         .orElse(null);
   }
 
-  ClusterStatus status(Topology topology) {
+  List<SendMeter.Reading> sends() {
+    return byNode.values().stream().flatMap(report -> report.sends().stream()).toList();
+  }
+
+  ClusterStatus status(Topology topology, List<ClusterStatus.BusyQueue> busyQueues) {
     var nodes =
         topology.members().stream()
             .map(member -> {
@@ -122,7 +127,7 @@ final class Survey {
                     topology.placement(shard).joining(),
                     topology.placement(shard).leaving()))
             .toList();
-    return new ClusterStatus(nodes, status(Groups.CATALOG, topology), shards);
+    return new ClusterStatus(nodes, status(Groups.CATALOG, topology), shards, busyQueues);
   }
 
   private ClusterStatus.GroupStatus status(int group, Topology topology) {

@@ -47,7 +47,7 @@ public final class LaneDirectory implements Directory {
             tenantIndex,
             index.deadLetterLinks(),
             routes,
-            new ShardPicker(loop, router, index, catalog.topology().shards()));
+            new ShardPicker(loop, router, index, catalog.topology()));
     queues = new RoutedQueues(loop, router, routes);
   }
 
@@ -62,6 +62,7 @@ public final class LaneDirectory implements Directory {
   /** Call it once a node, on the home loop. */
   public void startReconciler() {
     new Reconciler(loop, catalog, index, changes).round();
+    new WidthKeeper(loop, catalog, index, changes).round();
     new Reaper(loop, catalog, tenantIndex, changes).round();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }

@@ -1,17 +1,18 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -64,11 +65,13 @@ final class QueueChanges {
     var entry = queues.get(name);
     Runnable again = () -> create(job, name, settings, true);
     if (entry == null && hasRoomForQueue(name.account())) {
-      picker.pick(
+      picker.extend(
           job,
-          shard -> {
+          List.of(),
+          settings.width(),
+          parts -> {
             long now = loop.wallMillis() / 1000;
-            var parts = List.of(new Part(shard, QueueEntry.THIS_REVISION));
+
             var queue =
                 new Queue(
                     name.account(),
@@ -119,7 +122,42 @@ final class QueueChanges {
       job.fail(refused);
       return;
     }
-    var queue = old.withSettings(settings, loop.wallMillis() / 1000);
+    Invariant.check(settings.width() >= old.parts().size(), "queue %s would lose parts", name);
+    var formerWidths = new ArrayList<>(old.formerWidths());
+    if (settings.width() > old.parts().size()) formerWidths.add(old.parts().size());
+    var changed = old.withSettings(settings, loop.wallMillis() / 1000);
+    picker.extend(
+        job,
+        old.parts(),
+        settings.width(),
+        parts ->
+            replace(
+                job,
+                asOf,
+                changed.withParts(parts, formerWidths),
+                () -> update(job, name, change)));
+  }
+
+  /** Spares sends their look-ups. Call it only a dedup window after the entry was seen settled. */
+  void forgetFormerWidths(Job<Queue> job, Queue widened) {
+    long asOf = catalog.revision();
+    var entry = queues.get(QueueName.of(widened));
+    if (entry == null
+        || entry.phase() == QueueEntry.Phase.DELETING
+        || !entry.queue().parts().equals(widened.parts())) {
+      job.succeed(widened);
+    } else {
+      replace(
+          job,
+          asOf,
+          entry.queue().withParts(widened.parts(), List.of()),
+          () -> job.succeed(widened));
+    }
+  }
+
+  /** The queue still has the version that it was made from. */
+  private void replace(Job<Queue> job, long asOf, Queue queue, Runnable ifRaced) {
+    var name = QueueName.of(queue);
     begin(
         job,
         asOf,
@@ -131,13 +169,13 @@ final class QueueChanges {
             finish(job, now, () -> job.succeed(QueueEntry.at(revision, queue)));
           } else if (now != null
               && now.phase() != QueueEntry.Phase.DELETING
-              && now.queue().version() != old.version()
-              && now.queue().settings().equals(settings)) {
+              && now.queue().version() != queue.version()
+              && now.queue().settings().equals(queue.settings())) {
             // A write whose answer was lost conflicts with itself. The change must not be made
             // twice.
             finish(job, now, () -> job.succeed(now.queue()));
           } else {
-            update(job, name, change);
+            ifRaced.run();
           }
         });
   }

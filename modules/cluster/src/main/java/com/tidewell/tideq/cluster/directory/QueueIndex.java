@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueueIndex {
   private final Map<Long, Queue> bySubject = new ConcurrentHashMap<>();
   private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
+  private final Map<QueueName, QueueEntry> widened = new ConcurrentSkipListMap<>();
   private final AtomicIntegerArray partsByShard;
 
   private final DeadLetterLinks deadLetterLinks;
@@ -44,6 +45,11 @@ public final class QueueIndex {
     return deadLetterLinks;
   }
 
+  /** Those with former widths. */
+  Collection<QueueEntry> widened() {
+    return widened.values();
+  }
+
   Collection<QueueEntry> pending() {
     return pending.values();
   }
@@ -63,6 +69,8 @@ public final class QueueIndex {
         partsByShard.decrementAndGet(part.shard());
       }
     }
+    if (after == null || after.queue().formerWidths().isEmpty()) widened.remove(name);
+    else widened.put(name, after);
     if (after == null || after.phase() == QueueEntry.Phase.SETTLED) {
       pending.remove(name);
     } else {

@@ -37,6 +37,7 @@ public final class ShardHost {
   private final Engine engine;
   private final Replica<?> state;
   private final Topology topology;
+  private final SendMeter sends = new SendMeter();
   private final Map<CallId, Waiting> underWay = new LinkedHashMap<>();
 
   /** When each router last probed, the oldest first. */
@@ -63,6 +64,10 @@ public final class ShardHost {
     leaderChanged();
   }
 
+  public SendMeter sends() {
+    return sends;
+  }
+
   public void close() {
     post.detach(shard);
     stopWatchingLinks.run();
@@ -81,6 +86,8 @@ public final class ShardHost {
   }
 
   private void ask(ToShard.Ask ask) {
+    if (ask.request().call() instanceof Call.Send send)
+      sends.count(ask.request().subject(), send.messages().size(), post.loop().nowMillis());
     if (!state.isLeader() || !Deadlines.isPlausible(ask.request(), engine.time())) {
       answer(ask, new Reply.Retry(state.leader()));
     } else if (isClosed(ask.request())) {

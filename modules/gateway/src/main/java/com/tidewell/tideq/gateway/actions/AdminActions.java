@@ -22,6 +22,10 @@ final class AdminActions {
               out.structure("catalog", group(status.catalog()));
               out.structures(
                   "shards", "shard", status.shards().stream().map(AdminActions::shard).toList());
+              out.structures(
+                  "busyQueues",
+                  "queue",
+                  status.busyQueues().stream().map(AdminActions::busyQueue).toList());
             });
   }
 
@@ -75,6 +79,16 @@ final class AdminActions {
       out.number("node", replica.node());
       out.number("lag", replica.lag());
       out.bool("suspect", replica.suspect());
+    };
+  }
+
+  private static Result busyQueue(ClusterStatus.BusyQueue queue) {
+    return out -> {
+      out.text("tenant", queue.tenant());
+      out.text("name", queue.name());
+      out.number("sendsPerSecond", queue.sendsPerSecond());
+      out.number("width", queue.width());
+      out.number("advisedWidth", queue.advisedWidth());
     };
   }
 }

@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Output;
@@ -21,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** A batch request. Its entries go to their parts in order, with one call for each part. */
-final class Batch<I, R extends Reply> {
-  private record Pending<I, R extends Reply>(String id, Entry<I, R> entry, I item) {}
+final class Batch<I, R> {
+  private record Pending<I, R>(String id, Entry<I, R> entry, I item) {}
 
   private final Exchange exchange;
   private final EntryAction<I, R> action;
@@ -83,9 +82,9 @@ final class Batch<I, R extends Reply> {
 
   private CompletableFuture<Void> call(
       Queue queue, Part part, List<Pending<I, R>> pending, Outcomes outcomes) {
-    var call = action.toCall().apply(pending.stream().map(Pending::item).toList());
-    return exchange
-        .call(queue, part, call)
+    return action
+        .carrier()
+        .carry(exchange, queue, part, pending.stream().map(Pending::item).toList())
         .thenAccept(reply -> {
           for (int i = 0; i < pending.size(); i++) {
             var each = pending.get(i);

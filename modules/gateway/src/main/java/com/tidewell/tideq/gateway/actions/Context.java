@@ -19,6 +19,7 @@ public record Context(
     Handles handles,
     DedupKeys keys,
     Vault vault,
+    EmptyQueues emptyQueues,
     MessageDigest md5,
     MessageDigest sha256) {
   public static Context of(Backend backend, Bytes clusterSecret, @Nullable String publicUrl) {
@@ -29,6 +30,7 @@ public record Context(
         new Handles(clusterSecret),
         new DedupKeys(clusterSecret),
         new Vault(clusterSecret),
+        new EmptyQueues(),
         Crypto.md5(),
         Crypto.sha256());
   }

@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.gateway.wire.Result;
 
 /**
@@ -11,7 +10,7 @@ import com.tidewell.tideq.gateway.wire.Result;
  * @param <I> what the shard is told of it
  * @param <R> the shard's reply to all the entries that went to it
  */
-interface Entry<I, R extends Reply> {
+interface Entry<I, R> {
   record Routed<I>(Part part, I item) {}
 
   /** What it adds to the size of its batch. */

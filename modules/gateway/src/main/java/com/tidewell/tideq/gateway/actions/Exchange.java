@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
@@ -18,13 +19,12 @@ import com.tidewell.tideq.gateway.tenancy.Pass;
 import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated request, and its way to the cluster. */
-public final class Exchange {
+public final class Exchange implements Queues {
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
 
   private final Context context;
@@ -136,7 +136,8 @@ public final class Exchange {
   }
 
   /** Starts nothing for a client that has gone: it may have retried long ago. */
-  <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
+  @Override
+  public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
     if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
     if (call instanceof Call.Send && pass.isFull(queue.account())) {
       return failedFuture(
@@ -153,13 +154,6 @@ public final class Exchange {
       pass.checkStanding();
       return messages;
     });
-  }
-
-  /** Succeeds on every part or fails. */
-  <R extends Reply> CompletableFuture<List<R>> callEveryPart(Queue queue, Call<R> call) {
-    var replies = queue.parts().stream().map(part -> call(queue, part, call)).toList();
-    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> replies.stream().map(CompletableFuture::join).toList());
   }
 
   /** Gives an answer that was made from the route alone, once a quorum has confirmed the route. */

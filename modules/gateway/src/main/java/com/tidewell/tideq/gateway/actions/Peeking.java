@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
 import com.tidewell.tideq.gateway.settings.Limits;
@@ -74,8 +75,8 @@ final class Peeking {
 
   private static CompletableFuture<List<Result>> deadLetter(
       Exchange exchange, Queue queue, MessageIds.Place place) {
-    return exchange
-        .callEveryPart(queue, new Call.FindDeadLetter(place.subject(), place.sequence()))
+    return WideCalls.onEveryPart(
+            exchange, queue, new Call.FindDeadLetter(place.subject(), place.sequence()))
         .thenApply(replies -> {
           var found = new ArrayList<Result>();
           for (int i = 0; i < replies.size(); i++) {

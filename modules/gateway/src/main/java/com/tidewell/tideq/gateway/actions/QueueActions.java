@@ -1,6 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
@@ -62,7 +62,7 @@ final class QueueActions {
   static OnRoute<Result> purge(Exchange exchange) {
     return queue -> {
       var key = exchange.context().keys().purge(queue, exchange.invocation());
-      return exchange.callEveryPart(queue, new Call.Purge(key)).thenApply(_ -> Result.NONE);
+      return WideCalls.purge(exchange, queue, key).thenApply(_ -> Result.NONE);
     };
   }
 

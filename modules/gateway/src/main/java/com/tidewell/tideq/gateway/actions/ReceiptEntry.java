@@ -17,11 +17,11 @@ import java.util.function.Function;
 /** A receipt that is presented to delete its message, or to change its visibility. */
 record ReceiptEntry<I>(long subject, I item) implements Entry<I, Reply.Verdicts> {
   static final EntryAction<Receipt, Reply.Verdicts> DELETE =
-      new EntryAction<>(
+      EntryAction.ofOneCall(
           (exchange, params, _) -> read(exchange, params, receipt -> receipt), Call.Delete::new);
 
   static final EntryAction<Call.Change, Reply.Verdicts> CHANGE =
-      new EntryAction<>(
+      EntryAction.ofOneCall(
           (exchange, params, _) -> {
             int seconds = params.integer("VisibilityTimeout", 0, Limits.MAX_VISIBILITY_SECONDS);
             return read(exchange, params, receipt -> new Call.Change(receipt, seconds));

@@ -16,8 +16,10 @@ import java.util.concurrent.CompletableFuture;
 final class Receiving {
   private static final int QUEUES_OWN = -1;
 
-  /** How long a wide queue's receive waits at one part before it looks at the others again. */
-  private static final int WIDE_WAIT_MILLIS = 200;
+  /** A wide queue's receive waits at one part for twice as long each time, within these bounds. */
+  private static final int FIRST_WIDE_WAIT_MILLIS = 8;
+
+  private static final int MOST_WIDE_WAIT_MILLIS = 200;
 
   private final Exchange exchange;
   private final int max;
@@ -26,6 +28,7 @@ final class Receiving {
   private final String attemptId;
   private final MessageView view;
   private boolean triedBefore;
+  private int wideWaitMillis = FIRST_WIDE_WAIT_MILLIS;
 
   Receiving(Exchange exchange) {
     this.exchange = exchange;
@@ -49,33 +52,56 @@ final class Receiving {
     // retry.
     boolean replay = named || exchange.invocation().isRetry() || triedBefore;
     triedBefore = true;
-    return ask(queue, attempt, replay, 0);
+    int width = queue.parts().size();
+    if (width == 1) {
+      var part = queue.parts().getFirst();
+      return exchange
+          .call(queue, part, call(queue, waitLeftMillis(queue), attempt, replay))
+          .thenApply(reply -> answer(queue, part, reply.messages()));
+    }
+    boolean waitsFirst =
+        waitLeftMillis(queue) > 0 && exchange.context().emptyQueues().includes(queue, nowMillis());
+    return ask(queue, attempt, replay, waitsFirst ? -1 : 0);
   }
 
-  /** Asks the parts in turn, from one that the attempt picks, so that none of them starves. */
+  /**
+   * Asks the parts in rounds, from one that the attempt picks, so that none of them starves.
+   * Between rounds it waits a little at one part, each time the next. Only an empty round ends it.
+   *
+   * @param asked -1 to begin with such a wait
+   */
   private CompletableFuture<Result> ask(Queue queue, long attempt, boolean replay, int asked) {
-    var settings = queue.settings();
     int width = queue.parts().size();
+    int step = Math.floorMod(asked, width + 1);
     var part = queue.parts().get(Math.floorMod(attempt + asked, width));
-    int leftMillis =
-        (int)
-            Math.max(
-                0,
-                1000L * (waitSeconds == QUEUES_OWN ? settings.waitSeconds() : waitSeconds)
-                    - exchange.elapsedMillis());
-    boolean endsRound = (asked + 1) % width == 0;
-    int waitMillis =
-        width == 1 ? leftMillis : endsRound ? Math.min(leftMillis, WIDE_WAIT_MILLIS) : 0;
-    int hideSeconds =
-        visibilitySeconds == QUEUES_OWN ? settings.visibilitySeconds() : visibilitySeconds;
+    int waitMillis = step == width ? Math.min(waitLeftMillis(queue), wideWaitMillis) : 0;
+    if (step == width) wideWaitMillis = Math.min(2 * wideWaitMillis, MOST_WIDE_WAIT_MILLIS);
     return exchange
-        .call(queue, part, new Call.Receive(max, hideSeconds, waitMillis, attempt, replay))
+        .call(queue, part, call(queue, waitMillis, attempt, replay))
         .thenCompose(reply -> {
-          boolean finished = !reply.messages().isEmpty() || (endsRound && waitMillis == leftMillis);
+          boolean allEmpty = reply.messages().isEmpty() && step == width - 1;
+          if (allEmpty) exchange.context().emptyQueues().note(queue, nowMillis());
+          boolean finished =
+              !reply.messages().isEmpty() || (allEmpty && waitLeftMillis(queue) == 0);
           return finished
               ? completedFuture(answer(queue, part, reply.messages()))
               : ask(queue, attempt, replay, asked + 1);
         });
+  }
+
+  private Call.Receive call(Queue queue, int waitMillis, long attempt, boolean replay) {
+    int hideSeconds =
+        visibilitySeconds == QUEUES_OWN ? queue.settings().visibilitySeconds() : visibilitySeconds;
+    return new Call.Receive(max, hideSeconds, waitMillis, attempt, replay);
+  }
+
+  private int waitLeftMillis(Queue queue) {
+    int seconds = waitSeconds == QUEUES_OWN ? queue.settings().waitSeconds() : waitSeconds;
+    return (int) Math.max(0, 1000L * seconds - exchange.elapsedMillis());
+  }
+
+  private long nowMillis() {
+    return exchange.context().backend().loop().nowMillis();
   }
 
   private Result answer(Queue queue, Part part, List<Message> messages) {

@@ -3,9 +3,10 @@ package com.tidewell.tideq.gateway.actions;
 import com.google.common.base.Strings;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Places;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
-import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.auth.Crypto;
@@ -22,9 +23,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One message to be sent. */
-final class SendEntry implements Entry<Call.Outgoing, Reply.Sent> {
-  static final EntryAction<Call.Outgoing, Reply.Sent> ACTION =
-      new EntryAction<>(SendEntry::new, Call.Send::new);
+final class SendEntry implements Entry<Call.Outgoing, Places> {
+  static final EntryAction<Call.Outgoing, Places> ACTION =
+      new EntryAction<>(SendEntry::new, WideCalls::send);
 
   private static final String TRACE_HEADER = "AWSTraceHeader";
   private static final int MAX_TRACE_HEADER_BYTES = 4_096;
@@ -110,19 +111,18 @@ final class SendEntry implements Entry<Call.Outgoing, Reply.Sent> {
     var payload =
         new Payload(
             bodyMd5, now, exchange.account(), groupId, dedupId, traceHeader, attributes, body);
-    // The key alone picks the part, even one that is down, or a retry could land beside its
-    // original.
-    var part = queue.parts().get(Math.floorMod(key.low(), queue.parts().size()));
+    var part = queue.partFor(key);
     return new Routed<>(
         part, new Call.Outgoing(key, delaySeconds(settings), group, payload.encode()));
   }
 
   /** A duplicate gets its original's ID but this request's digests, which SDKs check. */
   @Override
-  public Result answer(Queue queue, Part part, Reply.Sent reply, int index) {
-    long sequence = reply.sequences().get(index);
+  public Result answer(Queue queue, Part part, Places reply, int index) {
+    long sequence = reply.sequence(index);
+    long subject = reply.part(index, part).subject();
     return out -> {
-      out.text("MessageId", exchange.context().ids().of(part.subject(), sequence));
+      out.text("MessageId", exchange.context().ids().of(subject, sequence));
       out.text("MD5OfMessageBody", Payload.hex(bodyMd5));
       out.optionalText("MD5OfMessageAttributes", attributesMd5);
       out.optionalText("MD5OfMessageSystemAttributes", systemAttributesMd5);

@@ -2,10 +2,10 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueAttributes;
@@ -22,7 +22,6 @@ import java.util.function.BiFunction;
 
 /** Reading and changing a queue's attributes, tags and permissions. */
 final class SettingsActions {
-  private static final Reply.Counts NO_COUNTS = new Reply.Counts(0, 0, 0, 0, 0);
 
   private SettingsActions() {}
 
@@ -31,10 +30,8 @@ final class SettingsActions {
     return queue -> {
       var counts =
           QueueAttributes.needCounts(names)
-              ? exchange
-                  .callEveryPart(queue, new Call.Count())
-                  .thenApply(parts -> parts.stream().reduce(NO_COUNTS, SettingsActions::add))
-              : exchange.confirmed(queue, NO_COUNTS);
+              ? WideCalls.count(exchange, queue)
+              : exchange.confirmed(queue, Reply.Counts.NONE);
       return counts.thenApply(total -> {
         var attributes = QueueAttributes.select(names, queue, exchange.region(), total);
         return out -> out.textMap(MapShape.ATTRIBUTES, attributes);
@@ -48,7 +45,10 @@ final class SettingsActions {
     if (attributes.isEmpty()) throw Params.missing("Attributes");
     return deadLetterRule(exchange, name, attributes)
         .thenCompose(rule ->
-            edit(exchange, (editor, _) -> editor.set(attributes).deadLetter(rule.orElse(null))));
+            edit(
+                exchange,
+                (editor, current) ->
+                    editor.set(attributes).noNarrowerThan(current).deadLetter(rule.orElse(null))));
   }
 
   static CompletableFuture<Result> tag(Exchange exchange) {
@@ -121,14 +121,5 @@ final class SettingsActions {
       throw Params.invalid(
           "Label", "It has from 1 to 80 letters, digits, hyphens and underscores.");
     return label;
-  }
-
-  private static Reply.Counts add(Reply.Counts a, Reply.Counts b) {
-    return new Reply.Counts(
-        a.visible() + b.visible(),
-        a.inFlight() + b.inFlight(),
-        a.delayed() + b.delayed(),
-        Math.max(a.oldestAgeMillis(), b.oldestAgeMillis()),
-        a.storedBytes() + b.storedBytes());
   }
 }

@@ -78,6 +78,7 @@ public final class QueueAttributes {
     all.put("ReceiveMessageWaitTimeSeconds", Integer.toString(settings.waitSeconds()));
     all.put("MessageRetentionPeriod", Integer.toString(settings.rules().retentionSeconds()));
     all.put("MaximumMessageSize", Integer.toString(settings.maxMessageBytes()));
+    all.put(SettingsEditor.WIDTH, Integer.toString(settings.width()));
     all.put("SqsManagedSseEnabled", "false");
     if (settings.rules().fifo()) all.put("FifoQueue", "true");
     return all;

@@ -17,6 +17,7 @@ public final class SettingsEditor {
   static final String DEDUP_SCOPE = "DeduplicationScope";
   static final String THROUGHPUT_LIMIT = "FifoThroughputLimit";
 
+  static final String WIDTH = "Width";
   private static final int MAX_IN_FLIGHT = 2_000_000;
   private static final int MAX_TAGS = 50;
   private static final int MAX_TAG_KEY_LENGTH = 128;
@@ -87,6 +88,12 @@ public final class SettingsEditor {
     return this;
   }
 
+  public SettingsEditor noNarrowerThan(QueueSettings current) {
+    if (width < current.width())
+      throw Documents.invalid(WIDTH, "It can only be raised, and is " + current.width() + ".");
+    return this;
+  }
+
   public SettingsEditor tag(Map<String, String> added) {
     added.forEach((key, value) -> {
       if (key.isEmpty()
@@ -133,6 +140,7 @@ public final class SettingsEditor {
           maxMessageBytes = number(name, value, 1_024, Limits.MAX_MESSAGE_BYTES);
       case Policy.ATTRIBUTE, RedrivePolicy.ATTRIBUTE, RedriveAllowPolicy.ATTRIBUTE ->
           setDocument(name, value);
+      case WIDTH -> setWidth(value);
       case "FifoQueue" -> checkFifo(name, value);
       case CONTENT_DEDUP -> setFifoChoice(name, Ascii.toLowerCase(value), "true", "false");
       case DEDUP_SCOPE -> setFifoChoice(name, value, "queue", "messageGroup");
@@ -162,6 +170,12 @@ public final class SettingsEditor {
       }
       documents.put(name, value);
     }
+  }
+
+  private void setWidth(String value) {
+    width = number(WIDTH, value, 1, QueueSettings.MAX_WIDTH);
+    if (fifo && width > 1)
+      throw Documents.invalid(WIDTH, "A FIFO queue keeps its order on one shard.");
   }
 
   private void checkFifo(String name, String value) {

@@ -15,7 +15,8 @@ final class StatusCommand extends Subcommand implements Runnable {
   @Override
   public void run() {
     output.print(
-        tideq().admin("Status", Map.of()), status -> nodes(status) + "\n\n" + groups(status));
+        tideq().admin("Status", Map.of()),
+        status -> nodes(status) + "\n\n" + groups(status) + busyQueues(status));
   }
 
   private static Table nodes(JsonNode status) {
@@ -36,6 +37,19 @@ final class StatusCommand extends Subcommand implements Runnable {
       table.row(shard.path("shard"), group(shard.path("stream")), group(shard.path("state")));
     }
     return table;
+  }
+
+  private static String busyQueues(JsonNode status) {
+    if (status.path("busyQueues").isEmpty()) return "";
+    var table = new Table("QUEUE TO WIDEN", "SENDS/S", "WIDTH", "ADVISED");
+    for (var queue : status.path("busyQueues")) {
+      table.row(
+          queue.path("tenant").asString() + "/" + queue.path("name").asString(),
+          queue.path("sendsPerSecond"),
+          queue.path("width"),
+          queue.path("advisedWidth"));
+    }
+    return "\n\n" + table;
   }
 
   private static String group(JsonNode group) {

@@ -40,10 +40,10 @@ public final class History {
     events.add(event);
   }
 
-  void sent(TestQueue queue, List<Letter> letters, Answer<Reply.Sent> answer) {
+  void sent(TestQueue queue, List<Letter> letters, Answer<List<Long>> answer) {
     for (int i = 0; i < letters.size(); i++) {
       var letter = letters.get(i);
-      long id = answer.ok() ? queue.messageId(answer.get().sequences().get(i)) : Fingerprint.NONE;
+      long id = answer.ok() ? answer.get().get(i) : Fingerprint.NONE;
       long body = fingerprint(letter.outgoing().payload());
       int delayMillis = letter.outgoing().delaySeconds() * 1000;
       add(new Event.Send(call(queue, answer), letter.key(), body, letter.group(), delayMillis, id));

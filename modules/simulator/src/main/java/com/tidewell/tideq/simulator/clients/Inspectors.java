@@ -1,12 +1,19 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.simulator.world.Dice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** Counts, lists, reads and purges. */
 final class Inspectors {
@@ -26,9 +33,9 @@ final class Inspectors {
   void count(TestQueue queue, Runnable ifEmpty) {
     client
         .wire()
-        .call(
+        .onRoute(
             queue.name(),
-            new Call.Count(),
+            WideCalls::count,
             answer -> {
               client.history().counted(queue, answer);
               var counts = answer.value();
@@ -48,13 +55,13 @@ final class Inspectors {
     client
         .wire()
         .call(
-            queue.name(),
+            queue,
             new Call.Get(sequence),
             answer -> client.history().read(queue, sequence, answer));
   }
 
   void purge(TestQueue queue) {
-    purge(queue, new Call.Purge(Letter.newDedupKey(dice)), client.world().nowNanos());
+    purge(queue, Letter.newDedupKey(dice), client.world().nowNanos());
   }
 
   private void list(TestQueue queue, long after, int pageSize, List<Event.Page> pages) {
@@ -83,21 +90,23 @@ final class Inspectors {
   }
 
   /** Retries until it is answered, since an unanswered purge would excuse any later loss. */
-  private void purge(TestQueue queue, Call.Purge call, long firstNanos) {
+  private void purge(TestQueue queue, DedupKey key, long firstNanos) {
+    BiFunction<Queues, Queue, CompletableFuture<List<Reply.Done>>> step =
+        (via, route) -> WideCalls.purge(via, route, key);
     client
         .wire()
-        .call(
+        .onRoute(
             queue.name(),
-            call,
+            step,
             answer -> {
               if (!answer.ok()) {
-                client.within(500, () -> purge(queue, call, firstNanos));
+                client.within(500, () -> purge(queue, key, firstNanos));
                 return;
               }
               client.history().purged(queue, answer.since(firstNanos));
               // A copy that was held up on its way. It must take nothing that has been sent since.
               if (dice.oneIn(2))
-                client.within(3_000, () -> client.wire().call(queue.name(), call, _ -> {}));
+                client.within(3_000, () -> client.wire().onRoute(queue.name(), step, _ -> {}));
             });
   }
 }

@@ -1,10 +1,17 @@
 package com.tidewell.tideq.simulator.clients;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.simulator.world.Dice;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Sends messages, retries them, races two copies, and resends old ones. */
@@ -61,17 +68,41 @@ final class Senders {
 
   private void attempt(Batch batch) {
     if (client.world().nowNanos() - batch.firstNanos > RESEND_NANOS) return;
-    var call = new Call.Send(batch.letters.stream().map(Letter::outgoing).toList());
     client
         .wire()
-        .call(
+        .<List<Long>>onRoute(
             batch.queue.name(),
-            call,
+            (via, route) -> send(via, route, batch),
             answer -> {
               client.history().sent(batch.queue, batch.letters, answer);
               if (answer.ok()) acknowledged.add(batch);
               else if (client.wire().flaky && !dice.oneIn(4))
                 client.within(1_000, () -> attempt(batch));
             });
+  }
+
+  /** Gives each letter's message ID. */
+  private static CompletableFuture<List<Long>> send(Queues via, Queue route, Batch batch) {
+    var byPart = new LinkedHashMap<Part, List<Letter>>();
+    for (var letter : batch.letters)
+      byPart
+          .computeIfAbsent(route.partFor(letter.outgoing().key()), _ -> new ArrayList<>())
+          .add(letter);
+    var ids = new HashMap<Long, Long>();
+    var calls = new ArrayList<CompletableFuture<?>>();
+    byPart.forEach((part, letters) ->
+        calls.add(
+            WideCalls.send(via, route, part, letters.stream().map(Letter::outgoing).toList())
+                .thenAccept(places -> {
+                  for (int i = 0; i < letters.size(); i++)
+                    ids.put(
+                        letters.get(i).key(),
+                        batch.queue.at(places.part(i, part)).messageId(places.sequence(i)));
+                })));
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ ->
+            batch.letters.stream()
+                .map(letter -> Invariant.present(ids.get(letter.key()), "an ID"))
+                .toList());
   }
 }

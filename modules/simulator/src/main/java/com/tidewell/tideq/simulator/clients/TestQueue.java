@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A queue that lasts for the whole run.
  *
  * @param declared how the history knows it
+ * @param part the one that receives and reads go to
  */
 record TestQueue(Event.Queue declared, Part part) {
   int id() {
@@ -17,6 +18,10 @@ record TestQueue(Event.Queue declared, Part part) {
 
   String name() {
     return declared.name();
+  }
+
+  TestQueue at(Part other) {
+    return new TestQueue(declared, other);
   }
 
   long messageId(long sequence) {

@@ -2,6 +2,8 @@ package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +56,19 @@ final class Wire {
 
   /** Makes a call on the named queue through any node, which follows changes of its route. */
   <R extends Reply> void call(String queue, Call<R> call, Consumer<Answer<R>> done) {
-    ask(backend -> route(backend, queue, call, TRIES), done);
+    onRoute(queue, (via, route) -> via.call(route, route.parts().getFirst(), call), done);
+  }
+
+  /** Like the above, on the part that the queue stands for. */
+  <R extends Reply> void call(TestQueue queue, Call<R> call, Consumer<Answer<R>> done) {
+    onRoute(queue.name(), (via, route) -> via.call(route, queue.part(), call), done);
+  }
+
+  <T> void onRoute(
+      String queue,
+      BiFunction<Queues, Queue, CompletableFuture<T>> step,
+      Consumer<Answer<T>> done) {
+    ask(backend -> route(backend, queue, step, TRIES), done);
   }
 
   /** Goes through any node that listens, and waits for one if there is none. */
@@ -80,12 +95,15 @@ final class Wire {
    * A calm client also waits out back pressure, as an SDK would. With buffers this small, one large
    * message can cause it in a healthy cluster.
    */
-  private <R extends Reply> CompletableFuture<R> route(
-      Backend backend, String name, Call<R> call, int tries) {
+  private <T> CompletableFuture<T> route(
+      Backend backend,
+      String name,
+      BiFunction<Queues, Queue, CompletableFuture<T>> step,
+      int tries) {
     return backend
         .directory()
         .queue(ACCOUNT, name)
-        .thenCompose(queue -> backend.queues().call(queue, queue.parts().getFirst(), call))
+        .thenCompose(queue -> step.apply(backend.queues(), queue))
         .exceptionallyCompose(failure -> {
           var refusal = refusalIn(failure);
           boolean waits = refusal == Refusal.OVERLOADED && !flaky;
@@ -96,7 +114,7 @@ final class Wire {
               .loop()
               .schedule(
                   waits ? dice.between(1, 2 * BACK_OFF_MILLIS) : 0, () -> waited.complete(true));
-          return waited.thenCompose(_ -> route(backend, name, call, tries - 1));
+          return waited.thenCompose(_ -> route(backend, name, step, tries - 1));
         });
   }
 

@@ -69,7 +69,7 @@ final class Workers {
     client
         .wire()
         .call(
-            queue.name(),
+            queue,
             new Call.Receive(most, visibilitySeconds, waitMillis, attempt, false),
             first -> {
               take.accept(first);
@@ -77,8 +77,7 @@ final class Workers {
               var again = new Call.Receive(most, visibilitySeconds, waitMillis, attempt, true);
               client
                   .wire()
-                  .call(
-                      queue.name(), again, second -> take.accept(second.since(first.startNanos())));
+                  .call(queue, again, second -> take.accept(second.since(first.startNanos())));
             });
   }
 
@@ -99,7 +98,7 @@ final class Workers {
     client
         .wire()
         .call(
-            jobs.getFirst().queue().name(),
+            jobs.getFirst().queue(),
             call,
             answer -> {
               client.history().deleted(jobs, answer);
@@ -111,8 +110,6 @@ final class Workers {
   private void change(Job job) {
     int seconds = dice.between(0, MOST_VISIBILITY_SECONDS);
     var call = new Call.ChangeVisibility(List.of(new Call.Change(job.receipt(), seconds)));
-    client
-        .wire()
-        .call(job.queue().name(), call, answer -> client.history().changed(job, seconds, answer));
+    client.wire().call(job.queue(), call, answer -> client.history().changed(job, seconds, answer));
   }
 }

@@ -5,7 +5,9 @@ import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Workload {
   private static final int MOST_OPEN_ATTEMPTS = 60;
   static final long PATIENCE_MILLIS = 120_000;
+
+  /** Lower seeds have no wide queue, so that those which once failed replay as they did. */
+  public static final long FIRST_WIDE_SEED = 1_000_000;
 
   private final World world;
   private final Dice dice;
@@ -29,6 +34,7 @@ public final class Workload {
 
   private final int busyGapMicros;
   private @Nullable Redrives redrives;
+  private final Map<TestQueue, Widening> widenings = new HashMap<>();
   private int gapMicros;
   private int generation;
 
@@ -58,6 +64,7 @@ public final class Workload {
       weigh(2, () -> inspectors.count(dead, () -> {}));
       weigh(1, () -> inspectors.list(dead));
     }
+    if (world.simulation.seed() >= FIRST_WIDE_SEED) serveWide(tenant.declare("wide", false, null));
     if (dice.oneIn(4)) {
       redrives = new Redrives(client, tenant);
       weigh(30, redrives::act);
@@ -115,7 +122,9 @@ public final class Workload {
           "drain " + queue.name(),
           PATIENCE_MILLIS,
           () -> {
-            workers.clear(queue);
+            var widening = widenings.get(queue);
+            if (widening != null) widening.lookUp();
+            workers.clear(widening == null ? queue : widening.anyPart());
             inspectors.count(queue, () -> empty.set(true));
             world.simulation.runFor(200);
             return empty.get();
@@ -137,6 +146,19 @@ public final class Workload {
     weigh(dice.between(1, 3), () -> inspectors.read(queue));
     if (dice.oneIn(3)) weigh(1, () -> inspectors.purge(queue));
     if (dice.oneIn(3)) weigh(1, () -> tenant.retag(queue));
+  }
+
+  private void serveWide(TestQueue queue) {
+    var widening = new Widening(client, queue);
+    widenings.put(queue, widening);
+    weigh(dice.between(20, 40), () -> senders.send(queue));
+    weigh(dice.between(8, 30), () -> workers.work(widening.anyPart()));
+    weigh(dice.between(2, 8), () -> inspectors.count(queue, () -> {}));
+    weigh(dice.between(1, 3), () -> inspectors.read(widening.anyPart()));
+    weigh(dice.between(0, 2), () -> inspectors.purge(queue));
+    weigh(dice.between(1, 2), widening::widen);
+    weigh(1, widening::lookUp);
+    weigh(10, senders::resend);
   }
 
   private void weigh(int weight, Runnable action) {

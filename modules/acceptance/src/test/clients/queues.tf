@@ -1,0 +1,41 @@
+terraform {
+  required_providers {
+    aws = { source = "registry.terraform.io/hashicorp/aws" }
+  }
+}
+
+variable "endpoint" { type = string }
+
+# The key comes from the environment. Nothing but the cluster is contacted.
+provider "aws" {
+  region                      = "us-east-1"
+  skip_credentials_validation = true
+  skip_metadata_api_check     = true
+  skip_region_validation      = true
+  skip_requesting_account_id  = true
+
+  endpoints {
+    sqs = var.endpoint
+    sts = var.endpoint
+    iam = var.endpoint
+  }
+}
+
+resource "aws_sqs_queue" "dead" {
+  name                      = "dead"
+  message_retention_seconds = 1209600
+}
+
+resource "aws_sqs_queue" "jobs" {
+  name                       = "jobs"
+  visibility_timeout_seconds = 60
+  receive_wait_time_seconds  = 10
+  redrive_policy             = jsonencode({ deadLetterTargetArn = aws_sqs_queue.dead.arn, maxReceiveCount = 5 })
+  tags                       = { team = "dispatch" }
+}
+
+resource "aws_sqs_queue" "routes" {
+  name                        = "routes.fifo"
+  fifo_queue                  = true
+  content_based_deduplication = true
+}

@@ -1,0 +1,152 @@
+package com.tidewell.tideq.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.tidewell.tideq.base.Invariant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * The calls that concern more than one part of a queue. On a narrow queue each is one plain call.
+ *
+ * <p>A route is given out only once every part refuses older ones. So whatever was done at a former
+ * width is final by the time that it is looked for.
+ */
+public final class WideCalls {
+  private record Place(Part part, long sequence) {}
+
+  private record Scattered(Map<Integer, Place> byIndex) implements Places {
+    @Override
+    public Part part(int index, Part asked) {
+      return place(index).part();
+    }
+
+    @Override
+    public long sequence(int index) {
+      return place(index).sequence();
+    }
+
+    private Place place(int index) {
+      return Invariant.present(byIndex.get(index), "a message's place");
+    }
+  }
+
+  private WideCalls() {}
+
+  /** Sends messages whose keys all pick this part. */
+  public static CompletableFuture<? extends Places> send(
+      Queues via, Queue queue, Part part, List<Call.Outgoing> messages) {
+    if (queue.formerWidths().isEmpty()) return via.call(queue, part, new Call.Send(messages));
+    var places = new HashMap<Integer, Place>();
+    var lookUps =
+        formerParts(queue, part, messages).entrySet().stream()
+            .map(former ->
+                findOriginals(
+                    via, queue, former.getKey(), messages, List.copyOf(former.getValue()), places))
+            .toList();
+    return all(lookUps).thenCompose(_ -> sendTheRest(via, queue, part, messages, places));
+  }
+
+  public static CompletableFuture<Reply.Counts> count(Queues via, Queue queue) {
+    return onEveryPart(via, queue, new Call.Count())
+        .thenApply(parts -> parts.stream().reduce(Reply.Counts.NONE, Reply.Counts::plus));
+  }
+
+  /**
+   * Purges every part. A repeat of a purge that began before a widening keeps to the parts that
+   * there were then, or a late copy of it would take newer sends from the others.
+   */
+  public static CompletableFuture<List<Reply.Done>> purge(Queues via, Queue queue, DedupKey key) {
+    var former = queue.formerWidths();
+    var first = queue.parts().getFirst();
+    return all(former.stream()
+            .map(width -> via.call(queue, first, new Call.FindPurge(atWidth(key, width))))
+            .toList())
+        .thenCompose(found -> {
+          int width =
+              IntStream.range(0, former.size())
+                  .filter(i -> found.get(i).has(0))
+                  .map(former::get)
+                  .max()
+                  .orElse(queue.parts().size());
+          return onParts(via, queue, width, new Call.Purge(atWidth(key, width)));
+        });
+  }
+
+  /** Succeeds on every part or fails. The replies are in the order of the parts. */
+  public static <R extends Reply> CompletableFuture<List<R>> onEveryPart(
+      Queues via, Queue queue, Call<R> call) {
+    return onParts(via, queue, queue.parts().size(), call);
+  }
+
+  private static <R extends Reply> CompletableFuture<List<R>> onParts(
+      Queues via, Queue queue, int width, Call<R> call) {
+    return all(
+        queue.parts().stream().limit(width).map(part -> via.call(queue, part, call)).toList());
+  }
+
+  /** For each other part, the indexes of the messages whose keys picked it at some former width. */
+  private static Map<Part, Set<Integer>> formerParts(
+      Queue queue, Part part, List<Call.Outgoing> messages) {
+    var indexes = new LinkedHashMap<Part, Set<Integer>>();
+    for (int width : queue.formerWidths()) {
+      for (int i = 0; i < messages.size(); i++) {
+        var former = queue.partFor(messages.get(i).key(), width);
+        if (!former.equals(part)) indexes.computeIfAbsent(former, _ -> new TreeSet<>()).add(i);
+      }
+    }
+    return indexes;
+  }
+
+  private static CompletableFuture<Void> findOriginals(
+      Queues via,
+      Queue queue,
+      Part former,
+      List<Call.Outgoing> messages,
+      List<Integer> indexes,
+      Map<Integer, Place> places) {
+    var keys = indexes.stream().map(index -> messages.get(index).key()).toList();
+    return via.call(queue, former, new Call.FindSends(keys))
+        .thenAccept(found -> {
+          for (int i = 0; i < indexes.size(); i++) {
+            if (found.has(i))
+              places.put(indexes.get(i), new Place(former, found.sequences().get(i)));
+          }
+        });
+  }
+
+  private static CompletableFuture<Places> sendTheRest(
+      Queues via,
+      Queue queue,
+      Part part,
+      List<Call.Outgoing> messages,
+      Map<Integer, Place> places) {
+    var rest =
+        IntStream.range(0, messages.size())
+            .boxed()
+            .filter(index -> !places.containsKey(index))
+            .toList();
+    if (rest.isEmpty()) return completedFuture(new Scattered(places));
+    return via.call(queue, part, new Call.Send(rest.stream().map(messages::get).toList()))
+        .thenApply(sent -> {
+          for (int i = 0; i < rest.size(); i++)
+            places.put(rest.get(i), new Place(part, sent.sequence(i)));
+          return new Scattered(places);
+        });
+  }
+
+  private static DedupKey atWidth(DedupKey key, int width) {
+    return new DedupKey(key.high(), key.low() + width - 1, key.firstAttempt());
+  }
+
+  private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,75 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Finds what a part did under a dedup key. The stream answers a known key before it looks at its
+ * fence, so a write with a version below every fence is a look-up, ordered with all other writes.
+ */
+final class LookUps {
+  private static final long BELOW_EVERY_FENCE = 0;
+  private static final Stream.Draft NO_MESSAGE = new Stream.Draft(0, Bytes.EMPTY);
+
+  private final Stream stream;
+
+  LookUps(Stream stream) {
+    this.stream = stream;
+  }
+
+  void findSends(Exchange exchange, Call.FindSends call) {
+    var keys =
+        call.keys().stream()
+            .map(key -> new Stream.Keyed(Sends.streamKey(key), NO_MESSAGE))
+            .toList();
+    onceFenced(
+        exchange,
+        deadlineMillis ->
+            stream.append(
+                exchange.subject(),
+                BELOW_EVERY_FENCE,
+                keys,
+                deadlineMillis,
+                outcomes -> answer(exchange, outcomes)));
+  }
+
+  void findPurge(Exchange exchange, Call.FindPurge call) {
+    onceFenced(
+        exchange,
+        deadlineMillis ->
+            stream.mark(
+                exchange.subject(),
+                BELOW_EVERY_FENCE,
+                Sends.streamKey(call.key()),
+                deadlineMillis,
+                outcome -> answer(exchange, List.of(outcome))));
+  }
+
+  /** A subject has a view only after its fence has committed. */
+  private static void onceFenced(Exchange exchange, LongConsumer write) {
+    exchange.enterWithoutExpiry(_ -> write.accept(exchange.request().deadline().streamMillis()));
+  }
+
+  private static void answer(Exchange exchange, List<StreamOutcome> outcomes) {
+    var sequences = new ArrayList<Long>(outcomes.size());
+    for (var outcome : outcomes) {
+      if (outcome instanceof StreamOutcome.Done original) {
+        Invariant.check(original.duplicate(), "a look-up wrote to subject %d", exchange.subject());
+        sequences.add(original.sequence());
+      } else if (outcome == StreamOutcome.Refused.STALE_VERSION) {
+        sequences.add(Reply.Found.NOTHING);
+      } else {
+        exchange.fail(outcome);
+        return;
+      }
+    }
+    exchange.answer(new Reply.Found(sequences));
+  }
+}
