@@ -76,7 +76,9 @@ function assess(shard, down) {
   const replicas = groups.flatMap((group) => group.replicas);
   const leaderless = groups.some((group) => !group.leader);
   const short = replicas.some((replica) => replica.suspect || down.has(replica.node));
-  const lag = Math.max(0, ...replicas.map((replica) => replica.lag));
+  // In a group with no leader, nobody knows how far a dead node had come.
+  const measured = replicas.filter((replica) => !leaderless || !down.has(replica.node));
+  const lag = Math.max(0, ...measured.map((replica) => replica.lag));
   const moving = Boolean(shard.joining || shard.leaving);
   const urgency = [lag > NOTABLE_LAG_ENTRIES, moving, short, leaderless].lastIndexOf(true);
   return { ...shard, leaderless, short, lag, moving, urgency };

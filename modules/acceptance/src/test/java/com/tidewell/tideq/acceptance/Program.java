@@ -3,6 +3,8 @@ package com.tidewell.tideq.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,16 +15,21 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Another process, run to its end, apart from any AWS or Tideq settings of the user's. */
+/**
+ * Another process, run to its end in an empty directory, apart from any AWS or Tideq settings of
+ * the user's.
+ */
 record Program(int status, String output, String errors) {
   static final Path TOOLS = DevCluster.ROOT.resolve(".tools");
 
   static Program run(Map<String, String> environment, String input, List<?> command)
       throws IOException, InterruptedException {
-    var output = Files.createTempFile("tideq", ".out");
-    var errors = Files.createTempFile("tideq", ".err");
+    var scratch = Files.createTempDirectory("tideq-program");
+    var output = scratch.resolve("output");
+    var errors = scratch.resolve("errors");
     var builder =
         new ProcessBuilder(command.stream().map(Object::toString).toList())
+            .directory(scratch.toFile())
             .redirectOutput(output.toFile())
             .redirectError(errors.toFile());
     builder
@@ -39,8 +46,7 @@ record Program(int status, String output, String errors) {
       return new Program(process.exitValue(), Files.readString(output), Files.readString(errors));
     } finally {
       process.destroyForcibly();
-      Files.delete(output);
-      Files.delete(errors);
+      MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 

@@ -48,9 +48,10 @@ final class DevCommand implements Callable<Integer> {
       carryOneMessage(client, cluster.tenant().orElseThrow());
     }
     System.out.printf(
-        "ready: %s, with keys in %s. Ctrl-C stops the cluster.%n",
+        "ready: %s, with keys in %s and a console at %s/console. Ctrl-C stops the cluster.%n",
         cluster.endpoints().stream().map(URI::toString).collect(Collectors.joining(" ")),
-        options.clusterFile());
+        options.clusterFile(),
+        cluster.endpoints().getFirst());
     Thread.currentThread().join();
     return 0;
   }
