@@ -8,6 +8,11 @@ import java.util.Map;
 
 /** A queue that exists, with its tenant's key. */
 record BenchQueue(Credentials tenant, String name, String url) {
+  String arn() {
+    String base = url.substring(0, url.lastIndexOf('/'));
+    return "arn:aws:sqs:us-east-1:" + base.substring(base.lastIndexOf('/') + 1) + ":" + name;
+  }
+
   /** A call on this queue, for use off the hot path. */
   Call call(String action, Map<String, ?> parameters) {
     var members = new HashMap<String, Object>(parameters);

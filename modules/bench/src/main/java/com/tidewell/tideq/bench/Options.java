@@ -149,6 +149,24 @@ final class Options {
   boolean receiveAfterAck;
 
   @Option(
+      names = "--fifo",
+      paramLabel = "GROUPS",
+      description = "Use FIFO queues, with this many message groups in each.")
+  int fifoGroups;
+
+  @Option(names = "--delay", paramLabel = "SECONDS", description = "Delay every message.")
+  int delaySeconds;
+
+  @Option(
+      names = "--dead-letter",
+      paramLabel = "PERCENT",
+      description = "Give each queue a dead-letter queue, and fail this share of the messages.")
+  int deadLetterPercent;
+
+  @Option(names = "--query", description = "Use the Query protocol in place of JSON.")
+  boolean query;
+
+  @Option(
       names = "--visibility",
       paramLabel = "SECONDS",
       description = "Visibility timeout (${DEFAULT-VALUE}).")
@@ -255,6 +273,17 @@ final class Options {
     within("--visibility", visibilitySeconds, 1, 43_200);
     within("--threads", threads, 1, 256);
     within("--connections", connections, 3L * threads, 1_000_000);
+    within("--fifo", fifoGroups, 0, Integer.MAX_VALUE);
+    within("--delay", delaySeconds, 0, visibilitySeconds);
+    within("--dead-letter", deadLetterPercent, 0, 100);
+    int features =
+        Integer.signum(fifoGroups)
+            + Integer.signum(delaySeconds)
+            + Integer.signum(deadLetterPercent)
+            + (query ? 1 : 0);
+    require(
+        features == 0 || (features == 1 && mode == Mode.RUN && batch == 1),
+        "--fifo, --delay, --dead-letter and --query each need an unbatched run of their own");
     require(zipf >= 0 && zipf <= 4, "--zipf must be from 0 to 4");
     require(sizeSpread >= 0 && sizeSpread <= 2, "--size-spread must be from 0 to 2");
     require(name().matches("[a-z0-9-]{1,32}"), "--name must be 1 to 32 of a-z, 0-9 and -");

@@ -134,7 +134,9 @@ final class Producer {
             acknowledged(send, queue, dueNanos);
           }
         });
-    if (plan.mode() == Options.Mode.RUN && !session.options.receiveAfterAck) {
+    if (plan.mode() == Options.Mode.RUN
+        && !session.options.receiveAfterAck
+        && session.options.delaySeconds == 0) {
       receiver.expect(queue, batch);
     }
   }
@@ -151,10 +153,23 @@ final class Producer {
       if (session.options.sharesQueue())
         tally.idBalance.add(Labels.checksum(Labels.firstId(session.options) + send * batch + i));
     }
-    if (session.options.receiveAfterAck) {
+    if (session.options.delaySeconds > 0) {
+      expectAfterDelay(queue);
+    } else if (session.options.receiveAfterAck) {
       receiver.expect(queue, batch);
     }
     sendWhatIsDue();
+  }
+
+  /** A message leaves the window while it is delayed, or the window would set the rate. */
+  private void expectAfterDelay(int queue) {
+    messagesUnderWay -= batch;
+    Runnable due =
+        () -> {
+          messagesUnderWay += batch;
+          receiver.expect(queue, batch);
+        };
+    var _ = loop.schedule(due, session.options.delaySeconds, TimeUnit.SECONDS);
   }
 
   private void messagesFinished(int messages) {

@@ -14,7 +14,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** This part's queues, in the order of {@link Traffic}. */
+/** This part's queues, in the order of {@link Traffic}, and then any dead-letter queues. */
 final class Queues {
   static final List<String> COUNTS =
       List.of(
@@ -46,16 +46,11 @@ final class Queues {
     session.say("setting up %,d queues of %,d tenants".formatted(traffic.queues(), wanted.size()));
     Map<Integer, Credentials> keys = tenants.obtain(wanted);
     IntFunction<Credentials> key = queue -> requireNonNull(keys.get(traffic.tenantOf(queue)));
-    IntFunction<String> name = queue -> "queue-" + traffic.rankOf(queue);
-    var queues = new BenchQueue[traffic.queues()];
-    session.callAll(
-        queues.length,
-        i -> byName("CreateQueue", key.apply(i), name.apply(i)),
-        (result, i) ->
-            queues[i] =
-                new BenchQueue(
-                    key.apply(i), name.apply(i), result.required("QueueUrl").asString()));
+    int sources = traffic.queues();
+    var queues = new BenchQueue[session.options.deadLetterPercent > 0 ? 2 * sources : sources];
     var ready = new Queues(session, queues);
+    ready.create(sources, queues.length, key);
+    ready.create(0, sources, key);
     ready.widen();
     boolean purges =
         session.options.sharesQueue()
@@ -66,6 +61,49 @@ final class Queues {
     }
     session.say("set up in %.1f s".formatted((System.nanoTime() - startNanos) / 1e9));
     return ready;
+  }
+
+  private void create(int from, int to, IntFunction<Credentials> key) {
+    session.callAll(
+        to - from,
+        i ->
+            new Call(
+                key.apply(sourceOf(from + i)),
+                Actions.sqs("CreateQueue"),
+                Json.MAPPER.writeValueAsBytes(
+                    Map.of("QueueName", nameOf(from + i), "Attributes", attributesOf(from + i)))),
+        (result, i) ->
+            queues[from + i] =
+                new BenchQueue(
+                    key.apply(sourceOf(from + i)),
+                    nameOf(from + i),
+                    result.required("QueueUrl").asString()));
+  }
+
+  private String nameOf(int queue) {
+    int rank = session.traffic.rankOf(sourceOf(queue));
+    if (session.options.deadLetterPercent > 0) {
+      return (sourceOf(queue) == queue ? "source-" : "dead-") + rank;
+    }
+    return "queue-" + rank + (session.options.fifoGroups > 0 ? ".fifo" : "");
+  }
+
+  private Map<String, String> attributesOf(int queue) {
+    if (session.options.deadLetterPercent > 0 && sourceOf(queue) == queue) {
+      var policy =
+          Map.of("deadLetterTargetArn", queues[deadLettersOf(queue)].arn(), "maxReceiveCount", 1);
+      return Map.of("RedrivePolicy", Json.MAPPER.writeValueAsString(policy));
+    }
+    return session.options.fifoGroups > 0 ? Map.of("FifoQueue", "true") : Map.of();
+  }
+
+  /** The queue to which this one's messages were sent: itself, unless it holds dead letters. */
+  int sourceOf(int queue) {
+    return queue % session.traffic.queues();
+  }
+
+  int deadLettersOf(int queue) {
+    return queue + session.traffic.queues();
   }
 
   /** A call whose only parameter is a queue's name. */
@@ -97,7 +135,8 @@ final class Queues {
   }
 
   private void widen() {
-    IntUnaryOperator width = queue -> session.options.widthOf(session.traffic.rankOf(queue));
+    IntUnaryOperator width =
+        queue -> session.options.widthOf(session.traffic.rankOf(sourceOf(queue)));
     int wide =
         (int)
             IntStream.range(0, queues.length)

@@ -1,11 +1,16 @@
 package com.tidewell.tideq.bench;
 
 import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Outcome;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +33,14 @@ final class Receiver {
   private final Tally tally;
   private final Caller caller;
   private final Requests requests;
-  private final DeliveryReader reader;
+  private final Function<byte[], List<Delivery>> reader;
   private final IntConsumer finished;
 
   /** Oldest first. Taking queues in turn would starve the busiest, and lengthen every stall. */
   private final Queue<Expected> unasked = new ArrayDeque<>();
+
+  /** Queues with a poll too many, because an extra receive took the message that it waits for. */
+  private final Map<Integer, Integer> sparePolls = new HashMap<>();
 
   /** Tells {@code finished} how many messages each delete was the end of. */
   Receiver(Load load, EventLoop loop, Requests requests, IntConsumer finished) {
@@ -42,7 +50,10 @@ final class Receiver {
     tally = load.tally();
     caller = session.caller(loop, plan.receivesAtOnce());
     this.requests = requests;
-    reader = new DeliveryReader(load.bodies());
+    reader =
+        session.options.query
+            ? new QueryProtocol(load.bodies())::read
+            : new DeliveryReader(load.bodies())::read;
     this.finished = finished;
   }
 
@@ -57,7 +68,9 @@ final class Receiver {
   }
 
   private void askLater(int queue, long messages) {
-    if (messages > 0) {
+    if (messages == 1 && !sparePolls.isEmpty() && sparePolls.containsKey(queue)) {
+      sparePolls.computeIfPresent(queue, (_, spare) -> spare == 1 ? null : spare - 1);
+    } else if (messages > 0) {
       unasked.add(new Expected(queue, messages));
     }
   }
@@ -69,28 +82,59 @@ final class Receiver {
       int asked = (int) Math.min(next.messages(), session.options.batch);
       askLater(queue, next.messages() - asked);
       long askedNanos = System.nanoTime();
-      Call call = requests.receive(queues.get(queue), asked);
-      caller.call(
-          call,
-          answer -> {
-            if (answer.isSuccess()) {
-              received(queue, asked, askedNanos, reader.read(answer.body()));
-            } else {
-              session.troubles.abandon(call, answer);
-            }
-          });
+      require(
+          requests.receive(queues.get(queue), asked, Requests.POLL_SECONDS),
+          answer -> received(queue, asked, askedNanos, reader.apply(answer.body())));
     }
+  }
+
+  private void require(Call call, Consumer<Outcome.Answered> success) {
+    caller.call(
+        call,
+        answer -> {
+          if (answer.isSuccess()) {
+            success.accept(answer);
+          } else {
+            session.troubles.abandon(call, answer);
+          }
+        });
   }
 
   private void received(int queue, int asked, long askedNanos, List<Delivery> deliveries) {
     tally.receiveCalls.increment();
     if (deliveries.isEmpty()) {
       tally.emptyReceiveCalls.increment();
+    } else if (isToFail(queue, deliveries.getFirst())) {
+      fail(queue, deliveries.getFirst());
     } else {
       deliveries.forEach(delivery -> check(queue, delivery));
       delete(queue, deliveries, askedNanos);
     }
     expect(queue, (long) asked - deliveries.size());
+  }
+
+  private boolean isToFail(int queue, Delivery delivery) {
+    var label = delivery.label();
+    return label != null
+        && label.id() % 100 < session.options.deadLetterPercent
+        && queues.sourceOf(queue) == queue;
+  }
+
+  /** It takes one more receive from the queue to move a released message to the dead letters. */
+  private void fail(int queue, Delivery delivery) {
+    require(requests.release(queues.get(queue), delivery), _ -> receiveOnceMore(queue));
+  }
+
+  private void receiveOnceMore(int queue) {
+    long askedNanos = System.nanoTime();
+    require(
+        requests.receive(queues.get(queue), 1, 0),
+        answer -> {
+          var deliveries = reader.apply(answer.body());
+          deliveries.forEach(_ -> sparePolls.merge(queue, 1, Integer::sum));
+          received(queue, deliveries.size(), askedNanos, deliveries);
+          expect(queues.deadLettersOf(queue), 1);
+        });
   }
 
   private void check(int queue, Delivery delivery) {
@@ -109,7 +153,9 @@ final class Receiver {
       return label;
     }
     long send = label.id() / session.options.batch;
-    return send < tally.sends.get() && session.traffic.queueOf(send) == queue ? label : null;
+    return send < tally.sends.get() && session.traffic.queueOf(send) == queues.sourceOf(queue)
+        ? label
+        : null;
   }
 
   private void delete(int queue, List<Delivery> deliveries, long askedNanos) {

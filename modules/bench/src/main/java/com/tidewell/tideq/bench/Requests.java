@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the calls of the main job from templates. An instance belongs to one thread. */
 final class Requests {
@@ -26,10 +28,16 @@ final class Requests {
   private final String receiveTarget = Actions.sqs("ReceiveMessage");
   private final String deleteTarget;
   private final ByteBuffer buffer;
+  private final int fifoGroups;
+  private final int delaySeconds;
+  private final @Nullable QueryProtocol query;
 
   Requests(Options options, Bodies bodies) {
     this.bodies = bodies;
     batch = options.batch;
+    fifoGroups = options.fifoGroups;
+    delaySeconds = options.delaySeconds;
+    query = options.query ? new QueryProtocol(bodies) : null;
     visibilitySeconds = options.visibilitySeconds;
     timeout = options.timeout;
     pollTimeout = timeout.plusSeconds(POLL_SECONDS);
@@ -40,8 +48,19 @@ final class Requests {
 
   /** Sends a batch's worth of messages with consecutive IDs. */
   Call send(BenchQueue queue, long firstId, long dueMicros) {
+    if (query != null) {
+      byte[] form = query.send(queue, new Bodies.Label(firstId, dueMicros));
+      return call(queue, Actions.QUERY, form, timeout);
+    }
     buffer.clear();
     put(opening(queue));
+    if (fifoGroups > 0) {
+      // The time keeps a later run's messages from passing for resends of this one's.
+      put("\"MessageDeduplicationId\":\"" + firstId + "-" + dueMicros + "\",");
+      put("\"MessageGroupId\":\"" + firstId % fifoGroups + "\",");
+    } else if (delaySeconds > 0) {
+      put("\"DelaySeconds\":" + delaySeconds + ",");
+    }
     for (int i = 0; i < batch; i++) {
       put(entryOpening(i) + "\"MessageBody\":\"");
       bodies.write(buffer, new Bodies.Label(firstId + i, dueMicros));
@@ -50,7 +69,20 @@ final class Requests {
     return call(queue, sendTarget, Arrays.copyOf(buffer.array(), buffer.position()), timeout);
   }
 
-  Call receive(BenchQueue queue, int messages) {
+  /** Makes a message visible again at once, as a worker does that has failed. */
+  Call release(BenchQueue queue, Delivery delivery) {
+    var members = Map.of("ReceiptHandle", delivery.receipt(), "VisibilityTimeout", 0);
+    return queue
+        .call("ChangeMessageVisibility", members)
+        .withTimeout(timeout)
+        .withInvocation(Invocation.first());
+  }
+
+  Call receive(BenchQueue queue, int messages, int waitSeconds) {
+    if (query != null) {
+      byte[] form = QueryProtocol.receive(queue, visibilitySeconds, waitSeconds);
+      return call(queue, Actions.QUERY, form, pollTimeout);
+    }
     String json =
         opening(queue)
             + "\"MaxNumberOfMessages\":"
@@ -58,13 +90,17 @@ final class Requests {
             + ",\"VisibilityTimeout\":"
             + visibilitySeconds
             + ",\"WaitTimeSeconds\":"
-            + POLL_SECONDS
+            + waitSeconds
             + "}";
     return call(queue, receiveTarget, json.getBytes(ISO_8859_1), pollTimeout);
   }
 
   /** In a batch, each entry's ID is its place in {@code deliveries}. */
   Call delete(BenchQueue queue, List<Delivery> deliveries) {
+    if (query != null) {
+      return call(
+          queue, Actions.QUERY, QueryProtocol.delete(queue, deliveries.getFirst()), timeout);
+    }
     String json = opening(queue);
     for (int i = 0; i < deliveries.size(); i++) {
       json +=

@@ -2,6 +2,9 @@ package com.tidewell.tideq.client;
 
 /** Builds values of the {@code X-Amz-Target} header. */
 public final class Actions {
+  /** Stands for the target of a call in the Query protocol, whose body names the action. */
+  public static final String QUERY = "Query";
+
   private Actions() {}
 
   /** An action of the public API, such as {@code SendMessage}. */

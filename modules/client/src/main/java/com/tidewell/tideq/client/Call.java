@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * One attempt at one action.
  *
  * @param target the {@code X-Amz-Target}; see {@link Actions}
- * @param json the request body, which must not change until the call has an outcome
+ * @param json the request body (a form if the target is {@link Actions#QUERY}), which must not
+ *     change until the call has an outcome
  * @param timeout covers connecting, sending and the whole answer
  * @param invocation the SDK-style retry headers, or null to send none
  */

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** How one attempt ended. */
@@ -20,9 +23,16 @@ public sealed interface Outcome {
    */
   @SuppressWarnings("ArrayRecordComponent") // Bodies are handed over, never compared or copied.
   record Answered(int status, String errorCode, byte[] body) implements Outcome {
+    private static final Pattern XML_CODE = Pattern.compile("<.*?<Code>([^<]*)</Code>");
+
     static Answered of(int status, byte[] body) {
-      String type = status == 200 ? "" : Json.member(body, "__type");
+      String type = status == 200 ? "" : errorType(body);
       return new Answered(status, type.substring(type.indexOf('#') + 1), body);
+    }
+
+    private static String errorType(byte[] body) {
+      var code = XML_CODE.matcher(new String(body, UTF_8));
+      return code.lookingAt() ? code.group(1) : Json.member(body, "__type");
     }
 
     public boolean isSuccess() {

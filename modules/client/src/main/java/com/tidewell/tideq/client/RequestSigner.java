@@ -17,10 +17,11 @@ final class RequestSigner {
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final HexFormat HEX = HexFormat.of();
   private static final String ALGORITHM = "AWS4-HMAC-SHA256";
-  private static final String CONTENT_TYPE = "application/x-amz-json-1.0";
-  private static final String SIGNED = "content-type;host;x-amz-date;x-amz-target";
-  private static final String SIGNED_WITH_INVOCATION =
-      "amz-sdk-invocation-id;amz-sdk-request;" + SIGNED;
+  private static final String JSON = "application/x-amz-json-1.0";
+  private static final String FORM = "application/x-www-form-urlencoded";
+  private static final String SIGNED_FORM = "content-type;host;x-amz-date";
+  private static final String SIGNED = SIGNED_FORM + ";x-amz-target";
+  private static final String SIGNED_RETRY = "amz-sdk-invocation-id;amz-sdk-request;";
 
   private final MessageDigest sha256 = newSha256();
   private long stampedSecond = -1;
@@ -30,12 +31,14 @@ final class RequestSigner {
 
   byte[] head(Call call, String host, long epochSecond) {
     stamp(epochSecond);
-    String signedNames = SIGNED;
+    boolean query = call.target().equals(Actions.QUERY);
+    String contentType = query ? FORM : JSON;
+    String signedNames = query ? SIGNED_FORM : SIGNED;
     String canonicalRetry = "";
     String retryHeaders = "";
     if (call.invocation() instanceof Invocation(UUID uuid, int attempt)) {
       String id = uuid.toString();
-      signedNames = SIGNED_WITH_INVOCATION;
+      signedNames = SIGNED_RETRY + signedNames;
       canonicalRetry =
           "amz-sdk-invocation-id:" + id + "\namz-sdk-request:attempt=" + attempt + "\n";
       retryHeaders =
@@ -45,12 +48,13 @@ final class RequestSigner {
     String canonical =
         "POST\n/\n\n"
             + canonicalRetry
-            + ("content-type:" + CONTENT_TYPE + "\nhost:")
+            + "content-type:"
+            + contentType
+            + "\nhost:"
             + host
             + "\nx-amz-date:"
             + timestamp
-            + "\nx-amz-target:"
-            + call.target()
+            + (query ? "" : "\nx-amz-target:" + call.target())
             + "\n\n"
             + signedNames
             + "\n"
@@ -58,12 +62,13 @@ final class RequestSigner {
     String head =
         "POST / HTTP/1.1\r\nHost: "
             + host
-            + ("\r\nContent-Type: " + CONTENT_TYPE + "\r\nContent-Length: ")
+            + "\r\nContent-Type: "
+            + contentType
+            + "\r\nContent-Length: "
             + call.json().length
             + "\r\nX-Amz-Date: "
             + timestamp
-            + "\r\nX-Amz-Target: "
-            + call.target()
+            + (query ? "" : "\r\nX-Amz-Target: " + call.target())
             + ("\r\nAuthorization: " + ALGORITHM + " Credential=")
             + call.credentials().accessKey()
             + "/"
