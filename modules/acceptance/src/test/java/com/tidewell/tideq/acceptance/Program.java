@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,7 +36,7 @@ record Program(int status, String output, String errors) {
     builder
         .environment()
         .keySet()
-        .removeIf(name -> name.startsWith("AWS_") || name.startsWith("TIDEQ_"));
+        .removeIf(name -> Stream.of("AWS_", "TF_", "TIDEQ_").anyMatch(name::startsWith));
     builder.environment().putAll(environment);
     var process = builder.start();
     try {
