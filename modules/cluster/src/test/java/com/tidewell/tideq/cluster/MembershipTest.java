@@ -281,7 +281,8 @@ class MembershipTest {
 
   static LongStream seeds() {
     return LongStream.concat(
-            LongStream.range(0, Long.getLong("seeds", 20)), LongStream.of(97, 130, 160))
+            LongStream.range(0, Long.getLong("seeds", 20)),
+            LongStream.of(21, 25, 32, 56, 57, 69, 97, 100, 115, 130, 133, 160, 161, 182))
         .distinct();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,7 @@ final class Traffic {
   private final TestCluster cluster;
   private final List<Queue> queues;
   private final Set<String> acknowledged = new HashSet<>();
+  private final List<String> received = new ArrayList<>();
   private int sent;
   private int failed;
   private boolean stopped;
@@ -56,12 +58,18 @@ final class Traffic {
 
   void stopAndCheck() {
     stopped = true;
-    // A send that is still held could be acknowledged after its queue has been drained.
-    cluster.simulation.runFor(Job.PATIENCE_MILLIS + 1_000);
+    drainAndCheckAfter(1_000);
+    // A send that was still held can be acknowledged after its queue has been drained.
+    drainAndCheckAfter(Job.PATIENCE_MILLIS);
+  }
+
+  private void drainAndCheckAfter(long millis) {
+    cluster.simulation.runFor(millis);
+    var owed = Set.copyOf(acknowledged);
     int node = cluster.running().getLast();
-    var received = queues.stream().flatMap(queue -> cluster.drain(node, queue).stream()).toList();
-    assertThat(acknowledged).isNotEmpty();
+    for (var queue : queues) received.addAll(cluster.drain(node, queue));
+    assertThat(owed).isNotEmpty();
     assertThat(received).doesNotHaveDuplicates();
-    assertThat(Sets.difference(acknowledged, Set.copyOf(received))).as("lost").isEmpty();
+    assertThat(Sets.difference(owed, Set.copyOf(received))).as("lost").isEmpty();
   }
 }

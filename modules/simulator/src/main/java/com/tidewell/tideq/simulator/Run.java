@@ -62,6 +62,8 @@ final class Run {
     if (dice.oneIn(3)) serveWithoutOneNode();
     phase("all calls must succeed");
     workload.demandService(0, 1_000);
+    // Before the drain, which would free a damaged segment whether or not repair works.
+    world.demand("known damage is repaired", PATIENCE_MILLIS, world::isRepaired);
     phase("drain");
     workload.drain();
     checkHistory();

@@ -2,6 +2,8 @@ package com.tidewell.tideq.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.storage.Location;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +66,7 @@ class CleanupTest {
     cluster.catchUp(damaged);
     cluster.nodes.get(damaged).storage().damageAll();
     long pinnedBefore = cluster.pinnedSegments(damaged);
+    var arrivals = cluster.locations(sound);
 
     for (long subject = 1; subject <= 3; subject++) cluster.thinOut(subject, 1, 3_000, 10);
     cluster.simulation.runFor(60_000);
@@ -71,14 +74,24 @@ class CleanupTest {
     assertThat(cluster.pinnedSegments(damaged)).isLessThan(pinnedBefore / 2);
     for (long subject = 1; subject <= 3; subject++)
       cluster.assertHoldsIntact(damaged, subject, 300);
+    // In the order of their arrival, no two survivors of one subject would be neighbours.
     var locations = cluster.locations(sound);
-    int adjacent = 0;
+    long segmentBytes = cluster.nodes.get(sound).storage().segmentBytes();
+    BiPredicate<Location, Location> shareASegment =
+        (a, b) -> a.address() / segmentBytes == b.address() / segmentBytes;
+    int movedTogether = 0;
     for (int i = 1; i < locations.size(); i++) {
       var before = locations.get(i - 1);
-      if (locations.get(i).address() == before.address() + before.length()) adjacent++;
+      var location = locations.get(i);
+      var arrival = arrivals.get(10 * i + 9);
+      if (!location.equals(arrival)
+          && shareASegment.test(arrivals.get(10 * i - 1), arrival)
+          && shareASegment.test(before, location)) {
+        assertThat(location.address()).isEqualTo(before.address() + before.length());
+        movedTogether++;
+      }
     }
-    // In the order of their arrival, no two survivors of one subject would be neighbours.
-    assertThat(adjacent).isGreaterThan(locations.size() / 3);
+    assertThat(movedTogether).isGreaterThan(locations.size() / 3);
   }
 
   @Test

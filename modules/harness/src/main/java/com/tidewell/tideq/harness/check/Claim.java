@@ -5,6 +5,7 @@ import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One delivery of a message, and every use of its receipt. */
 final class Claim {
@@ -66,6 +67,12 @@ final class Claim {
       by = delete.ok() ? Math.min(by, delete.endNanos()) : by;
     }
     return by;
+  }
+
+  /** Whether a use of this receipt that began after that time was acknowledged. */
+  boolean isAcceptedAfter(long nanos) {
+    return Stream.concat(deletes.stream(), changes.stream().map(Event.ChangeVisibility::call))
+        .anyMatch(use -> use.ok() && use.startNanos() > nanos);
   }
 
   /** Whether a repeat was refused that would have succeeded, had an unanswered delete won. */

@@ -55,7 +55,8 @@ final class ReceiptCheck {
   }
 
   private void checkDelete(Call delete) {
-    if (delete.ok() && mayBeDeletedFrom() > message.lifetime().purgedBy()) {
+    // A winner that a purge has made the queue forget cannot be accepted afterwards.
+    if (delete.ok() && claim.mayBeDeletedFrom(Call.NEVER) > message.lifetime().purgedBy()) {
       report(Promise.STALE_RECEIPT_REFUSED, "deleted after its purge by " + delete);
     }
     if (delete.outcome() != Outcome.REFUSED || mayBePurged(delete)) {
@@ -73,10 +74,12 @@ final class ReceiptCheck {
     if (change.ok() && (superseded || message.lifetime().goneBy() < change.startNanos())) {
       report(Promise.STALE_RECEIPT_REFUSED, "accepted change " + change);
     }
-    if (change.outcome() == Outcome.REFUSED
-        && mayBeDeletedFrom() > change.endNanos()
-        && !mayBePurged(change)
-        && !mayBeSuperseded(change)) {
+    if (change.outcome() != Outcome.REFUSED || mayBeDeletedFrom() <= change.endNanos()) {
+      return;
+    }
+    // A refused release may have ended the timeout itself, but a void receipt never works again.
+    if (claim.isAcceptedAfter(change.endNanos())
+        || !(mayBePurged(change) || mayBeSuperseded(change))) {
       report(Promise.VALID_RECEIPT_ACCEPTED, "refused change " + change);
     }
   }

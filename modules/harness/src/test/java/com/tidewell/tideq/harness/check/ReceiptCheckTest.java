@@ -82,6 +82,20 @@ class ReceiptCheckTest {
   }
 
   @Test
+  void refusedReleaseDoesNotExcuseItselfIfTheReceiptStillWorks() {
+    story.change(refused(4, 5), 1, 1, 0).delete(ok(6, 7), 1, 1);
+
+    assertThat(story.broken()).containsOnly(Promise.VALID_RECEIPT_ACCEPTED);
+  }
+
+  @Test
+  void deleteRefusedDuringAPurgeDoesNotExcuseOneAcceptedAfterIt() {
+    story.delete(refused(4, 11), 1, 1).purge(ok(8, 9)).delete(ok(20, 21), 1, 1);
+
+    assertThat(story.broken()).containsOnly(Promise.STALE_RECEIPT_REFUSED);
+  }
+
+  @Test
   void deleteMayWinAndThenBeRefusedAfterAPurge() {
     story.delete(refused(4, 11), 1, 1).count(ok(5, 6), 0, 0).purge(ok(8, 9));
 

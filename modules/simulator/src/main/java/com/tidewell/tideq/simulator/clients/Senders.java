@@ -70,7 +70,7 @@ final class Senders {
     if (client.world().nowNanos() - batch.firstNanos > RESEND_NANOS) return;
     client
         .wire()
-        .<List<Long>>onRoute(
+        .<List<Long>>sendOnRoute(
             batch.queue.name(),
             (via, route) -> send(via, route, batch),
             answer -> {

@@ -45,7 +45,10 @@ final class Wire {
   /** A node that clients stay away from, or 0. */
   int shunned;
 
+  final BackPressure backPressure;
+
   Wire(World world) {
+    backPressure = new BackPressure(world);
     this.world = world;
     dice = world.dice;
   }
@@ -56,7 +59,9 @@ final class Wire {
 
   /** Makes a call on the named queue through any node, which follows changes of its route. */
   <R extends Reply> void call(String queue, Call<R> call, Consumer<Answer<R>> done) {
-    onRoute(queue, (via, route) -> via.call(route, route.parts().getFirst(), call), done);
+    BiFunction<Queues, Queue, CompletableFuture<R>> step =
+        (via, route) -> via.call(route, route.parts().getFirst(), call);
+    ask(backend -> route(backend, queue, step, call instanceof Call.Send, TRIES), done);
   }
 
   /** Like the above, on the part that the queue stands for. */
@@ -68,7 +73,15 @@ final class Wire {
       String queue,
       BiFunction<Queues, Queue, CompletableFuture<T>> step,
       Consumer<Answer<T>> done) {
-    ask(backend -> route(backend, queue, step, TRIES), done);
+    ask(backend -> route(backend, queue, step, /* sends= */ false, TRIES), done);
+  }
+
+  /** Like the above, for a step that sends messages. */
+  <T> void sendOnRoute(
+      String queue,
+      BiFunction<Queues, Queue, CompletableFuture<T>> step,
+      Consumer<Answer<T>> done) {
+    ask(backend -> route(backend, queue, step, /* sends= */ true, TRIES), done);
   }
 
   /** Goes through any node that listens, and waits for one if there is none. */
@@ -91,22 +104,22 @@ final class Wire {
     }
   }
 
-  /**
-   * A calm client also waits out back pressure, as an SDK would. With buffers this small, one large
-   * message can cause it in a healthy cluster.
-   */
+  /** A calm client also waits out back pressure, as an SDK would. */
   private <T> CompletableFuture<T> route(
       Backend backend,
       String name,
       BiFunction<Queues, Queue, CompletableFuture<T>> step,
+      boolean sends,
       int tries) {
+    long startNanos = world.nowNanos();
     return backend
         .directory()
         .queue(ACCOUNT, name)
         .thenCompose(queue -> step.apply(backend.queues(), queue))
         .exceptionallyCompose(failure -> {
           var refusal = refusalIn(failure);
-          boolean waits = refusal == Refusal.OVERLOADED && !flaky;
+          boolean waits =
+              refusal == Refusal.OVERLOADED && !flaky && backPressure.excuses(sends, startNanos);
           if (tries == 1 || !(waits || refusal == Refusal.STALE_ROUTE))
             return CompletableFuture.failedFuture(failure);
           var waited = new CompletableFuture<Boolean>();
@@ -114,7 +127,7 @@ final class Wire {
               .loop()
               .schedule(
                   waits ? dice.between(1, 2 * BACK_OFF_MILLIS) : 0, () -> waited.complete(true));
-          return waited.thenCompose(_ -> route(backend, name, step, tries - 1));
+          return waited.thenCompose(_ -> route(backend, name, step, sends, tries - 1));
         });
   }
 

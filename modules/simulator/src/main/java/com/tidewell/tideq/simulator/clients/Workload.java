@@ -99,9 +99,11 @@ public final class Workload {
     wire.shunned = downNode;
     long fromNanos = world.nowNanos();
     wire.flaky = false;
+    wire.backPressure.watching = true;
     pace(busyGapMicros);
     world.simulation.runFor(millis);
     rest();
+    wire.backPressure.watching = false;
     history.healthy(fromNanos);
     wire.shunned = 0;
   }

@@ -24,9 +24,6 @@ final class DataLoss {
   private final Runnable mendAll;
   private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
 
-  /** The one node whose bits may flip, or 0. A flip lies hidden until its body is read. */
-  private int rotting;
-
   DataLoss(World world, Partitions partitions, Runnable mendAll) {
     this.world = world;
     this.partitions = partitions;
@@ -47,7 +44,7 @@ final class DataLoss {
   }
 
   void damage(Machine victim) {
-    strike(victim, true, _ -> damageFile(victim));
+    strike(victim, true, _ -> damageFile(victim.disk()));
   }
 
   /** Stops every node and starts it from a copy of its directory. */
@@ -89,21 +86,13 @@ final class DataLoss {
 
   private boolean becomesSound() {
     mendAll.run();
-    return world.comesTrue(
-        SOUND_WITHIN_MILLIS,
-        () -> world.isSound() && world.machines().stream().allMatch(DataLoss::isRepaired));
+    return world.comesTrue(SOUND_WITHIN_MILLIS, () -> world.isSound() && world.isRepaired());
   }
 
-  private static boolean isRepaired(Machine machine) {
-    return machine.boot().storage().stats().damagedSegments() == 0;
-  }
-
-  private void damageFile(Machine victim) {
-    var disk = victim.disk();
+  private void damageFile(SimDisk disk) {
     var file = dice.anyOf(disk.files(dice.oneIn(10) ? "identity" : "log"));
     int position = dice.random().nextInt(Math.max(1, disk.usedBytes(file)));
-    if (rotting == 0) rotting = victim.id();
-    int kind = dice.between(0, rotting == victim.id() ? 6 : 2);
+    int kind = dice.between(0, 6);
     world.trace.say("fault", "damage of kind %d to %s at %d", kind, file, position);
     switch (kind) {
       case 0 -> disk.truncate(file, position);

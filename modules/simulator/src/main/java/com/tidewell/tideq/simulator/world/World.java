@@ -74,6 +74,12 @@ public final class World {
         && groups().stream().allMatch(this::isSound);
   }
 
+  /** Whether no node knows of a damaged segment. */
+  public boolean isRepaired() {
+    return machines.stream()
+        .allMatch(machine -> machine.boot().storage().stats().damagedSegments() == 0);
+  }
+
   /** Runs until the condition holds, and says whether it did in time. */
   public boolean comesTrue(long limitMillis, BooleanSupplier condition) {
     long deadline = simulation.nowMillis() + limitMillis;
