@@ -41,7 +41,8 @@ damage comes in stretches.
 1,000 seeds of `RandomFaultsTest` (crashes, power cuts, pauses, partitions, a wiped disk, damaged
 bodies) found no fault. Two story tests failed at first, and their expectations were changed: one
 counted an evacuation's copy as a fetch, and one expected half of all survivors to lie next to one of
-their subject, where 32 KB segments gave 45% (it now asks for a third). Since so clean a result may
+their subject, where 32 KB segments gave 45% (it now
+[checks each pair](tests-changed-after-failing.md)). Since so clean a result may
 mean weak tests, seven bugs were planted in turn:
 
 | Planted | Caught by |

@@ -44,7 +44,7 @@ strays and delete them. A node now stores a fingerprint of the first placement a
 (`-Dseeds=400`; 20 run by default).
 
 A second story begins and calls off drains amid lost messages, partitions, pauses and deaths. Seven of its first 200 seeds reported a lost send. The fault was in the
-check: each of those sends was still held when the queues were drained, was acknowledged afterwards, and came out in a second drain. The check now waits for held calls, and the 200 pass.
+check: each of those sends was still held when the queues were drained, was acknowledged afterwards, and came out in a second drain. With a wait for held calls the 200 passed; the check now [drains twice](tests-changed-after-failing.md).
 
 On real processes, all on one busy machine, at 2,000 messages a second with 100,000 held: three nodes grew to six, then one was killed, drained and removed.
 Two runs had no failed attempt, and no message lost or duplicated. The longest stalls were 196 and 172 ms.

@@ -36,8 +36,8 @@ These were reasoned about, not measured against alternatives.
 
 The third is past the fault model, since all three copies were hit within five seconds. It still
 counts: with a large backlog the three faults could have been days apart, with every node reporting
-itself healthy. The simulator now waits for known damage to be repaired before it strikes again, and
-flips bits on one node only. A flipped bit still lies hidden until a read or the scrub meets it.
+itself healthy. The simulator now waits for known damage to be repaired before it strikes again.
+A flipped bit still lies hidden until a read or the scrub meets it.
 
 For the last, we first thought of letting two voters elect the one that is sound, since it holds every
 commit. It may not: the other could have added a third voter and committed with it alone.
@@ -54,18 +54,35 @@ Each bug but the full-disk one has a story test in its own module.
 - It demanded that no call be refused in a healthy cluster (7 of 8,000 seeds). With a 32 KiB log
   buffer, one 20 KB message is back pressure. The first correction, a cap on unanswered bytes, rested
   on a wrong guess that the router's budget was refusing. Clients now wait out `OVERLOADED` up to
-  five times, as an SDK would.
+  five times, as an SDK would, but [only with cause](tests-changed-after-failing.md).
 
-## Open: a witness that learns too late
+## A witness that learned too late
 
-Seed 75756 fails, on the commit "Promote a new voter before removing even a dead one": all groups
-stay closed, with two of three replicas suspect. Node 3 is rolled back block for block and restarts
-at once, and no peer objects. Ten seconds later it restarts while node 2 is being repaired, and only
-then does node 1 say that it has seen more on that disk.
+Seeds 75756 and 79306 left every group closed, with two of three replicas suspect. In the first, node 3
+was rolled back block for block, and no peer objected until it restarted ten seconds later, while node 2
+was being repaired. Logging each greeting and stamp showed why:
 
-Our reading, not yet proven: node 1's link had been lagging, so the dead run's last messages reached
-it after it had greeted the new run. A greeting is sent once a connection, so that sighting lay
-unused. This is worse than a closed group, since a late acknowledgement can count toward a commit
-that its sender has forgotten. A paused witness could do the same on real machines. Two fixes come
-to mind: greet again when a sighting of an earlier run advances, or drop what an earlier run sent once
-its successor has been greeted. The seed joins `failed-seeds.txt` with the fix.
+| Simulated second | Event |
+|---|---|
+| 14.603 | Node 3 restarts. Its log ends at 1,476,395,520. |
+| 14.604 | Node 1 greets it, and has seen only 1,342,206,976. |
+| 14.702 | The dead run's last batches reach node 1 over a link that had lagged, stamped up to 1,476,410,368. |
+| 25.350 | The next greeting reports that. |
+
+It was worse than a closed group. In a story test, the late batch acknowledges an entry, the leader
+commits it and dies, and the other two go on without it. Before the fix that lost the commit in 10 of
+10 seeds.
+
+There were two candidate fixes, and we took both.
+
+- **Drop a run's messages once another run has been met.** This alone saves that commit. It does not
+  help if the dead run was the leader and had committed on its own disk: only its late stamps show that.
+- **Keep the stamps, and greet again before saying anything more.** This alone would let the late
+  acknowledgement commit, and the witness might die before it had told.
+
+The run to believe is the one met last, not the one with the higher ID, since a clock can be set back.
+If that picks a dead run, the living one only has to dial again. A real link is closed by its sender, on
+request, so that a dead run's last stamps are all read. Seed 75756 now runs as before up to 14.702, and
+node 3 becomes suspect in that millisecond.
+
+What remains is the stated edge: a witness that dies or is cut off before it can tell.
