@@ -37,9 +37,10 @@ if every seed passes. The check named is the commonest among the failures.
 | `deleted-stays-delayed` | none | `ViewTest` |
 | `late-visibility-change` | none | `FailoverTest` |
 | `two-voters` | none | `FailoverTest` |
+| `dead-run-still-heard`, `late-sighting-untold` | not swept | `SuspicionTest`, a story each |
 
-Those from `log-time-leaps` on were real. `deleted-stays-delayed`, `late-visibility-change` and
-`two-voters` took a sweep of 102,000 seeds to find, so in CI only their story tests hold them.
+Those from `log-time-leaps` on were real. Those from `deleted-stays-delayed` on
+took a sweep of 102,000 seeds to find, so in CI only their story tests hold them.
 The rows come from several commits of one hour, and the
 counts shift with every change to the core.
 
