@@ -6,10 +6,12 @@ import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -99,9 +101,14 @@ public final class NettyLoop implements Loop {
   }
 
   private void takeTurns() {
+    var pace =
+        new Pace(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, System.nanoTime());
     while (!events.isTerminated()) {
+      long startNanos = System.nanoTime();
       events.run(0);
       while (!endOfTurn.isEmpty()) endOfTurn.remove().run();
+      long pauseNanos = pace.pauseNanos(startNanos, System.nanoTime());
+      if (pauseNanos > 0) LockSupport.parkNanos(pauseNanos);
     }
   }
 }
