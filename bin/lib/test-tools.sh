@@ -75,7 +75,7 @@ install_browser() {
   ln -s "$chromium" "$1/chromium"
 }
 
-(($#)) || set -- boto3 debian js browser tofu
+(($#)) || set -- boto3 debian js browser
 mkdir -p "$tools"
 exec 9>"$tools/lock"
 flock 9

@@ -1,0 +1,49 @@
+# Widening a queue while it serves
+
+With Zipf traffic over 60,000 queues, the busiest carries 9% of all sends. One of 27 nodes should carry under 4%, so no placement can balance it.
+Options that we did not build were only reasoned about.
+
+## Dedup across the change
+
+The dedup key picks the part, so a widening moves keys, and a retry would land beside its original.
+
+- **Go on sending to the old parts for a window, and then switch.** The keys of the last minutes before the switch have the same problem.
+- **Copy the dedup table to the new parts.** It holds 3 million keys at 10,000 sends a second, and sends would stop during the copy.
+- **Ask the old part first, for one window.** We chose this. A route is given out only after every part has fenced off older ones, so the old part's answer is final.
+
+The stream answers a known key before it looks at its fence. An append with version 0 is thus a look-up that is ordered with every other write, and the stream needed
+no change. A barrier and a local read would save the log entry. A queue records all its widths of the last window, since it may be widened twice. The catalog's leader
+clears them by its own monotonic clock: a wall-clock stamp in the entry could end the look-ups early after a clock jump.
+
+The look-up and the append each have their own 10 s. A resend that starts in the last 9 s of its five minutes, and meets a failover on both shards, could thus
+outlast its key. That is reasoned, not seen, and is still open.
+
+## The purge that we nearly missed
+
+A purge is marked under a key, so that a late copy takes nothing newer. After a widening, the new parts have never seen that key, and a late copy would empty them.
+The key now includes the width. While there are former widths, a purge looks for its key at each, and keeps to the parts that there were then.
+
+## Subjects
+
+A subject is the revision of the catalog write that made it, which gave all parts of one write the same subject. One write for each part would have left a former width, and so
+a look-up, for each. The part's index now goes in the bits above the revision.
+
+## Receives
+
+Parking a poll at every part would claim messages at several, and the extra claims would have to be undone. So a receive is at one part at a time: a round with no wait,
+then a short wait at one. When workers outnumber messages, every receive would begin with an empty round, so a loop that has just seen one lets new polls wait first.
+The price is a delay of up to 200 ms on a quiet queue, and a steady cost for idle polls. A notice from the parts that claims nothing would remove both.
+
+## Finding the queues
+
+A counter for each subject would put a cache miss on every send. Each shard instead holds a majority vote over 2 s, and counts the winner exactly in the next 2 s.
+A queue that outweighs a node nearly always has most of its shard's sends.
+
+## Evidence
+
+Simulator seeds from 1,000,000 on widen a queue during the faults. Lower seeds are left alone, so that those which once failed keep their workload. With the look-up
+taken out, 20 seeds of 20 fail. The first sweep's failures were the test's own: the new queue had the name of the one that checks retention.
+
+On three real nodes, `status` named a lone queue at 3,000 sends a second, and two generators then shared it at width 6: 16,704 messages, none lost or duplicated.
+The machine was overloaded by other work, so that run gives no timing. Neither the gain from widening nor the cost to narrow queues has been measured.
+A narrow send still makes one call; it gains two tests of the route, and a clock read and a few additions on the shard's leader.
