@@ -44,6 +44,9 @@ A queue that outweighs a node nearly always has most of its shard's sends.
 Simulator seeds from 1,000,000 on widen a queue during the faults. Lower seeds are left alone, so that those which once failed keep their workload. With the look-up
 taken out, 20 seeds of 20 fail. The first sweep's failures were the test's own: the new queue had the name of the one that checks retention.
 
+Of the next 4,000 seeds one failed, 1001558: a healthy cluster refused one batch six times running. Its first part held 19 KB, which backed up the node's log, and its last part,
+on the same node, was refused for that. Each retry sent both again. A part that is refused as overloaded now gets a second turn once the others have ended.
+
 On three real nodes, `status` named a lone queue at 3,000 sends a second, and two generators then shared it at width 6: 16,704 messages, none lost or duplicated.
 The machine was overloaded by other work, so that run gives no timing. Neither the gain from widening nor the cost to narrow queues has been measured.
 A narrow send still makes one call; it gains two tests of the route, and a clock read and a few additions on the shard's leader.

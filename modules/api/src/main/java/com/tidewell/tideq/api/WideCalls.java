@@ -3,6 +3,8 @@ package com.tidewell.tideq.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.base.Invariant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -51,6 +55,33 @@ public final class WideCalls {
                     via, queue, former.getKey(), messages, List.copyOf(former.getValue()), places))
             .toList();
     return all(lookUps).thenCompose(_ -> sendTheRest(via, queue, part, messages, places));
+  }
+
+  /**
+   * Runs the step of one batch for each of its parts, all at once. Parts that share a node can
+   * overload it between them, and would at every retry. So those refused for that get a second
+   * turn, alone.
+   */
+  public static CompletableFuture<Void> forEach(
+      Collection<Part> parts, Function<Part, CompletableFuture<Void>> step) {
+    if (parts.size() == 1) return step.apply(parts.iterator().next());
+    var crowdedOut = new ArrayList<Part>();
+    var firstTurns =
+        parts.stream()
+            .map(part ->
+                step.apply(part)
+                    .exceptionallyCompose(failure -> {
+                      if (!isOverload(failure)) return CompletableFuture.failedFuture(failure);
+                      crowdedOut.add(part);
+                      return CompletableFuture.allOf();
+                    }))
+            .toList();
+    return all(firstTurns)
+        .thenCompose(_ -> {
+          var turns = CompletableFuture.allOf();
+          for (var part : crowdedOut) turns = turns.thenCompose(_ -> step.apply(part));
+          return turns;
+        });
   }
 
   public static CompletableFuture<Reply.Counts> count(Queues via, Queue queue) {
@@ -139,6 +170,11 @@ public final class WideCalls {
             places.put(rest.get(i), new Place(part, sent.sequence(i)));
           return new Scattered(places);
         });
+  }
+
+  private static boolean isOverload(Throwable failure) {
+    var cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof RefusedException refused && refused.refusal() == Refusal.OVERLOADED;
   }
 
   private static DedupKey atWidth(DedupKey key, int width) {

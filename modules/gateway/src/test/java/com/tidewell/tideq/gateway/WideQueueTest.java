@@ -3,8 +3,13 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Reply;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,5 +77,30 @@ class WideQueueTest {
                   .text("/Message/Body"))
           .isEqualTo("m" + i);
     }
+  }
+
+  @Test
+  void aPartThatItsOwnBatchCrowdedOutIsSentAgainAfterTheOthers() {
+    String entries =
+        IntStream.range(0, 10)
+            .mapToObj(
+                "{'Id':'%1$d','MessageBody':'m','MessageDeduplicationId':'new%1$d'}"::formatted)
+            .collect(Collectors.joining(","));
+    node.shards.holding = true;
+    var socket =
+        node.connect()
+            .write(
+                node.request(
+                    "SendMessageBatch", "{'QueueUrl':'wide','Entries':[" + entries + "]}"));
+    var held = node.shards.held;
+    int calls = node.shards.calls.size();
+    node.shards.holding = false;
+
+    held.getLast().completeExceptionally(new RefusedException(Refusal.OVERLOADED));
+    assertThat(node.shards.calls).hasSize(calls);
+    held.forEach(reply -> reply.complete(new Reply.Sent(Collections.nCopies(10, 99L))));
+
+    assertThat(node.shards.calls).hasSize(calls + 1);
+    assertThat(socket.read().json().path("Successful")).hasSize(10);
   }
 }

@@ -2,6 +2,8 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Output;
@@ -58,10 +60,9 @@ final class Batch<I, R> {
                   .add(new Pending<>(id, entry, routed.item()));
             }));
     if (byPart.isEmpty()) return exchange.confirmed(queue, outcomes);
-    var calls =
-        byPart.entrySet().stream()
-            .map(part -> call(queue, part.getKey(), part.getValue(), outcomes));
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+    return WideCalls.forEach(
+            byPart.keySet(),
+            part -> call(queue, part, Invariant.present(byPart.get(part), "its entries"), outcomes))
         .thenApply(_ -> outcomes);
   }
 

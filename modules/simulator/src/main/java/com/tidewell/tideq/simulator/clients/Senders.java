@@ -89,17 +89,19 @@ final class Senders {
           .computeIfAbsent(route.partFor(letter.outgoing().key()), _ -> new ArrayList<>())
           .add(letter);
     var ids = new HashMap<Long, Long>();
-    var calls = new ArrayList<CompletableFuture<?>>();
-    byPart.forEach((part, letters) ->
-        calls.add(
-            WideCalls.send(via, route, part, letters.stream().map(Letter::outgoing).toList())
-                .thenAccept(places -> {
-                  for (int i = 0; i < letters.size(); i++)
-                    ids.put(
-                        letters.get(i).key(),
-                        batch.queue.at(places.part(i, part)).messageId(places.sequence(i)));
-                })));
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+    return WideCalls.forEach(
+            byPart.keySet(),
+            part -> {
+              var letters = Invariant.present(byPart.get(part), "its letters");
+              return WideCalls.send(
+                      via, route, part, letters.stream().map(Letter::outgoing).toList())
+                  .thenAccept(places -> {
+                    for (int i = 0; i < letters.size(); i++)
+                      ids.put(
+                          letters.get(i).key(),
+                          batch.queue.at(places.part(i, part)).messageId(places.sequence(i)));
+                  });
+            })
         .thenApply(_ ->
             batch.letters.stream()
                 .map(letter -> Invariant.present(ids.get(letter.key()), "an ID"))
