@@ -1,0 +1,49 @@
+# How a loop waits: pacing, io_uring and the log's writes
+
+## Problem
+The baseline spent about 330 µs of server CPU on a message at saturation, and 460 µs at 30,000 a second. The profile was flat: a
+third in system calls, a quarter in the gateway, the rest spread thin. Below saturation each loop took 9,000 to 12,000 turns a
+second, at 10,000 messages a second and at 55,000 alike, with 1.4 to 4.5 events in each. Every turn writes to two peers and wakes
+the log writer.
+
+## What was built
+Commit `f0ec211` has every alternative behind a system property. The next commit takes them out again.
+
+Each figure is one run of 8 to 10 s on 60,000 queues, so differences under about 10% mean nothing.
+
+**At saturation** (closed loop, 1,024 messages under way).
+
+| Variant | 22 quiet cores, 5 loops a node | 32 cores on a busy host, 8 loops |
+|---|---|---|
+| epoll, unpaced, O_DIRECT | 70,197/s at 202 µs; 81,408 at 177 | 50,142 at 379 |
+| io_uring | 76,414 at 187 | 48,822 at 386 |
+| Some loops own the shards, the others the clients | 74,649 at 182 | 43,977 at 347 |
+| Turns of 0.7 ms, and 0.3 ms between syncs | 62,025 at 197 | 47,076 at 365 |
+| Buffered log writes | | 48,036 at 389 |
+| Netty's pooled allocator, with its bounds checks off | | 48,196 at 404 |
+
+The second epoll run also had a tenuring threshold of 1, which cannot explain a gap that size; it shows the noise.
+
+**Below saturation** (open loop at 55,000 a second, 22 cores).
+
+| Variant | CPU a message | Send p50 / p99 |
+|---|---|---|
+| Unpaced | 235 µs | 1.7 / 16.6 ms |
+| Turns of at least 0.4 ms | 207 µs | 3.8 / 16.9 ms |
+| Turns of 0.8 ms, and 0.3 ms between syncs | 196 µs | 5.5 / 24.2 ms |
+| `Pace`: up to 0.4 ms, by the loop's share of a core (with a smaller heap) | 220 µs | 3.8 / 32.0 ms |
+
+## Decisions
+- **epoll.** io_uring saves entries into the kernel, but the cost is inside them: a reply on loopback runs the whole TCP receive
+  path in the sender's call, about 10 µs. It also needed reads stopped around moving a link to another loop, and is often disabled.
+- **O_DIRECT**, on the evidence of the storage benchmark (a fifth less CPU a record). End to end it made no difference.
+- **Symmetric loops.** Giving the shards loops of their own was no faster, and adds a number to tune.
+- **Turns of up to 0.4 ms, only on a busy loop.** The p99 is set by collector pauses, so it does not see the 2 ms that the median
+  loses. A loop under 45% of a core never pauses, which keeps the median under 1 ms at 10,000 messages a second.
+- **No wait in group commit.** Paced loops already wake the writer less often.
+
+## Wrong guesses
+- Pacing was first judged at saturation and on a busy host, found useless, and removed. At saturation turns are long anyway, and a
+  closed loop turns the added latency into a lower rate. It only shows in an open loop.
+- Three rounds of experiments were spent on a machine whose host was overcommitted. There every variant ran at 43,000 to 50,000 a
+  second, and the load generator's own cost doubled too. That last fact should have given it away after the first round.
