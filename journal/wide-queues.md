@@ -15,8 +15,8 @@ The stream answers a known key before it looks at its fence. An append with vers
 no change. A barrier and a local read would save the log entry. A queue records all its widths of the last window, since it may be widened twice. The catalog's leader
 clears them by its own monotonic clock: a wall-clock stamp in the entry could end the look-ups early after a clock jump.
 
-The look-up and the append each have their own 10 s. A resend that starts in the last 9 s of its five minutes, and meets a failover on both shards, could thus
-outlast its key. That is reasoned, not seen, and is still open.
+The look-up and the append each have their own 10 s. A resend late in its five minutes, held up at the old part, could thus outlast its key at the new one.
+That was reasoned, not seen. The new part is now asked along with the old.
 
 ## The purge that we nearly missed
 
@@ -45,7 +45,8 @@ Simulator seeds from 1,000,000 on widen a queue during the faults. Lower seeds a
 taken out, 20 seeds of 20 fail. The first sweep's failures were the test's own: the new queue had the name of the one that checks retention.
 
 Of the next 4,000 seeds one failed, 1001558: a healthy cluster refused one batch six times running. Its first part held 19 KB, which backed up the node's log, and its last part,
-on the same node, was refused for that. Each retry sent both again. A part that is refused as overloaded now gets a second turn once the others have ended.
+on the same node, was refused for that. Each retry sent both again. A part that is refused as overloaded now gets a second turn once the others have ended. On its own commit
+the seed passes with that change. Later timing no longer meets the case, so a test in the gateway holds it.
 
 On three real nodes, `status` named a lone queue at 3,000 sends a second, and two generators then shared it at width 6: 16,704 messages, none lost or duplicated.
 The machine was overloaded by other work, so that run gives no timing. Neither the gain from widening nor the cost to narrow queues has been measured.

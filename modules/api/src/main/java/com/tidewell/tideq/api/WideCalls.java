@@ -2,6 +2,7 @@ package com.tidewell.tideq.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ContiguousSet;
 import com.tidewell.tideq.base.Invariant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,7 +50,7 @@ public final class WideCalls {
     if (queue.formerWidths().isEmpty()) return via.call(queue, part, new Call.Send(messages));
     var places = new HashMap<Integer, Place>();
     var lookUps =
-        formerParts(queue, part, messages).entrySet().stream()
+        partsToAsk(queue, part, messages).entrySet().stream()
             .map(former ->
                 findOriginals(
                     via, queue, former.getKey(), messages, List.copyOf(former.getValue()), places))
@@ -122,8 +123,12 @@ public final class WideCalls {
         queue.parts().stream().limit(width).map(part -> via.call(queue, part, call)).toList());
   }
 
-  /** For each other part, the indexes of the messages whose keys picked it at some former width. */
-  private static Map<Part, Set<Integer>> formerParts(
+  /**
+   * For each other part, the indexes of the messages whose keys picked it at some former width. If
+   * there are any, the present part is asked too: its keys could expire while a slow look-up held
+   * the send back.
+   */
+  private static Map<Part, Set<Integer>> partsToAsk(
       Queue queue, Part part, List<Call.Outgoing> messages) {
     var indexes = new LinkedHashMap<Part, Set<Integer>>();
     for (int width : queue.formerWidths()) {
@@ -132,6 +137,7 @@ public final class WideCalls {
         if (!former.equals(part)) indexes.computeIfAbsent(former, _ -> new TreeSet<>()).add(i);
       }
     }
+    if (!indexes.isEmpty()) indexes.put(part, ContiguousSet.closedOpen(0, messages.size()));
     return indexes;
   }
 
