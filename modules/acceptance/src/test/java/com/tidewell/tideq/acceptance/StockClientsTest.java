@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,24 +82,6 @@ class StockClientsTest {
     assertThat(
             clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("query_move_tasks.py")))
         .endsWith("started, listed and cancelled");
-  }
-
-  @Test
-  @EnabledIfSystemProperty(
-      named = "tideq.slowClients",
-      matches = "true",
-      disabledReason = "The provider spends five minutes in waits of its own")
-  void openTofuAppliesPlansNothingAndDestroys() throws Exception {
-    clients.install("tofu");
-    var tofu = TOOLS.resolve("tofu/bin/tofu");
-    Files.copy(SCRIPTS.resolve("queues.tf"), scratch.resolve("queues.tf"));
-    String endpoint = "-var=endpoint=" + tenant.endpoints().getFirst();
-    clients.run(tofu, "init", "-plugin-dir=" + TOOLS.resolve("tofu/plugins"));
-
-    assertThat(clients.run(tofu, "apply", "-auto-approve", endpoint)).contains("3 added");
-    assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
-    assertThat(clients.run(tofu, "destroy", "-auto-approve", endpoint)).contains("3 destroyed");
-    assertThat(tenant.sqs().listQueues().queueUrls()).isEmpty();
   }
 
   @CanIgnoreReturnValue

@@ -1,0 +1,33 @@
+package com.tidewell.tideq.acceptance;
+
+import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
+import static com.tidewell.tideq.acceptance.StockClients.TOOLS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The provider spends five minutes in waits of its own, so this runs beside the other tests. */
+@Execution(ExecutionMode.CONCURRENT)
+@ExtendWith(SharedCluster.class)
+class OpenTofuTest {
+  @Test
+  void appliesPlansNothingAndDestroys(Tenant tenant, @TempDir Path scratch) throws Exception {
+    var clients = new StockClients(tenant, scratch);
+    clients.install("tofu");
+    var tofu = TOOLS.resolve("tofu/bin/tofu");
+    Files.copy(SCRIPTS.resolve("queues.tf"), scratch.resolve("queues.tf"));
+    String endpoint = "-var=endpoint=" + tenant.endpoints().getFirst();
+    clients.run(tofu, "init", "-plugin-dir=" + TOOLS.resolve("tofu/plugins"));
+
+    assertThat(clients.run(tofu, "apply", "-auto-approve", endpoint)).contains("3 added");
+    assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
+    assertThat(clients.run(tofu, "destroy", "-auto-approve", endpoint)).contains("3 destroyed");
+    assertThat(tenant.sqs().listQueues().queueUrls()).isEmpty();
+  }
+}
