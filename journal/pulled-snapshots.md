@@ -32,8 +32,6 @@ Two mistakes were found by reading, before any test met them:
   lengths of its records.
 
 ## Known limits
-- A snapshot does not pin the window. If a transfer outlasts it, another follows, which needs only
-  the bodies that are still missing. If the pages alone take longer than the window lasts, the
-  follower does not catch up until the load falls.
+- A snapshot pins the window only within bounds: see [catching-up-under-load.md](catching-up-under-load.md).
 - A restart shortens a replica's window to its last checkpoint. If all up-to-date replicas restart
   while one is down, that one needs a snapshot.
