@@ -86,3 +86,7 @@ request, so that a dead run's last stamps are all read. Seed 75756 now runs as b
 node 3 becomes suspect in that millisecond.
 
 What remains is the stated edge: a witness that dies or is cut off before it can tell.
+
+Seeds 1 to 102,000 passed on the commit with this fix, "Distrust a dead run's last messages, and greet
+its successor again". The checks were then [made stricter](tests-changed-after-failing.md), and seeds 1
+to 36,000 passed on a later commit.
