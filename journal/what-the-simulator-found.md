@@ -90,3 +90,10 @@ What remains is the stated edge: a witness that dies or is cut off before it can
 Seeds 1 to 102,000 passed on the commit with this fix, "Distrust a dead run's last messages, and greet
 its successor again". The checks were then [made stricter](tests-changed-after-failing.md), and seeds 1
 to 36,000 passed on a later commit.
+
+## Open: a dedup key that outlives its window
+
+Seeds 93947 and 99969 failed in a later sweep of 102,000. A key from the first storm was reused at 381 and
+388 s, and the send was answered with the old message's ID, so the new message was never stored. Our
+reading, not yet proven: each restart of a whole idle group loses up to a minute of log time, and the
+window is counted in log time. The seeds join `failed-seeds.txt` with the fix.
