@@ -1,0 +1,64 @@
+# What separate machines showed
+
+## The problem
+
+Everything had run on one machine or in the simulator. There a kill keeps the page cache, links are free, and nobody
+joins at the same moment as another. The full sizes of the scenarios had never been run.
+
+The figures that stand are in `docs/guarantees.md` and `docs/cluster-performance.md`. This entry has what went wrong on the way.
+
+## Bugs found
+
+| What happened | Cause | Fix |
+|---|---|---|
+| `faults record` never began on a real cluster. | Its readiness probe did not trust the cluster's authority. Every earlier test was in plain text. | It does now. |
+| At 1,500 sends a second it completed almost nothing, and ran out of files. | One client thread did thousands of TLS handshakes. Calls that could not get a socket were then never answered, as closing Netty's stand-in channel throws. | A thread for each core under TLS, and no close of that channel. We also went down to the default of 500 a second; 1,500 was not tried again. |
+| `stale-reads` broke `KEEPS_SERVING` with 14,458 refusals, and with 33,922 on the next build. `cleanup-race` broke it with 137 in its 16th second. | The overload limiter took a step in delay for a queue, and refused calls after 2 s. The small sizes have too few calls under way to meet the limit. | See [fair sharing](fair-sharing.md). Neither scenario was changed. |
+| Of 18 nodes that joined at once, one was refused: "The ID 18 has been used". | After losing the write, the retry kept the ID that it had picked. | It picks again. So the growth run has 26 nodes, not 27. |
+| 5 of 102,000 seeds failed, and then 2 more. | See [what the simulator found](what-the-simulator-found.md). | The first 9,000 seeds had shown none of them. |
+
+## The network is the limit, and not in the way we guessed
+
+We expected bytes to bind. A 4 KB body crosses between nodes up to four times, and one stream carried 38 to 221 MB/s.
+
+| Tried | Nodes | Messages/s | CPU a message | Kept |
+|---|---|---|---|---|
+| Plain bodies | 3 | 12,445 | 405 µs | |
+| LZ4 at the gateway | 3, the same | 14,035 | 357 µs | Yes |
+| Every turn of a loop stretched to 1, 2 and 4 ms, for 12 s each within one run | 9 | 27,873 over the run | 445 µs | No |
+| The next run, without that | 9, the same | 30,606 | 404 µs | |
+
+LZ4 gained 13% in one pair of runs, which is within what these machines vary. We kept it since it also spares three disks,
+and costs an incompressible body one failed attempt; that cost was not measured. Its price is that `Size` in a listing and
+the quota of stored bytes count compressed bytes.
+
+The tunnel took the same core with LZ4 as without, and nearly as much at 8,000 messages a second as at 14,000. So packets
+bind. Longer turns did not help, probably because a client's packets cannot be merged and they are the larger part. Batches of
+10 can: on the same 27 nodes they carried 150,000 a second, against 63,732 unbatched.
+
+Not tried: sending a call straight to its shard's leader, by a queue URL that names it. That would spare two of a call's hops at any size.
+
+## Runs that failed or misled
+
+- The first run on 27 nodes gave 42,644 a second, and we nearly took it for the ceiling. The three generators' tunnels were at 98%.
+- The first run with a replaced machine has no verdict. The new machine came four minutes after the old one went, and
+  `record` gives up after 90 s. The two other nodes served meanwhile, and the new one was rebuilt.
+- `stale-reads` misses 20,000 a second in its last phase, where all three nodes are late at once: 19,972, 19,798 and 19,997 on three
+  builds. We think that the scenario's own room for 6 s of jobs binds there, since each job is four calls of over a second. That is
+  not proven, and the scenario was left as it is.
+- `overload` on `582558c` kept 7,207 of 10,200 jobs a second, short of 80%, and then hung on the client's bug above. A second try
+  found no free ports. It has not been run since.
+- The planted acknowledge-before-fsync bug did not show as a lost message, as we had expected. All three nodes noticed the loss
+  and closed, so the run failed for want of answers.
+- Machines were scarce: we got 27 of 4 cores in all, and so could not try 81 nodes.
+
+## Which build
+
+| Runs | Commit |
+|---|---|
+| 3 nodes, plain | `f8b25f6` |
+| 3 nodes, LZ4 | `7f1e808` with the compression commit |
+| 9 nodes, stretched turns and the run after | `6982249` with the experiment |
+| 9 nodes, growth, the passing `cleanup-race` | `38b4f4d` with a draft of the late witness's fix |
+| 250 and 1,000 nodes | `8571ef7` |
+| 27 nodes | `fd51e82` |
