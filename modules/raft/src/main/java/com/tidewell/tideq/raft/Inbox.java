@@ -114,6 +114,7 @@ final class Inbox {
     if (now == minute) return;
     minute = now;
     long saved = Math.max(core.log.lastTimeMillis(), core.promises.state().time().millis());
-    if (core.clock.reading().millis() - saved > SAVE_TIME_MILLIS / 2) core.promises.saveTime();
+    if (core.clock.reading().millis() - saved > group.settings.electionMillis())
+      core.promises.saveTime();
   }
 }

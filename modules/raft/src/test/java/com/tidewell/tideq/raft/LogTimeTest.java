@@ -48,6 +48,19 @@ class LogTimeTest {
   }
 
   @Story
+  void anEntryJustBeforeTheMinuteDoesNotMakeARestartLoseMore(long seed) {
+    var trio = new Trio(seed);
+    trio.simulation.runFor(35_000);
+    trio.write(1, 1);
+    trio.simulation.runFor(83_000);
+    long before = trio.replica(trio.leader()).timeMillis();
+
+    Trio.FOUNDERS.forEach(trio.nodes::restart);
+
+    assertThat(trio.replica(trio.leader()).timeMillis()).isBetween(before - 61_000, before + 100);
+  }
+
+  @Story
   void timeDoesNotLeapToTheClockOfALeaderThatWasCutOff(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 1);

@@ -91,7 +91,7 @@ sealed interface Command extends Encodable {
     }
   }
 
-  /** Brings log time to a quiet stream, so that its expired dedup keys give their memory back. */
+  /** Brings log time to a quiet stream, so that its dedup keys expire on time. */
   record Tick() implements Command {
     @Override
     public void encode(Encoder out) {

@@ -97,7 +97,11 @@ final class DedupTable {
     }
   }
 
-  boolean hasExpired(long nowMillis) {
+  boolean isEmpty() {
+    return log.size() == 0;
+  }
+
+  private boolean hasExpired(long nowMillis) {
     return log.size() > 0 && log.isExpired(log.first(), nowMillis);
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's replica of a stream. Make, use and close it on its group's loop. */
 public final class ReplicatedStream implements Stream {
-  private static final long TICK_MILLIS = 30_000;
+  private static final long TICK_MILLIS = 10_000;
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
@@ -268,9 +268,11 @@ public final class ReplicatedStream implements Stream {
   }
 
   private void tick() {
-    // Keys that expired a whole tick ago show that no other command is coming to remove them.
+    // Time that is not in the log can be lost in a restart, and every key would live that much
+    // longer.
     if (replica.isLeader()
-        && context.state().dedup().hasExpired(replica.timeMillis() - TICK_MILLIS)) {
+        && !context.state().dedup().isEmpty()
+        && replica.timeMillis() - replica.appliedTimeMillis() >= TICK_MILLIS) {
       replica.propose(new Command.Tick().toBytes(), Replica.NO_DEADLINE, _ -> {});
     }
     context.later(TICK_MILLIS, this::tick);

@@ -127,6 +127,18 @@ class StreamWritesTest {
   }
 
   @Test
+  void aRestartOfAQuietStreamKeepsAKeyLittleLongerThanItsWindow() {
+    cluster.appendAll(ORDERS, 1, 1);
+    for (int restart = 0; restart < 3; restart++) {
+      cluster.simulation.runFor(55_000);
+      cluster.nodes.ids().forEach(cluster.nodes::restart);
+    }
+    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS - 3 * 55_000 + 3 * 21_000);
+
+    assertThat(cluster.appendAll(ORDERS, 1, 1)).containsExactly(new Done(2, false));
+  }
+
+  @Test
   void aRetriedMarkDoesNotReachNewerMessages() {
     cluster.appendAll(ORDERS, 1, 3);
     assertThat(mark(1, 1)).isEqualTo(new Done(3, false));
