@@ -16,6 +16,7 @@ The figures that stand are in `docs/guarantees.md` and `docs/cluster-performance
 | `stale-reads` broke `KEEPS_SERVING` with 14,458 refusals, and with 33,922 on the next build. `cleanup-race` broke it with 137 in its 16th second. | The overload limiter took a step in delay for a queue, and refused calls after 2 s. The small sizes have too few calls under way to meet the limit. | See [fair sharing](fair-sharing.md). Neither scenario was changed. |
 | Of 18 nodes that joined at once, one was refused: "The ID 18 has been used". | After losing the write, the retry kept the ID that it had picked. | It picks again. So the growth run has 26 nodes, not 27. |
 | 5 of 102,000 seeds failed, and then 2 more. | See [what the simulator found](what-the-simulator-found.md). | The first 9,000 seeds had shown none of them. |
+| On a later build 2 of 102,000 failed again (93947, 99969): a dedup key reused after 380 s swallowed the new message. | An idle group skipped its note of the time if an entry was under 30 s old, so a restart could lose 90 s of log time, not the documented minute. A story shows that loss; that it is all there is to these seeds is our reading of their traces. | The note is no longer skipped, and a stream with live keys writes its time every 10 to 20 s. A note every 30 s for all groups would have broken the limit on an idle node's writes. Not built: a voter that tells a restarted leader the later time that it knows. |
 
 ## The network is the limit, and not in the way we guessed
 
@@ -47,7 +48,9 @@ Not tried: sending a call straight to its shard's leader, by a queue URL that na
   builds. We think that the scenario's own room for 6 s of jobs binds there, since each job is four calls of over a second. That is
   not proven, and the scenario was left as it is.
 - `overload` on `582558c` kept 7,207 of 10,200 jobs a second, short of 80%, and then hung on the client's bug above. A second try
-  found no free ports. It has not been run since.
+  found no free ports, as did a `stale-reads` begun straight after `retry-storm`. It has not been run since.
+- `retry-storm` on `582558c` passed too, but slower: new leaders showed after 22 s, and the last resend was answered after 50 s.
+- The `cleanup-race` that failed had a neighbours' p99 of 6.2 ms before and 7.9 ms while sweeping, and its deepest purge took 25 ms.
 - The planted acknowledge-before-fsync bug did not show as a lost message, as we had expected. All three nodes noticed the loss
   and closed, so the run failed for want of answers.
 - Machines were scarce: we got 27 of 4 cores in all, and so could not try 81 nodes.
