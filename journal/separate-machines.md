@@ -44,8 +44,8 @@ Not tried: sending a call straight to its shard's leader, by a queue URL that na
 - The first run on 27 nodes gave 42,644 a second, and we nearly took it for the ceiling. The three generators' tunnels were at 98%.
 - The first run with a replaced machine has no verdict. The new machine came four minutes after the old one went, and
   `record` gives up after 90 s. The two other nodes served meanwhile, and the new one was rebuilt.
-- `stale-reads` misses 20,000 a second in its last phase, where all three nodes are late at once: 19,972, 19,798 and 19,997 on three
-  builds. We think that the scenario's own room for 6 s of jobs binds there, since each job is four calls of over a second. That is
+- `stale-reads` missed 20,000 a second in its last phase, where all three nodes are late at once: 19,972, 19,798 and 19,997 on three
+  builds. A fourth passed with 20,099, and nothing had been changed for it, so it may fail again. We think that the scenario's own room for 6 s of jobs binds there, since each job is four calls of over a second. That is
   not proven, and the scenario was left as it is.
 - `overload` on `582558c` kept 7,207 of 10,200 jobs a second, short of 80%, and then hung on the client's bug above. A second try
   found no free ports, as did a `stale-reads` begun straight after `retry-storm`. It has not been run since.
