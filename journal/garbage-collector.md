@@ -27,3 +27,8 @@ G1 with a fixed young generation of 7/16 of the heap, and about six threads.
 - Starting the heap at 1.4 GB, to save resident memory, raised young pauses from about 10 to 17 ms and the p99 from 17 to 32 ms in
   one run. The heap starts at its full size.
 - A tenuring threshold of 1 left the median pause alone and made the long ones more frequent.
+
+## What is left
+At 80,000 messages a second a node collects twice a second for about 11 ms, and every fifth collection takes 30 to 47 ms. That
+rhythm is the checkpoint's, so the likely survivors are its rows, which stay on the heap from the cut until the flush has ended.
+These pauses set the p99. Not yet tried: dropping the rows as soon as RocksDB has them, and encoding a cut straight into one buffer.
