@@ -5,7 +5,7 @@ A node allocates about 20 KB for each message and keeps about 300 MB alive. A ca
 any of them shows in the p99, which must stay under 20 ms.
 
 ## Options
-All were run with a 2 GB heap, by JVM flags alone, once each, on a 32-core machine with a busy host. The code was that of the baseline.
+All were run with a 2 GB heap, by JVM flags alone, once each, on a 32-core machine with a busy host. The builds were within a few commits of the baseline, on either side.
 
 | Collector | Closed loop | At 30,000 a second: CPU, send p99 | Pauses |
 |---|---|---|---|
