@@ -13,5 +13,6 @@ public enum Refusal {
   OVERLOADED,
   /** No majority answered in time. The call may or may not have taken effect. */
   UNAVAILABLE,
+  DEDUP_WINDOW_FULL,
   TOO_MANY_QUEUES
 }

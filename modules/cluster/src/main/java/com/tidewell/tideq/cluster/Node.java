@@ -17,6 +17,7 @@ import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.Storage;
+import com.tidewell.tideq.stream.DedupBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +30,24 @@ public final class Node {
   /** The part of the node's memory that held calls may take. */
   private static final int HELD_CALLS_DIVISOR = 8;
 
+  /** A fifth of the default memory holds the keys of over 200,000 sends a second. */
+  private static final int DEDUP_DIVISOR = 5;
+
+  private static final long MIN_DEDUP_BYTES = 8 << 20;
+
+  private final DedupBudget dedupBudget;
   private final Catalog catalog;
   private final Hosting hosting;
   private final Control control;
   private final List<Backend> backends;
 
-  private Node(Catalog catalog, Hosting hosting, Control control, List<Backend> backends) {
+  private Node(
+      Catalog catalog,
+      Hosting hosting,
+      Control control,
+      List<Backend> backends,
+      DedupBudget dedupBudget) {
+    this.dedupBudget = dedupBudget;
     this.catalog = catalog;
     this.hosting = hosting;
     this.control = control;
@@ -58,7 +71,9 @@ public final class Node {
         Post.connect(
             lanes.stream().map(Lane::loop).toList(), lanes.stream().map(Lane::peers).toList());
     long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / lanes.size();
-    var sizes = ShardSizes.of(spec.memoryBytes() / spec.shardsPerNode());
+    var dedupBudget =
+        new DedupBudget(Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES));
+    var sizes = ShardSizes.of(spec.memoryBytes() / spec.shardsPerNode(), dedupBudget);
 
     var hosts = new ArrayList<LaneHost>();
     var directories = new ArrayList<LaneDirectory>();
@@ -90,7 +105,7 @@ public final class Node {
               directory.tenants(),
               new LaneAdmin(loop, catalog, index, control)));
     }
-    return new Node(catalog, hosting, control, backends);
+    return new Node(catalog, hosting, control, backends, dedupBudget);
   }
 
   /** To be used on that lane's loop. */
@@ -116,6 +131,10 @@ public final class Node {
    */
   public void shareVitals(Supplier<SortedMap<String, Long>> source) {
     control.shareVitals(source);
+  }
+
+  public DedupBudget dedupBudget() {
+    return dedupBudget;
   }
 
   /** The replicas of shards that run here now. */

@@ -11,7 +11,8 @@ sealed interface BodyMessage extends Encodable {
   /** The first byte of a message. */
   enum Kind {
     REQUEST,
-    REPLY
+    REPLY,
+    CROWDED
   }
 
   /** What a replica has to say about one body. */
@@ -52,10 +53,19 @@ sealed interface BodyMessage extends Encodable {
     }
   }
 
+  /** The sender has no memory for more dedup keys. */
+  record Crowded() implements BodyMessage {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.CROWDED);
+    }
+  }
+
   static BodyMessage decode(Decoder in) {
     return switch (in.choice(Kind.values())) {
       case REQUEST -> new Request(in.fixed64(), in.list(BodyRef::decode));
       case REPLY -> new Reply(in.fixed64(), in.list(Answer::decode));
+      case CROWDED -> new Crowded();
     };
   }
 }

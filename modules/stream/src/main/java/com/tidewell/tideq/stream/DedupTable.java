@@ -9,9 +9,12 @@ import java.util.OptionalLong;
 /**
  * The keys of the last {@link Stream#DEDUP_WINDOW_MILLIS}, each with the answer that it got.
  *
+ * <p>The entries are in {@link DedupRows}. Memory holds only an index of 8 to 12 bytes a key, which
+ * tells nearly every new key without reading a row. It differs between replicas and is not saved.
+ *
  * <p>A bucket names its newest entry, and each entry the one before it. A chain ends at the first
- * expired entry, so expiry never touches the index. Nor is a large index ever rehashed: when it is
- * too full or too empty, new entries go to a new <i>generation</i>, and the old one expires.
+ * expired entry, so expiry never touches the index. Nor is the index ever rehashed: when it is too
+ * full or too empty, new entries go to a new <i>generation</i>, and the old one expires.
  */
 final class DedupTable {
   /** Keeps the keys of different operations apart. */
@@ -39,39 +42,49 @@ final class DedupTable {
   /** Indexes the entries from {@code first} on. A link is 1 for that entry, and 0 for none. */
   private record Generation(long first, int buckets, Memory heads) {
     long headOffset(long hash) {
-      return (hash & (buckets - 1)) * Integer.BYTES;
+      return (((hash >>> Integer.SIZE) * buckets) >>> Integer.SIZE) * Integer.BYTES;
     }
   }
 
-  private static final int MIN_BUCKETS = 256;
+  private static final int MIN_BUCKETS = 512;
   private static final int MAX_HEAP_BUCKETS = 16 << 10;
+  private static final int MAX_ENTRIES_PER_BUCKET = 2;
 
-  /** Up to here a rehash is too short to notice, and saves probing several generations. */
-  private static final int MAX_REHASHED_ENTRIES = 32 << 10;
+  /** Up to here buckets cost little, and growing in long strides saves probing generations. */
+  private static final int MAX_CHEAP_BUCKETS = 32 << 10;
 
-  private final DedupLog log;
+  private final DedupBudget.Share share;
+  private final DedupRows rows;
+  private final DedupLinks links;
 
   /** Oldest first. */
   private final List<Generation> generations = new ArrayList<>();
 
-  DedupTable(Pages table) {
-    log = new DedupLog(table);
-    rehash();
+  DedupTable(Pages table, DedupBudget.Share share) {
+    this.share = share;
+    rows = new DedupRows(table);
+    links = new DedupLinks(share);
+    // Tighter than while it grows, since this window may have filled the node's budget.
+    if (rows.size() > 0) startGeneration(rows.first(), bucketsFor(rows.size() * 2 / 3));
+    rows.load(this::index);
   }
 
   /** The sequence number that the newest write with this key was given, if it is in the window. */
   OptionalLong find(Scoped key, long nowMillis) {
-    long hash = hash(key.high, key.low);
+    long hash = hash(key);
     for (int i = generations.size() - 1; i >= 0; i--) {
       var generation = generations.get(i);
       int link = generation.heads.getInt(generation.headOffset(hash));
       while (link != 0) {
-        long entry = generation.first + link - 1;
-        if (entry < log.first()) break;
-        if (matches(entry, key) && !log.isExpired(entry, nowMillis)) {
-          return OptionalLong.of(log.sequence(entry));
+        long number = generation.first + link - 1;
+        if (number < rows.first()) break;
+        if (links.fingerprint(number) == (short) hash) {
+          var entry = rows.read(number);
+          if (matches(entry.key(), key) && !DedupRows.isExpired(entry.timeMillis(), nowMillis)) {
+            return OptionalLong.of(entry.sequence());
+          }
         }
-        link = log.link(entry);
+        link = links.link(number);
       }
     }
     return OptionalLong.empty();
@@ -80,95 +93,83 @@ final class DedupTable {
   /** The table must have been {@linkplain #expire expired} up to this time. */
   void add(Scoped key, long sequence, long timeMillis) {
     if (generations.isEmpty() || isOutgrown(generations.getLast())) resize();
-    log.add(key.high, key.low, sequence, key.firstAttempt, timeMillis);
-    index(generations.getLast(), log.end() - 1);
+    index(rows.end(), key);
+    rows.add(key, sequence, timeMillis);
   }
 
   void expire(long nowMillis) {
-    if (!hasExpired(nowMillis)) return;
-    log.expire(nowMillis);
-    while (generations.size() > 1 && generations.get(1).first <= log.first()) {
-      generations.removeFirst().heads.free();
+    if (!rows.expire(nowMillis)) return;
+    if (isEmpty()) {
+      close();
+      return;
     }
-    if (log.size() == 0) {
-      dropIndex();
-    } else if (generations.getLast().buckets > 8L * bucketsFor(log.size())) {
-      resize();
+    links.dropBefore(rows.first());
+    while (generations.size() > 1 && generations.get(1).first <= rows.first()) {
+      share.free(generations.removeFirst().heads);
     }
+    if (generations.getLast().buckets > 4L * bucketsFor(rows.size())) resize();
   }
 
   boolean isEmpty() {
-    return log.size() == 0;
-  }
-
-  private boolean hasExpired(long nowMillis) {
-    return log.size() > 0 && log.isExpired(log.first(), nowMillis);
-  }
-
-  long memoryBytes() {
-    return log.memoryBytes()
-        + generations.stream().mapToLong(g -> g.heads.segment().byteSize()).sum();
+    return rows.size() == 0;
   }
 
   void save() {
-    log.save();
+    rows.save();
   }
 
   /** Frees the memory. The table then finds nothing. */
   void close() {
-    dropIndex();
-    log.close();
+    generations.forEach(generation -> share.free(generation.heads));
+    generations.clear();
+    links.clear();
   }
 
-  private boolean matches(long entry, Scoped key) {
-    if (log.high(entry) != key.high || log.low(entry) != key.low) return false;
-    int stored = log.firstAttempt(entry);
-    return stored == key.firstAttempt || stored == 0 || key.firstAttempt == 0;
+  private static boolean matches(Scoped stored, Scoped key) {
+    if (stored.high != key.high || stored.low != key.low) return false;
+    return stored.firstAttempt == key.firstAttempt
+        || stored.firstAttempt == 0
+        || key.firstAttempt == 0;
   }
 
+  /** When memory is short, longer chains are better than more buckets. */
   private boolean isOutgrown(Generation newest) {
-    return log.end() - Math.max(newest.first, log.first()) >= newest.buckets
-        || log.end() - newest.first >= Integer.MAX_VALUE;
+    if (rows.end() - newest.first >= Integer.MAX_VALUE) return true;
+    long entries = rows.end() - Math.max(newest.first, rows.first());
+    if (entries < (long) MAX_ENTRIES_PER_BUCKET * newest.buckets) return false;
+    return entries >= 4L * MAX_ENTRIES_PER_BUCKET * newest.buckets
+        || share.canSpare((long) bucketsFor(rows.size()) * Integer.BYTES);
   }
 
   private void resize() {
-    if (log.size() > 0 && log.size() <= MAX_REHASHED_ENTRIES) {
-      rehash();
-    } else {
-      startGeneration(log.end());
+    // A generation without entries would only be probed in vain.
+    if (!generations.isEmpty() && generations.getLast().first == rows.end()) {
+      share.free(generations.removeLast().heads);
     }
+    startGeneration(rows.end(), bucketsFor(rows.size()));
   }
 
-  private void rehash() {
-    dropIndex();
-    if (log.size() == 0) return;
-    startGeneration(log.first());
-    var only = generations.getLast();
-    for (long entry = log.first(); entry < log.end(); entry++) index(only, entry);
-  }
-
-  private void startGeneration(long first) {
-    int buckets = bucketsFor(log.size());
-    var heads = Memory.allocate((long) buckets * Integer.BYTES, buckets <= MAX_HEAP_BUCKETS);
+  private void startGeneration(long first, int buckets) {
+    var heads = share.allocate((long) buckets * Integer.BYTES, buckets <= MAX_HEAP_BUCKETS);
     generations.add(new Generation(first, buckets, heads));
   }
 
-  private void index(Generation generation, long entry) {
-    long head = generation.headOffset(hash(log.high(entry), log.low(entry)));
-    log.setLink(entry, generation.heads.getInt(head));
-    generation.heads.putInt(head, (int) (entry - generation.first + 1));
+  private void index(long number, Scoped key) {
+    var newest = generations.getLast();
+    long hash = hash(key);
+    long head = newest.headOffset(hash);
+    links.add(number, (short) hash, newest.heads.getInt(head));
+    newest.heads.putInt(head, (int) (number - newest.first + 1));
   }
 
-  private void dropIndex() {
-    generations.forEach(generation -> generation.heads.free());
-    generations.clear();
-  }
-
+  /** An even number, since memory comes in longs. */
   private static int bucketsFor(long entries) {
-    return Integer.highestOneBit(Math.clamp(4 * entries, MIN_BUCKETS, 1 << 30));
+    long buckets = Math.max(entries, Math.min(16 * entries, MAX_CHEAP_BUCKETS));
+    return Math.clamp(buckets, MIN_BUCKETS, 1 << 30) & ~1;
   }
 
-  private static long hash(long high, long low) {
-    return HashCommon.murmurHash3(high + HashCommon.mix(low));
+  /** Its high half picks the bucket, and its low 16 bits are the fingerprint. */
+  private static long hash(Scoped key) {
+    return HashCommon.murmurHash3(key.high + HashCommon.mix(key.low));
   }
 }

@@ -20,16 +20,16 @@ record Memory(MemorySegment segment, @Nullable Arena arena) {
     return new Memory(arena.allocate(bytes, Long.BYTES), arena);
   }
 
-  long getLong(long offset) {
-    return segment.get(ValueLayout.JAVA_LONG_UNALIGNED, offset);
+  short getShort(long offset) {
+    return segment.get(ValueLayout.JAVA_SHORT_UNALIGNED, offset);
   }
 
   int getInt(long offset) {
     return segment.get(ValueLayout.JAVA_INT_UNALIGNED, offset);
   }
 
-  void putLong(long offset, long value) {
-    segment.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, value);
+  void putShort(long offset, short value) {
+    segment.set(ValueLayout.JAVA_SHORT_UNALIGNED, offset, value);
   }
 
   void putInt(long offset, int value) {

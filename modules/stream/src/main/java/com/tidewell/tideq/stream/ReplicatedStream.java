@@ -24,12 +24,13 @@ public final class ReplicatedStream implements Stream {
   private final BodyFetcher fetcher;
   private final BodyReader reader;
   private final BodyServer server;
+  private final Crowding crowding;
 
   private final StreamMachine machine;
   private final Replica<StreamOutcome> replica;
 
   public ReplicatedStream(GroupHost host) {
-    this(host, StreamSettings.DEFAULT);
+    this(host, StreamSettings.defaults());
   }
 
   public ReplicatedStream(GroupHost host, StreamSettings settings) {
@@ -37,8 +38,9 @@ public final class ReplicatedStream implements Stream {
     fetcher = new BodyFetcher(context);
     reader = new BodyReader(context, fetcher);
     server = new BodyServer(context);
+    crowding = new Crowding(context);
 
-    machine = new StreamMachine(context, fetcher);
+    machine = new StreamMachine(context, fetcher, crowding);
     host.storage().evacuateWith(Evacuation.evacuator(context, reader));
     replica = host.start(machine);
     context.setReplica(replica);
@@ -65,7 +67,8 @@ public final class ReplicatedStream implements Stream {
       List<Keyed> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
-    boolean full = replica.isAnyDiskFull();
+    boolean crowded = !crowding.hasRoomForSends();
+    boolean full = crowded || replica.isAnyDiskFull();
     var commands = new ArrayList<Bytes>(messages.size());
     var keys = new ArrayList<Key>(messages.size());
     for (var message : messages) {
@@ -77,7 +80,11 @@ public final class ReplicatedStream implements Stream {
       commands.add(command.toBytes());
       keys.add(message.key());
     }
-    submit(commands, deadlineMillis, outcomes -> answerRetries(subject, keys, outcomes, done));
+    submit(
+        commands,
+        deadlineMillis,
+        outcomes ->
+            answerRetries(subject, keys, crowded ? blamingWindow(outcomes) : outcomes, done));
   }
 
   @Override
@@ -100,7 +107,11 @@ public final class ReplicatedStream implements Stream {
   @Override
   public void mark(
       long subject, long version, Key key, long deadlineMillis, Consumer<StreamOutcome> done) {
-    submit(new Command.Mark(subject, version, key), deadlineMillis, done);
+    if (context.dedupShare().hasRoomForMarks()) {
+      submit(new Command.Mark(subject, version, key), deadlineMillis, done);
+    } else {
+      context.loop().execute(() -> done.accept(new Failed(Proposal.Failure.BUSY)));
+    }
   }
 
   @Override
@@ -185,7 +196,7 @@ public final class ReplicatedStream implements Stream {
 
   /** The memory that the dedup window takes. Beyond a few thousand keys it is off the heap. */
   public long dedupBytes() {
-    return context.state().dedup().memoryBytes();
+    return context.dedupShare().bytes();
   }
 
   /** Leaves the group and frees the memory. The data stays. */
@@ -256,6 +267,13 @@ public final class ReplicatedStream implements Stream {
     return answered;
   }
 
+  /** The log does not say why an append went as a probe, but its proposer knows. */
+  private static List<StreamOutcome> blamingWindow(List<StreamOutcome> outcomes) {
+    return outcomes.stream()
+        .map(outcome -> outcome == Refused.DISK_FULL ? Refused.WINDOW_FULL : outcome)
+        .toList();
+  }
+
   private static boolean isBusy(StreamOutcome outcome) {
     return outcome instanceof Failed(var failure) && failure == Proposal.Failure.BUSY;
   }
@@ -264,6 +282,7 @@ public final class ReplicatedStream implements Stream {
     switch (BodyMessage.decode(new Decoder(message))) {
       case BodyMessage.Request request -> server.serve(node, request);
       case BodyMessage.Reply reply -> fetcher.receive(node, reply);
+      case BodyMessage.Crowded _ -> crowding.peerIsCrowded();
     }
   }
 

@@ -20,6 +20,7 @@ final class StreamContext {
   private final GroupHost host;
   private final StreamSettings settings;
   private final BodyStore bodies;
+  private final DedupBudget.Share dedupShare;
   private @Nullable StreamState state;
   private @Nullable Replica<?> replica;
   private boolean closed;
@@ -27,6 +28,7 @@ final class StreamContext {
   StreamContext(GroupHost host, StreamSettings settings) {
     this.host = host;
     this.settings = settings;
+    dedupShare = settings.dedupBudget().newShare();
     bodies =
         new BodyStore(host.storage(), host.storage().pages(LOCAL_TABLE), settings.cacheBytes() / 3);
   }
@@ -57,6 +59,10 @@ final class StreamContext {
 
   BodyStore bodies() {
     return bodies;
+  }
+
+  DedupBudget.Share dedupShare() {
+    return dedupShare;
   }
 
   boolean isLoaded() {

@@ -13,10 +13,12 @@ import java.util.List;
 final class StreamMachine implements StateMachine<StreamOutcome> {
   private final StreamContext context;
   private final BodyFetcher fetcher;
+  private final Crowding crowding;
   private final Pruner pruner;
   private final List<Stream.Listener> listeners = new ArrayList<>();
 
-  StreamMachine(StreamContext context, BodyFetcher fetcher) {
+  StreamMachine(StreamContext context, BodyFetcher fetcher, Crowding crowding) {
+    this.crowding = crowding;
     this.context = context;
     this.fetcher = fetcher;
     this.pruner = new Pruner(context);
@@ -31,7 +33,8 @@ final class StreamMachine implements StateMachine<StreamOutcome> {
     boolean isSnapshot = context.isLoaded();
     if (isSnapshot) context.state().dedup().close();
     long cacheBytes = context.settings().cacheBytes() * 2 / 3;
-    context.setState(new StreamState(pages, context.bodies(), listeners, cacheBytes));
+    context.setState(
+        new StreamState(pages, context.bodies(), listeners, cacheBytes, context.dedupShare()));
     if (isSnapshot) {
       pruner.start();
       listeners.forEach(Stream.Listener::reloaded);
@@ -42,7 +45,9 @@ final class StreamMachine implements StateMachine<StreamOutcome> {
 
   @Override
   public StreamOutcome apply(long index, long timeMillis, Bytes command, Location location) {
-    return context.state().apply(Command.decode(new Decoder(command)), timeMillis, location);
+    var outcome = context.state().apply(Command.decode(new Decoder(command)), timeMillis, location);
+    crowding.afterApply();
+    return outcome;
   }
 
   @Override

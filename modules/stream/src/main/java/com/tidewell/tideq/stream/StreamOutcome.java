@@ -16,7 +16,9 @@ public sealed interface StreamOutcome {
   enum Refused implements StreamOutcome {
     SEALED,
     STALE_VERSION,
-    DISK_FULL
+    DISK_FULL,
+    /** A replica has no memory for more dedup keys, until some expire. */
+    WINDOW_FULL
   }
 
   record Failed(Proposal.Failure failure) implements StreamOutcome {}

@@ -21,12 +21,17 @@ final class StreamState {
   private long reliedOn;
   private long savedReliedOn;
 
-  StreamState(Pages table, BodyStore bodies, List<Stream.Listener> listeners, long cacheBytes) {
+  StreamState(
+      Pages table,
+      BodyStore bodies,
+      List<Stream.Listener> listeners,
+      long cacheBytes,
+      DedupBudget.Share dedupShare) {
     this.table = table;
     this.bodies = bodies;
     this.listeners = listeners;
     index = new MessageIndex(table, cacheBytes);
-    dedup = new DedupTable(table);
+    dedup = new DedupTable(table, dedupShare);
     var row = table.get(RowKind.RELIED_ON.key());
     reliedOn = row == null ? 0 : new Decoder(row).number();
     savedReliedOn = reliedOn;

@@ -13,15 +13,17 @@ import org.junit.jupiter.api.Test;
 class DedupTableTest {
   private static final long WINDOW = Stream.DEDUP_WINDOW_MILLIS;
 
+  private final DedupBudget budget = new DedupBudget(1 << 30);
+
   private record Original(long sequence, long timeMillis) {}
 
   @Property(tries = 30)
   void agreesWithAModelAndSavesTheSameRowsWhateverItsRestarts(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var calmTable = new MemoryPages();
-    var calm = new DedupTable(calmTable);
+    var calm = open(calmTable);
     var harriedTable = new MemoryPages();
-    var harried = new DedupTable(harriedTable);
+    var harried = open(harriedTable);
     var model = new HashMap<Long, Original>();
     // Just short of where the 32 bits of time that an entry keeps wrap around.
     long now = (1L << 32) - random.nextLong(3 * WINDOW);
@@ -51,7 +53,7 @@ class DedupTableTest {
 
   @Test
   void aKeyLastsExactlyOneWindow() {
-    var table = new DedupTable(new MemoryPages());
+    var table = open(new MemoryPages());
     table.add(key(1), 42, 1_000);
 
     table.expire(1_000 + WINDOW - 1);
@@ -61,7 +63,7 @@ class DedupTableTest {
 
   @Test
   void aKeyMatchesOnlyUnderItsOwnSubjectAndUse() {
-    var table = new DedupTable(new MemoryPages());
+    var table = open(new MemoryPages());
     var key = new Stream.Key(1, 2, 0);
     table.add(DedupTable.Scoped.of(DedupTable.Use.APPEND, 7, key), 42, 0);
 
@@ -72,7 +74,7 @@ class DedupTableTest {
 
   @Test
   void twoFirstAttemptsDifferAndARetryMatchesTheNewer() {
-    var table = new DedupTable(new MemoryPages());
+    var table = open(new MemoryPages());
     table.add(new DedupTable.Scoped(1, 2, 100), 41, 0);
     assertThat(table.find(new DedupTable.Scoped(1, 2, 200), 0)).isEmpty();
     table.add(new DedupTable.Scoped(1, 2, 200), 42, 0);
@@ -84,30 +86,47 @@ class DedupTableTest {
   @Test
   void memoryLevelsOffUnderLoadAndAllOfItReturnsAfterwards() {
     var rows = new MemoryPages();
-    var table = new DedupTable(rows);
+    var table = open(rows);
     long busyUntil = 3 * WINDOW;
     for (long now = 0; now < busyUntil + 3 * WINDOW; now += now < busyUntil ? 1 : 1_000) {
       table.expire(now);
       table.add(key(now), now, now);
       if (now % 1_000 != 0) continue;
       table.save();
-      assertThat(table.memoryBytes()).isLessThan(60 * WINDOW);
+      assertThat(budget.usedBytes()).isLessThan(13 * WINDOW);
       long oldest = Math.max(0, now - WINDOW + 1_000);
       assertThat(table.find(key(oldest), now)).hasValue(oldest);
     }
-    assertThat(table.memoryBytes()).isLessThan(100_000);
+    assertThat(budget.usedBytes()).isLessThan(100_000);
 
     table.expire(8 * WINDOW);
     table.save();
 
-    assertThat(table.memoryBytes()).isZero();
+    assertThat(budget.usedBytes()).isZero();
     assertThat(rows.rows).hasSize(1);
   }
 
-  private static DedupTable restart(DedupTable table, Pages rows) {
+  @Test
+  void aNewKeyAlmostNeverCostsARead() {
+    var rows = new MemoryPages();
+    var table = open(rows);
+    for (long id = 0; id < 200_000; id++) table.add(key(id), id, 0);
+    rows.reads = 0;
+
+    for (long id = 200_000; id < 400_000; id++) assertThat(table.find(key(id), 0)).isEmpty();
+
+    assertThat(rows.reads).as("reads for keys that share a fingerprint").isBetween(1L, 40L);
+    table.close();
+  }
+
+  private DedupTable open(Pages rows) {
+    return new DedupTable(rows, budget.newShare());
+  }
+
+  private DedupTable restart(DedupTable table, Pages rows) {
     table.save();
     table.close();
-    return new DedupTable(rows);
+    return open(rows);
   }
 
   private static DedupTable.Scoped key(long id) {

@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedStream {
   static final int GROUP = 1;
 
-  /** Small enough that the tests evict rows, split batches and need snapshots. */
-  private static final StreamSettings SETTINGS = new StreamSettings(32 << 10, 16 << 10, 10_000);
-
   private static final RaftSettings RAFT = RaftSettings.defaults().withWindow(256, 1 << 20);
 
   /** One boot of one node. */
@@ -70,6 +67,9 @@ final class SimulatedStream {
   final SimulatedNodes<Member> nodes;
   final Simulation simulation;
   private final Map<Integer, FaultyStorage.Faults> faults = new TreeMap<>();
+
+  /** For each node, from its next boot on. */
+  final Map<Integer, Long> dedupLimitBytes = new TreeMap<>();
 
   SimulatedStream(long seed) {
     this(seed, RAFT);
@@ -238,7 +238,10 @@ final class SimulatedStream {
   private Member boot(SimulatedNodes.Node node) {
     var host = node.host(GROUP);
     var storage = new FaultyStorage(host.storage(), faults(node.id()));
+    var budget = new DedupBudget(dedupLimitBytes.getOrDefault(node.id(), 1L << 30));
+    // Small enough that the tests evict rows, split batches and need snapshots.
+    var settings = new StreamSettings(32 << 10, 16 << 10, 10_000, budget);
     return new Member(
-        new ReplicatedStream(new Host(host, storage), SETTINGS), storage, node.loop());
+        new ReplicatedStream(new Host(host, storage), settings), storage, node.loop());
   }
 }

@@ -47,6 +47,7 @@ public final class StreamBenchmark {
     default void save() {}
   }
 
+  private final StreamSettings streams = StreamSettings.defaults();
   private final String mode;
   private final NodeStorage storage;
   private final Loop loop;
@@ -114,9 +115,15 @@ public final class StreamBenchmark {
   }
 
   private Shard paged(GroupStorage group) {
-    long cacheBytes = StreamSettings.DEFAULT.cacheBytes();
+    long cacheBytes = streams.cacheBytes();
     var bodies = new BodyStore(group, group.pages(StreamContext.LOCAL_TABLE), cacheBytes / 3);
-    var state = new StreamState(group.pages(0), bodies, List.of(), cacheBytes * 2 / 3);
+    var state =
+        new StreamState(
+            group.pages(0),
+            bodies,
+            List.of(),
+            cacheBytes * 2 / 3,
+            streams.dedupBudget().newShare());
     states.add(state);
     return new Shard() {
       @Override
@@ -174,9 +181,7 @@ public final class StreamBenchmark {
 
   private void reload() {
     if (states.isEmpty()) return;
-    System.out.printf(
-        "dedup window: %d MB%n",
-        states.stream().mapToLong(state -> state.dedup().memoryBytes()).sum() >> 20);
+    System.out.printf("dedup window: %d MB%n", streams.dedupBudget().usedBytes() >> 20);
     states.forEach(state -> state.dedup().close());
     long startNanos = System.nanoTime();
     groups.forEach(this::paged);

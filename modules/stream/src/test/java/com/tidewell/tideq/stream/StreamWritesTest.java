@@ -197,6 +197,35 @@ class StreamWritesTest {
   }
 
   @Test
+  void oneFullDedupWindowRefusesNewKeysEverywhereButAnswersRetriesAndRecovers() {
+    int small = cluster.follower();
+    cluster.dedupLimitBytes.put(small, 60_000L);
+    cluster.nodes.restart(small);
+    cluster.catchUp(small);
+    long name = 1;
+    while (!cluster
+        .append(cluster.leader(), ORDERS, messages(name, name + 49))
+        .contains(Refused.WINDOW_FULL)) {
+      name += 50;
+      assertThat(name).isLessThan(10_000);
+      cluster.simulation.runFor(20);
+    }
+
+    var retryAndNew = List.of(message(1), message(name));
+    for (int second = 0; second < 5; second++) {
+      for (int node : cluster.nodes.ids()) {
+        assertThat(cluster.append(node, ORDERS, retryAndNew))
+            .containsExactly(new Done(1, true), Refused.WINDOW_FULL);
+      }
+      cluster.simulation.runFor(1_000);
+    }
+    cluster.assertHoldsIntact(small, ORDERS, (int) name - 1);
+
+    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 20_000);
+    assertThat(cluster.appendAll(ORDERS, name, name)).containsExactly(new Done(name, false));
+  }
+
+  @Test
   void oneFullDiskRefusesNewMessagesEverywhereButAnswersRetriesAndRecovers() {
     int small = cluster.follower();
     cluster.nodes.disk(small).setCapacity(2 << 20);

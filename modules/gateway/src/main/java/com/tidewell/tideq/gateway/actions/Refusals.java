@@ -30,6 +30,10 @@ public final class Refusals {
       case DISK_FULL ->
           SqsError.UNAVAILABLE.because(
               "The queue's shard is out of disk space. Receives and deletes still work.");
+      case DEDUP_WINDOW_FULL ->
+          SqsError.UNAVAILABLE.because(
+              "The queue's shard has taken as many sends in 5 minutes as its memory allows."
+                  + " Receives and deletes still work.");
       case OVERLOADED -> SqsError.UNAVAILABLE.because("The node is overloaded. Try again shortly.");
       case STALE_ROUTE ->
           SqsError.UNAVAILABLE.because("The queue is being changed. Try again shortly.");

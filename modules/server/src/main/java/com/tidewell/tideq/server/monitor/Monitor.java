@@ -60,7 +60,8 @@ public final class Monitor implements Pages {
     shards = Suppliers.memoizeWithExpiration(() -> ShardReading.takeAll(node), FRESH);
     // A node that nobody scrapes never loads the library.
     var metrics =
-        Suppliers.memoize(() -> new NodeMetrics(node.backend(0).admin(), storage, traffic));
+        Suppliers.memoize(
+            () -> new NodeMetrics(node.backend(0).admin(), storage, node.dedupBudget(), traffic));
     nodeText =
         Suppliers.memoizeWithExpiration(
             () -> metrics.get().render(shards.get(), catalog()), Duration.ofSeconds(1));

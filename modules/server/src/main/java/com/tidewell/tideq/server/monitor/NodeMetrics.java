@@ -8,6 +8,7 @@ import com.tidewell.tideq.queue.Census;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageStats;
+import com.tidewell.tideq.stream.DedupBudget;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
@@ -27,10 +28,12 @@ import org.jspecify.annotations.Nullable;
 final class NodeMetrics {
   private final Admin admin;
   private final NodeStorage storage;
+  private final DedupBudget dedup;
   private final List<Traffic> traffic;
   private final PrometheusRegistry jvm = new PrometheusRegistry();
 
-  NodeMetrics(Admin admin, NodeStorage storage, List<Traffic> traffic) {
+  NodeMetrics(Admin admin, NodeStorage storage, DedupBudget dedup, List<Traffic> traffic) {
+    this.dedup = dedup;
     this.admin = admin;
     this.storage = storage;
     this.traffic = traffic;
@@ -48,6 +51,8 @@ final class NodeMetrics {
     groups(out, shards, catalog);
     queues(out, shards);
     disk(out, storage.stats());
+    out.gauge("tideq_dedup_used_bytes", "Memory that dedup keys take.", dedup.usedBytes());
+    out.gauge("tideq_dedup_limit_bytes", "Near this much, sends are refused.", dedup.limitBytes());
     jvm.scrape().forEach(out::add);
     return out.toText();
   }

@@ -1,0 +1,168 @@
+package com.tidewell.tideq.stream;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.storage.Pages;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+
+/**
+ * The dedup window's entries, numbered in the order of their arrival and so of their expiry. They
+ * are kept in the table, and only the row that is being filled is in memory. A row goes when its
+ * newest entry expires, so the rows do not depend on when they were saved.
+ */
+final class DedupRows {
+  /** A key, the answer that it got, and when. */
+  record Entry(DedupTable.Scoped key, long sequence, long timeMillis) {}
+
+  /** Takes an entry's number and key. */
+  @FunctionalInterface
+  interface Visitor {
+    void visit(long number, DedupTable.Scoped key);
+  }
+
+  private static final int ROW_ENTRIES = 128;
+
+  private final Pages table;
+  private final Encoder openRow = new Encoder(32);
+
+  /** The time of each full row's newest entry, oldest row first. */
+  private final IntArrayFIFOQueue rowTimes = new IntArrayFIFOQueue();
+
+  private long first;
+  private long end;
+  private long newestMillis;
+  private boolean changed;
+
+  /** Reads the bounds. {@link #load} must follow. */
+  DedupRows(Pages table) {
+    this.table = table;
+    var bounds = table.get(RowKind.DEDUP_BOUNDS.key());
+    if (bounds == null) return;
+    var in = new Decoder(bounds);
+    first = in.number() / ROW_ENTRIES * ROW_ENTRIES;
+    end = in.number();
+    newestMillis = in.number();
+  }
+
+  /** Reads all rows, and shows the visitor each entry in order. */
+  void load(Visitor visitor) {
+    if (size() == 0) return;
+    table.scan(
+        rowKey(first), rowKey(end + ROW_ENTRIES - 1), (key, row) -> loadRow(key, row, visitor));
+    long loaded = fullRowsEnd() + (openRow.size() == 0 ? 0 : end % ROW_ENTRIES);
+    Invariant.check(loaded == end, "dedup keys end at %d, not at %d", loaded, end);
+  }
+
+  /** The number of the first entry of the oldest row. */
+  long first() {
+    return first;
+  }
+
+  /** The number that the next entry will get. */
+  long end() {
+    return end;
+  }
+
+  long size() {
+    return end - first;
+  }
+
+  void add(DedupTable.Scoped key, long sequence, long timeMillis) {
+    openRow.fixed64(key.high()).fixed64(key.low()).number(sequence);
+    openRow.fixed32(key.firstAttempt()).fixed32((int) timeMillis);
+    newestMillis = timeMillis;
+    changed = true;
+    if (++end % ROW_ENTRIES == 0) {
+      saveOpenRow();
+      openRow.clear();
+      rowTimes.enqueue((int) timeMillis);
+    }
+  }
+
+  /** May read the disk. */
+  Entry read(long number) {
+    var row = number >= fullRowsEnd() ? openRow.toBytes() : table.get(rowKey(number));
+    var in = new Decoder(Invariant.present(row, "a row of dedup keys"));
+    for (long skipped = 0; skipped < number % ROW_ENTRIES; skipped++) decode(in);
+    return decode(in);
+  }
+
+  /** Gives whether a row went. */
+  boolean expire(long nowMillis) {
+    long oldFirst = first;
+    while (!rowTimes.isEmpty() && isExpired(fullTime(rowTimes.firstInt()), nowMillis)) {
+      rowTimes.dequeueInt();
+      dropOldestRow();
+    }
+    if (size() > 0 && isExpired(newestMillis, nowMillis)) {
+      openRow.clear();
+      dropOldestRow();
+      end = first;
+    }
+    return first > oldFirst;
+  }
+
+  void save() {
+    if (!changed) return;
+    if (openRow.size() > 0) saveOpenRow();
+    var bounds = new Encoder(32).number(first).number(end).number(newestMillis);
+    table.put(RowKind.DEDUP_BOUNDS.key(), bounds.toBytes());
+    changed = false;
+  }
+
+  static boolean isExpired(long timeMillis, long nowMillis) {
+    return nowMillis - timeMillis >= Stream.DEDUP_WINDOW_MILLIS;
+  }
+
+  private void saveOpenRow() {
+    table.put(rowKey(end - 1), Bytes.wrap(openRow.toBytes().toArray()));
+  }
+
+  private void dropOldestRow() {
+    table.delete(rowKey(first));
+    first += ROW_ENTRIES;
+    changed = true;
+  }
+
+  private boolean loadRow(Bytes key, Bytes row, Visitor visitor) {
+    long number = fullRowsEnd();
+    Invariant.check(key.equals(rowKey(number)), "dedup keys from %d are missing", number);
+    long rowEnd = Math.min(number + ROW_ENTRIES, end);
+    long timeMillis = 0;
+    var in = new Decoder(row);
+    for (; number < rowEnd; number++) {
+      var entry = decode(in);
+      visitor.visit(number, entry.key);
+      timeMillis = entry.timeMillis;
+    }
+    if (rowEnd % ROW_ENTRIES == 0) rowTimes.enqueue((int) timeMillis);
+    else openRow.raw(row);
+    return true;
+  }
+
+  @CanIgnoreReturnValue
+  private Entry decode(Decoder in) {
+    long high = in.fixed64();
+    long low = in.fixed64();
+    long sequence = in.number();
+    return new Entry(
+        new DedupTable.Scoped(high, low, in.fixed32()), sequence, fullTime(in.fixed32()));
+  }
+
+  /** The low 32 bits of log time are enough, since no row spans more than 128 windows. */
+  private long fullTime(int shortTime) {
+    return newestMillis - ((int) newestMillis - shortTime);
+  }
+
+  private long fullRowsEnd() {
+    return first + (long) rowTimes.size() * ROW_ENTRIES;
+  }
+
+  /** The key of the row that holds that entry. */
+  private static Bytes rowKey(long number) {
+    return RowKind.DEDUP_ENTRIES.key(0, number / ROW_ENTRIES);
+  }
+}
