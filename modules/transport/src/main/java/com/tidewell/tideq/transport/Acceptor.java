@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -20,6 +21,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
   private static final int BACKLOG = 16_384;
+
+  /** A dead node's clients all come at once, just when turns are long. Netty would take 16. */
+  private static final int ACCEPTS_PER_TURN = 1_024;
+
   private static final long BREATHER_MILLIS = 250;
 
   private final List<NettyLoop> loops;
@@ -37,6 +42,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     var listener = Sockets.newListener();
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
     listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    listener
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
     listener.pipeline().addLast(new Acceptor(loops, server));
     loops.getLast().events().register(listener).syncUninterruptibly();
     var failure = listener.bind(address).awaitUninterruptibly().cause();
