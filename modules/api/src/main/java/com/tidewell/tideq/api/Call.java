@@ -50,6 +50,9 @@ public sealed interface Call<R extends Reply> {
   /** Looks for an earlier purge with this key, and purges nothing. */
   record FindPurge(DedupKey key) implements Call<Reply.Found> {}
 
+  /** Looks for the first message that a receive's earlier attempts hold, and claims nothing. */
+  record FindClaim(long attempt) implements Call<Reply.Found> {}
+
   /** Confirms with a quorum that the route is current. */
   record Check() implements Call<Reply.Done> {}
 

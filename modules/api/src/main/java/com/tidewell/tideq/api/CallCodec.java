@@ -23,7 +23,8 @@ final class CallCodec {
     ADMIT,
     FIND_DEAD_LETTER,
     FIND_SENDS,
-    FIND_PURGE
+    FIND_PURGE,
+    FIND_CLAIM
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -49,6 +50,7 @@ final class CallCodec {
       case Call.Purge purge -> out.choice(Kind.PURGE).value(purge.key());
       case Call.FindSends find -> out.choice(Kind.FIND_SENDS).list(find.keys());
       case Call.FindPurge find -> out.choice(Kind.FIND_PURGE).value(find.key());
+      case Call.FindClaim find -> out.choice(Kind.FIND_CLAIM).fixed64(find.attempt());
       case Call.Check _ -> out.choice(Kind.CHECK);
       case Call.Configure configure -> out.choice(Kind.CONFIGURE).value(configure.rules());
       case Call.Drop _ -> out.choice(Kind.DROP);
@@ -81,6 +83,7 @@ final class CallCodec {
       case PURGE -> new Call.Purge(DedupKey.decode(in));
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
+      case FIND_CLAIM -> new Call.FindClaim(in.fixed64());
       case CHECK -> new Call.Check();
       case CONFIGURE -> new Call.Configure(Rules.decode(in));
       case DROP -> new Call.Drop();

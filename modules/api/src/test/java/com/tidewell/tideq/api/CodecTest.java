@@ -31,6 +31,7 @@ class CodecTest {
         new Call.Check(),
         new Call.FindSends(List.of(KEY)),
         new Call.FindPurge(KEY),
+        new Call.FindClaim(-7),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
         new Call.Configure(new Rules(false, 60, 100, null)),
         new Call.Drop(),

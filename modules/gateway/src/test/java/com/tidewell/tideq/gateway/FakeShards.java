@@ -16,7 +16,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Shards that record their calls, and keep just enough to hand each message out once. */
 final class FakeShards implements Queues {
@@ -26,12 +28,23 @@ final class FakeShards implements Queues {
   /** Whether calls are left in {@link #held}, unanswered. */
   boolean holding;
 
+  /** The one part at which every attempt is said to hold a claim. */
+  @Nullable Part claimedAt;
+
   private final FakeCatalog catalog;
   private final Map<Part, List<Message>> stored = new HashMap<>();
   private final Map<Part, Integer> delivered = new HashMap<>();
 
   FakeShards(FakeCatalog catalog) {
     this.catalog = catalog;
+  }
+
+  Set<Part> partsSentTo() {
+    return Set.copyOf(stored.keySet());
+  }
+
+  int deliveredFrom(Part part) {
+    return delivered.getOrDefault(part, 0);
   }
 
   List<DedupKey> sentKeys() {
@@ -68,6 +81,8 @@ final class FakeShards implements Queues {
         delivered.put(part, Math.min(messages.size(), from + receive.max()));
         yield new Reply.Messages(List.copyOf(messages.subList(from, delivered.get(part))));
       }
+      case Call.FindClaim _ ->
+          new Reply.Found(List.of(part.equals(claimedAt) ? 1 : Reply.Found.NOTHING));
       case Call.Get get ->
           new Reply.Messages(
               messages.stream().filter(each -> each.sequence() == get.sequence()).toList());

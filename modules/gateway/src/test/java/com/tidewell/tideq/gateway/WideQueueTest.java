@@ -58,6 +58,18 @@ class WideQueueTest {
   }
 
   @Test
+  void aRetriedReceiveGoesToThePartThatHoldsItsClaim() {
+    String[] retry = {"amz-sdk-invocation-id", "id-1", "amz-sdk-request", "attempt=2; max=3"};
+
+    for (var part : node.shards.partsSentTo()) {
+      node.shards.claimedAt = part;
+      node.call("ReceiveMessage", "{'QueueUrl':'wide'}", retry);
+
+      assertThat(node.shards.deliveredFrom(part)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void pagesLeadThroughEveryPartAndEachIdFindsItsMessage() {
     var listed = new ArrayList<String>();
     String token = "";

@@ -107,6 +107,21 @@ final class Exchange {
     else confirmState(next);
   }
 
+  /**
+   * Goes on once the view holds every claim made so far, and the stream each claimed message. A new
+   * leader can hear of a claim before it hears that the message's send has committed.
+   */
+  void awaitEarlierClaims(Runnable next) {
+    stores
+        .state()
+        .replica()
+        .drain(
+            ifSure(() -> {
+              if (stores.areConsistent()) next.run();
+              else stores.stream().replica().barrier(ifSure(next));
+            }));
+  }
+
   /** Goes on once a quorum has confirmed that the state store is current, and the route with it. */
   void confirmState(Consumer<QueueView> next) {
     stores.state().replica().barrier(ifSure(() -> proceed(next)));

@@ -52,6 +52,16 @@ final class LookUps {
                 outcome -> answer(exchange, List.of(outcome))));
   }
 
+  /** What an attempt has claimed is in the state store, and needs no write to be found. */
+  static void findClaim(Exchange exchange, Call.FindClaim call) {
+    exchange.awaitEarlierClaims(() ->
+        exchange.enter(view -> {
+          var held = view.attempts().of(call.attempt());
+          long first = held.isEmpty() ? Reply.Found.NOTHING : held.getLong(0);
+          exchange.answer(new Reply.Found(List.of(first)));
+        }));
+  }
+
   /** A subject has a view only after its fence has committed. */
   private static void onceFenced(Exchange exchange, LongConsumer write) {
     exchange.enterWithoutExpiry(_ -> write.accept(exchange.request().deadline().streamMillis()));

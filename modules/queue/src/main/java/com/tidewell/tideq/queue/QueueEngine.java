@@ -81,6 +81,7 @@ public final class QueueEngine implements Engine {
       case Call.Admit call -> sends.admit(exchange, call);
       case Call.FindSends call -> lookUps.findSends(exchange, call);
       case Call.FindPurge call -> lookUps.findPurge(exchange, call);
+      case Call.FindClaim call -> LookUps.findClaim(exchange, call);
       case Call.Delete call -> receipts.delete(exchange, call);
       case Call.ChangeVisibility call -> receipts.changeVisibility(exchange, call);
       case Call.Count _ -> inspection.count(exchange);

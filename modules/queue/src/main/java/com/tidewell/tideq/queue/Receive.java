@@ -40,6 +40,7 @@ final class Receive {
 
   void start() {
     if (shard.bodyBytes().isSpent()) exchange.refuse(Refusal.OVERLOADED);
+    else if (call.replay()) exchange.awaitEarlierClaims(this::resume);
     else resume();
   }
 

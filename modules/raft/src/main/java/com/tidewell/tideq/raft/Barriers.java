@@ -22,6 +22,7 @@ final class Barriers {
   private final Group group;
   private final ArrayDeque<Barrier> unanswered = new ArrayDeque<>();
   private final ArrayDeque<Barrier> unapplied = new ArrayDeque<>();
+  private final ArrayDeque<Barrier> drains = new ArrayDeque<>();
   private final Runnable askSoon;
   private long askedId;
   private long answeredId;
@@ -43,7 +44,17 @@ final class Barriers {
     if (answeredId == askedId || unanswered.size() == 1) askSoon.run();
   }
 
+  void addDrain(Consumer<Boolean> done) {
+    if (core.leadership() == null) {
+      fail(done);
+      return;
+    }
+    drains.add(new Barrier(core.log.lastIndex(), group.requestExpiryMillis(), done));
+    release(drains);
+  }
+
   void leaderChanged() {
+    while (!drains.isEmpty()) fail(drains.remove().done);
     if (!unanswered.isEmpty()) askSoon.run();
   }
 
@@ -59,9 +70,8 @@ final class Barriers {
   }
 
   void release() {
-    while (!unapplied.isEmpty() && unapplied.element().mark <= core.log.appliedIndex()) {
-      unapplied.remove().done.accept(true);
-    }
+    release(unapplied);
+    release(drains);
   }
 
   void tick() {
@@ -73,6 +83,12 @@ final class Barriers {
     failExpired(Long.MAX_VALUE);
   }
 
+  private void release(ArrayDeque<Barrier> barriers) {
+    while (!barriers.isEmpty() && barriers.element().mark <= core.log.appliedIndex()) {
+      barriers.remove().done.accept(true);
+    }
+  }
+
   private void ask() {
     if (unanswered.isEmpty() || core.leader() == 0) return;
     long id = ++askedId;
@@ -82,7 +98,7 @@ final class Barriers {
   }
 
   private void failExpired(long nowMillis) {
-    for (var barriers : List.of(unapplied, unanswered)) {
+    for (var barriers : List.of(unapplied, unanswered, drains)) {
       while (!barriers.isEmpty() && barriers.element().expiresMillis <= nowMillis) {
         fail(barriers.remove().done);
       }

@@ -46,6 +46,11 @@ final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
+  public void drain(Consumer<Boolean> done) {
+    group.loop.atEndOfTurn(() -> core.barriers.addDrain(done));
+  }
+
+  @Override
   public boolean isLeader() {
     return core.isEstablishedLeader();
   }

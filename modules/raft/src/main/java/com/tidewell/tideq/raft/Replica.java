@@ -27,6 +27,12 @@ public interface Replica<R> {
    */
   void barrier(Consumer<Boolean> done);
 
+  /**
+   * Gives true once this leader has applied all that is proposed up to the end of this turn; false
+   * if it stops leading or time runs out first. It asks no other node.
+   */
+  void drain(Consumer<Boolean> done);
+
   /** Whether this replica leads and has applied all entries of earlier terms. Only a hint. */
   boolean isLeader();
 

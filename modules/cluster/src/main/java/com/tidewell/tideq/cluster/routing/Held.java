@@ -55,6 +55,14 @@ final class Held {
     return fullWaitMillis > 0;
   }
 
+  /**
+   * Whether an attempt that lands after another's answer would do harm: it could undo the worker's
+   * next change, or claim messages that nobody gets.
+   */
+  boolean needsLatestAnswer() {
+    return call instanceof Call.ChangeVisibility || call instanceof Call.Receive;
+  }
+
   boolean hasPayload() {
     return bytes > OVERHEAD_BYTES;
   }

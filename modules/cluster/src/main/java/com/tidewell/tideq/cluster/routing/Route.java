@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.catalog.Topology;
@@ -137,12 +136,10 @@ final class Route {
     var call = calls.get(answer.id());
     if (call == null) return;
     boolean latest = answer.attempt() == call.attempts;
-    // The latest attempt would land after the answer, and could undo the worker's next change.
-    if (!latest && call.call instanceof Call.ChangeVisibility) return;
+    if (!latest && call.needsLatestAnswer()) return;
     if (!(answer.reply() instanceof Reply.Retry)) {
       servedMillis = now;
       release(call);
-      if (!latest) withdraw(call);
       call.done.accept(answer.reply());
     } else if (latest && call.attempts == 1) {
       send(call, now);

@@ -7,6 +7,9 @@ import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -14,6 +17,8 @@ import java.util.Map;
 public final class ShardHost {
   /** How long after its probe a router is told that this replica has come to lead. */
   static final long WATCH_MILLIS = 10_000;
+
+  private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
 
   private record CallId(int node, long id) {}
 
@@ -40,10 +45,13 @@ public final class ShardHost {
   private final SendMeter sends = new SendMeter();
   private final Map<CallId, Waiting> underWay = new LinkedHashMap<>();
 
+  /** The receives among them, by {@link #attemptKey}. */
+  private final Long2ObjectMap<Waiting> receives = new Long2ObjectOpenHashMap<>();
+
   /** When each router last probed, the oldest first. */
   private final LinkedHashMap<Caller, Long> watchers = new LinkedHashMap<>();
 
-  /** The latest attempt at each visibility change that has been repeated, the oldest first. */
+  /** The latest attempt at each such call that has been repeated, the oldest first. */
   private final LinkedHashMap<CallId, Repeat> repeats = new LinkedHashMap<>();
 
   private Runnable stopWatchingLinks = () -> {};
@@ -92,9 +100,8 @@ public final class ShardHost {
       answer(ask, new Reply.Retry(state.leader()));
     } else if (isClosed(ask.request())) {
       answer(ask, new Reply.Refused(Refusal.STALE_ROUTE));
-    } else if (ask.request().call() instanceof Call.Receive) {
-      handleOnce(ask);
-    } else if (ask.request().call() instanceof Call.ChangeVisibility) {
+    } else if (ask.request().call() instanceof Call.Receive
+        || ask.request().call() instanceof Call.ChangeVisibility) {
       if (!isOvertaken(ask)) handleOnce(ask);
     } else {
       engine.handle(ask.request(), reply -> answer(ask, reply));
@@ -105,8 +112,9 @@ public final class ShardHost {
     return topology.isClosed(shard, request.subject()) && !(request.call() instanceof Call.Drop);
   }
 
-  /** Such an attempt could undo a change that the worker has made since this one was answered. */
+  /** Nobody waits for such an attempt: see {@link Held#needsLatestAnswer}. */
   private boolean isOvertaken(ToShard.Ask ask) {
+    if (ask.attempt() == 1 && repeats.isEmpty()) return false;
     long now = post.loop().nowMillis();
     while (!repeats.isEmpty() && repeats.firstEntry().getValue().atMillis < now - STRAGGLE_MILLIS)
       repeats.pollFirstEntry();
@@ -126,18 +134,43 @@ public final class ShardHost {
       if (ask.attempt() > earlier.latest.attempt()) earlier.latest = ask;
       return;
     }
+    if (ask.request().call() instanceof Call.Receive receive) {
+      var twin = receives.put(attemptKey(ask, receive), waiting);
+      if (twin != null && receive.replay()) dismiss(twin.latest, UNAVAILABLE);
+    }
     waiting.cancel =
         engine.handle(
             ask.request(),
             reply -> {
-              underWay.remove(id, waiting);
+              forget(id, waiting);
               answer(waiting.latest, reply);
             });
   }
 
   private void cancel(CallId id) {
-    var waiting = underWay.remove(id);
-    if (waiting != null) waiting.cancel.run();
+    var waiting = underWay.get(id);
+    if (waiting == null) return;
+    forget(id, waiting);
+    waiting.cancel.run();
+  }
+
+  private void dismiss(ToShard.Ask ask, Reply reply) {
+    cancel(new CallId(ask.caller().node(), ask.id()));
+    answer(ask, reply);
+  }
+
+  private void forget(CallId id, Waiting waiting) {
+    underWay.remove(id, waiting);
+    if (waiting.latest.request().call() instanceof Call.Receive receive)
+      receives.remove(attemptKey(waiting.latest, receive), waiting);
+  }
+
+  /**
+   * The same for a receive and for its client's retry through another gateway. The retry ends the
+   * first, whose client has gone, or that could go on to claim messages that nobody gets.
+   */
+  private static long attemptKey(ToShard.Ask ask, Call.Receive receive) {
+    return receive.attempt() ^ HashCommon.mix(ask.request().subject());
   }
 
   /** The polls of a dead gateway would claim messages that nobody gets. A live one asks again. */
@@ -147,10 +180,7 @@ public final class ShardHost {
             .map(waiting -> waiting.latest)
             .filter(ask -> ask.caller().node() == node && ask.caller().via() == 0)
             .toList();
-    for (var ask : orphans) {
-      cancel(new CallId(node, ask.id()));
-      answer(ask, new Reply.Retry(state.leader()));
-    }
+    for (var ask : orphans) dismiss(ask, new Reply.Retry(state.leader()));
   }
 
   private void answer(ToShard.Ask ask, Reply reply) {

@@ -6,11 +6,13 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** One ReceiveMessage, which keeps its wait and its attempt ID if its route turns out stale. */
 final class Receiving {
@@ -59,9 +61,24 @@ final class Receiving {
           .call(queue, part, call(queue, waitLeftMillis(queue), attempt, replay))
           .thenApply(reply -> answer(queue, part, reply.messages()));
     }
+    if (replay) return askWhereClaimed(queue, attempt);
     boolean waitsFirst =
         waitLeftMillis(queue) > 0 && exchange.context().emptyQueues().includes(queue, nowMillis());
-    return ask(queue, attempt, replay, waitsFirst ? -1 : 0);
+    return ask(queue, attempt, false, waitsFirst ? -1 : 0);
+  }
+
+  /** Another part may have messages by now, and then the earlier claim would stay hidden. */
+  private CompletableFuture<Result> askWhereClaimed(Queue queue, long attempt) {
+    int width = queue.parts().size();
+    return WideCalls.onEveryPart(exchange, queue, new Call.FindClaim(attempt))
+        .thenCompose(found -> {
+          int first =
+              IntStream.range(0, width)
+                  .filter(asked -> found.get(Math.floorMod(attempt + asked, width)).has(0))
+                  .findFirst()
+                  .orElse(0);
+          return ask(queue, attempt, true, first);
+        });
   }
 
   /**

@@ -1,0 +1,105 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.bodies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A receive that is retried must not leave a message hidden that no worker has. */
+class RetriedReceiveTest {
+  private static final int JOBS = 40;
+
+  private record Poll(int gateway, long attempt, CompletableFuture<Reply.Messages> reply) {}
+
+  private TestCluster cluster;
+  private Queue queue;
+  private int leader;
+
+  private void start(long seed) {
+    cluster = new TestCluster(seed, 3, 1);
+    queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(3_000);
+    leader = cluster.leader(0);
+  }
+
+  private Poll poll(int gateway, long attempt, int waitMillis, boolean retry) {
+    var receive = new Call.Receive(1, 600, waitMillis, attempt, retry);
+    return new Poll(gateway, attempt, cluster.call(gateway, queue, receive));
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, 30);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyJobReachesAWorkerAtOnceWhicheverNodeIsKilled(int seed) {
+    start(seed);
+    int victim = seed % 2 == 0 ? leader : leader % 3 + 1;
+    int survivor = victim % 3 + 1;
+    var jobs = IntStream.range(0, JOBS).mapToObj(job -> "job " + job).toList();
+    var polls = new ArrayList<Poll>();
+    for (int job = 0; job < JOBS; job++) {
+      if (job == JOBS / 2) killAndRetry(victim, survivor, polls);
+      var _ = cluster.call(survivor, queue, cluster.sendOf(jobs.get(job)));
+      polls.add(poll(job < JOBS / 2 ? job % 3 + 1 : survivor, job + 1, 20_000, false));
+      if (job % 2 == 0) cluster.simulation.runFor(1);
+    }
+
+    assertThat(polls.stream().flatMap(poll -> bodies(cluster.finish(poll.reply)).stream()))
+        .containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  private void killAndRetry(int victim, int survivor, List<Poll> polls) {
+    cluster.kill(victim);
+    polls.replaceAll(poll ->
+        poll.gateway == victim && !poll.reply.isDone()
+            ? poll(survivor, poll.attempt, 20_000, true)
+            : poll);
+  }
+
+  @Test
+  void retryEndsThePollOfAGatewayThatHangs() {
+    start(1);
+    int gateway = leader % 3 + 1;
+    var first = poll(gateway, 7, 20_000, false);
+    cluster.simulation.runFor(100);
+    cluster.process(gateway).pause();
+    var retry = poll(leader, 7, 20_000, true);
+    cluster.simulation.runFor(100);
+
+    cluster.send(leader, queue, "one");
+    cluster.send(leader, queue, "two");
+
+    assertThat(bodies(cluster.finish(retry.reply))).containsExactly("one");
+    assertThat(cluster.drain(leader, queue)).containsExactly("two");
+    cluster.process(gateway).resume();
+    assertThat(cluster.refusal(first.reply)).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
+  void lateEmptyAnswerDoesNotHideWhatTheRepeatClaimed() {
+    start(1);
+    int gateway = leader % 3 + 1;
+    int third = gateway % 3 + 1;
+    cluster.finish(poll(gateway, 6, 0, false).reply);
+    cluster.network.delay(leader, gateway, 1_200);
+    var poll = poll(gateway, 7, 0, false);
+    cluster.simulation.runFor(100);
+    cluster.send(third, queue, "job");
+    cluster.simulation.runFor(1_000);
+    cluster.network.heal();
+
+    assertThat(bodies(cluster.finish(poll.reply))).containsExactly("job");
+  }
+}
