@@ -28,8 +28,16 @@ public interface Admin {
    *
    * @param replicas of shards and of the catalog, with those on their way in or out
    * @param leads the shards that it is meant to lead
+   * @param leadTraffic the weight of those, in percent of the average node's
+   * @param replicaTraffic like {@code replicaBytes}, the same for all its shards
    */
-  record NodeLoad(Member member, int replicas, int leads) {}
+  record NodeLoad(
+      Member member,
+      int replicas,
+      int leads,
+      int leadTraffic,
+      int replicaTraffic,
+      int replicaBytes) {}
 
   /**
    * How a group's replicas compared with its leader's.

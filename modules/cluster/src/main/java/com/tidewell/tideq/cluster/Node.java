@@ -84,13 +84,15 @@ public final class Node {
       directories.add(new LaneDirectory(post.loop(), catalog, index, tenantIndex, router));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
-    var control = new Control(home.loop(), home.peers(), catalog, hosting, spec.cpuMillis());
+    var control =
+        new Control(
+            home.loop(), home.peers(), catalog, hosting, spec.cpuMillis(), storage::roomBytes);
     home.loop()
         .execute(() -> {
           catalog.start(storage);
           hosting.start(storage);
           control.start();
-          new Steward(catalog, control, spec.replaceAfterMillis()).start();
+          new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing()).start();
           directories.getFirst().startReconciler();
         });
 

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster;
 
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.placement.Weighing;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -18,13 +19,9 @@ public record NodeSpec(
     List<Founder> founders,
     LongSupplier cpuMillis,
     long memoryBytes,
-    long replaceAfterMillis) {
+    long replaceAfterMillis,
+    Weighing weighing) {
   public static final long DEFAULT_REPLACE_AFTER_MILLIS = 600_000;
-
-  public NodeSpec(
-      int id, int shards, List<Founder> founders, LongSupplier cpuMillis, long memoryBytes) {
-    this(id, shards, founders, cpuMillis, memoryBytes, DEFAULT_REPLACE_AFTER_MILLIS);
-  }
 
   /** How many shards a node holds a replica of, on average, when the cluster is founded. */
   public int shardsPerNode() {

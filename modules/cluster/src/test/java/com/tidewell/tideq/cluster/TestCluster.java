@@ -17,6 +17,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.simkit.SimDisk;
@@ -39,6 +40,10 @@ import java.util.stream.IntStream;
 final class TestCluster {
   static final long ACCOUNT = 7;
   static final long REPLACE_AFTER_MILLIS = 30_000;
+
+  /** As by default, but for the little traffic and data that a test can afford. */
+  static final Weighing WEIGHING = new Weighing(4_000, 200, 2, 64 << 10);
+
   static final QueueSettings SETTINGS = settings(30);
 
   private static final class Machine {
@@ -147,7 +152,9 @@ final class TestCluster {
         .execute(() -> {
           var raft = new RaftNode(id, storage, loops.getFirst(), RaftSettings.defaults());
           var host = network.join(id, process, raft.greeter());
-          var spec = new NodeSpec(id, shards, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS);
+          var spec =
+              new NodeSpec(
+                  id, shards, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS, WEIGHING);
           machine.node =
               Node.start(
                   spec,

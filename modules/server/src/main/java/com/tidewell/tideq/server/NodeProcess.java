@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Lane;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.raft.RaftNode;
@@ -66,7 +67,8 @@ public final class NodeProcess {
             founders,
             NodeProcess::cpuMillis,
             memoryBytes,
-            config.replaceAfterMillis());
+            config.replaceAfterMillis(),
+            Weighing.DEFAULT);
     var raftSettings = RaftSettings.defaults().withHeap(memoryBytes / 8, 2 * spec.shardsPerNode());
     var raft =
         on(

@@ -162,6 +162,11 @@ final class Group implements GroupStorage {
   }
 
   @Override
+  public long retainedBytes() {
+    return liveBytes.values().longStream().sum();
+  }
+
+  @Override
   public long stalledMillis() {
     return node.buffer.stalledMillis();
   }

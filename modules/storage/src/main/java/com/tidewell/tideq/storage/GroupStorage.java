@@ -53,6 +53,9 @@ public interface GroupStorage {
 
   void release(Location location);
 
+  /** The size of the records that are retained. */
+  long retainedBytes();
+
   /** Asks that the log from this address on be kept while there is room, for lagging peers. */
   void keepFrom(long address);
 

@@ -100,6 +100,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
     return buffer.syncedAddress();
   }
 
+  @Override
+  public long roomBytes() {
+    return Math.max(0, room.bytes());
+  }
+
   public StorageStats stats() {
     return new StorageStats(
         buffer.syncedBytes(),
@@ -111,7 +116,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
         reclaimer.liveBytes(),
         segments.spareBytes(),
         room.pagesBytes(),
-        Math.max(0, room.bytes()),
+        roomBytes(),
         room.isFull(),
         checkpointer.number(),
         shared.coldReads().reads(),

@@ -31,4 +31,7 @@ public interface Storage {
 
   /** The address below which the log is synced. */
   long syncedAddress();
+
+  /** What may still be stored, the reserve included. */
+  long roomBytes();
 }

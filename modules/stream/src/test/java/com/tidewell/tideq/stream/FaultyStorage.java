@@ -141,6 +141,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public long retainedBytes() {
+    return real.retainedBytes();
+  }
+
+  @Override
   public long stalledMillis() {
     return real.stalledMillis();
   }

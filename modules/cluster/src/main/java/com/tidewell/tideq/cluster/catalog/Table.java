@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -66,6 +67,10 @@ public final class Table<K extends Comparable<K>, V> {
     var out = new Encoder(64);
     writeValue.accept(out, value);
     return new Edit(encode(key), out.toBytes());
+  }
+
+  public List<Edit> putAll(SortedMap<K, V> entries) {
+    return entries.entrySet().stream().map(entry -> put(entry.getKey(), entry.getValue())).toList();
   }
 
   public Edit remove(K key) {

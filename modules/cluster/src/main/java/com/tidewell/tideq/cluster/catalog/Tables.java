@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.catalog.Table.Codec;
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.placement.Weight;
 import java.util.List;
 import java.util.NavigableMap;
 
@@ -50,8 +51,12 @@ public final class Tables {
   public final Table<Long, Salvage> salvages =
       new Table<>(8, NUMBER, Encoder::value, Salvage::decode);
 
+  /** The shards that have ever weighed other than the average. */
+  public final Table<Integer, Weight> weights =
+      new Table<>(9, ID, new Codec<>(Encoder::value, Weight::decode));
+
   private final List<Table<?, ?>> all =
-      List.of(tenants, accounts, keys, queues, members, placements, losses, salvages);
+      List.of(tenants, accounts, keys, queues, members, placements, losses, salvages, weights);
 
   /** The account's queues whose names sort after that one. */
   public NavigableMap<QueueName, QueueEntry> queuesOf(long account, String afterName) {

@@ -7,10 +7,12 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.placement.FirstPlacement;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.placement.Weight;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
@@ -70,6 +72,10 @@ public final class Topology implements Exchange.AddressBook {
   public Placement placement(int shard) {
     var changed = tables.placements.get(shard);
     return changed != null ? changed : first.get(shard == Groups.CATALOG_SHARD ? 0 : shard);
+  }
+
+  public Weight weight(int shard) {
+    return Objects.requireNonNullElse(tables.weights.get(shard), Weight.AVERAGE);
   }
 
   /**

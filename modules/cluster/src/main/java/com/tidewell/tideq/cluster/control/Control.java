@@ -8,10 +8,12 @@ import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.hosting.Hosting;
+import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,15 +33,23 @@ public final class Control {
   private final Catalog catalog;
   private final Hosting hosting;
   private final LongSupplier cpuMillis;
+  private final LongSupplier roomBytes;
   private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
 
-  public Control(Loop home, Peers peers, Catalog catalog, Hosting hosting, LongSupplier cpuMillis) {
+  public Control(
+      Loop home,
+      Peers peers,
+      Catalog catalog,
+      Hosting hosting,
+      LongSupplier cpuMillis,
+      LongSupplier roomBytes) {
     this.self = peers.self();
     this.home = home;
     this.exchange = new Exchange(home, peers, Ports.CONTROL, catalog.topology());
     this.catalog = catalog;
     this.hosting = hosting;
     this.cpuMillis = cpuMillis;
+    this.roomBytes = roomBytes;
   }
 
   public void start() {
@@ -119,6 +129,20 @@ public final class Control {
   }
 
   private void report(Consumer<Report> done) {
+    viewGroups(groups ->
+        readMeters(shards ->
+            done.accept(
+                new Report(
+                    self,
+                    cpuMillis(),
+                    roomBytes.getAsLong(),
+                    catalog.restorableRevision(),
+                    groups,
+                    shards,
+                    vitals()))));
+  }
+
+  private void viewGroups(Consumer<List<Report.Seen>> done) {
     Gather.<Integer, Optional<Report.Seen>>all(
         hosting.replicas().keySet(),
         (group, result) ->
@@ -128,17 +152,29 @@ public final class Control {
                 (replica, seen) ->
                     seen.accept(Optional.of(new Report.Seen(self, group, replica.status()))),
                 result),
-        groups ->
-            done.accept(
-                new Report(
-                    self,
-                    cpuMillis(),
-                    catalog.restorableRevision(),
-                    groups.stream().flatMap(Optional::stream).toList(),
-                    hosting.shards().stream()
-                        .map(shard -> shard.sends().read(home.nowMillis()))
-                        .toList(),
-                    vitals())));
+        groups -> done.accept(groups.stream().flatMap(Optional::stream).toList()));
+  }
+
+  private void readMeters(Consumer<List<Report.Usage>> done) {
+    Gather.<LocalShard, Report.Usage>all(
+        hosting.shards(),
+        (local, result) ->
+            local
+                .loop()
+                .execute(() -> {
+                  var usage = usage(local);
+                  home.execute(() -> result.accept(usage));
+                }),
+        done);
+  }
+
+  private Report.Usage usage(LocalShard local) {
+    return new Report.Usage(
+        self,
+        local.shard(),
+        local.work().total(),
+        local.heldBytes().getAsLong(),
+        local.sends().read(local.loop().nowMillis()));
   }
 
   private void align(Orders.Align order, Consumer<Boolean> done) {

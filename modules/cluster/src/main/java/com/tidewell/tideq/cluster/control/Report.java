@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.routing.SendMeter;
+import com.tidewell.tideq.cluster.routing.WorkMeter;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.List;
 import java.util.Map;
@@ -14,14 +15,15 @@ import java.util.TreeMap;
  * What one node says of itself and of each of its replicas.
  *
  * @param restorableRevision how new its copy of the catalog is, or 0 if that is not whole
- * @param sends one for each of its shards
+ * @param shards one for each of its shards
  */
 record Report(
     int node,
     long cpuMillis,
+    long roomBytes,
     long restorableRevision,
     List<Seen> groups,
-    List<SendMeter.Reading> sends,
+    List<Usage> shards,
     SortedMap<String, Long> vitals)
     implements Encodable {
   /** One replica's view of its group. */
@@ -60,9 +62,36 @@ record Report(
     }
   }
 
+  /**
+   * What one replica of a shard does and holds.
+   *
+   * @param work a total, as {@link WorkMeter} counts it
+   */
+  record Usage(int node, int shard, long work, long heldBytes, SendMeter.Reading sends)
+      implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(node).number(shard).number(work).number(heldBytes).value(sends);
+    }
+
+    static Usage decode(Decoder in) {
+      return new Usage(
+          in.smallNumber(),
+          in.smallNumber(),
+          in.number(),
+          in.number(),
+          SendMeter.Reading.decode(in));
+    }
+  }
+
   @Override
   public void encode(Encoder out) {
-    out.number(node).number(cpuMillis).number(restorableRevision).list(groups).list(sends);
+    out.number(node)
+        .number(cpuMillis)
+        .number(roomBytes)
+        .number(restorableRevision)
+        .list(groups)
+        .list(shards);
     out.list(vitals.entrySet(), (to, vital) -> to.text(vital.getKey()).number(vital.getValue()));
   }
 
@@ -71,8 +100,9 @@ record Report(
         in.smallNumber(),
         in.number(),
         in.number(),
+        in.number(),
         in.list(Seen::decode),
-        in.list(SendMeter.Reading::decode),
+        in.list(Usage::decode),
         decodeVitals(in));
   }
 

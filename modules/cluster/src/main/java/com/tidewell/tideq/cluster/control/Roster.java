@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -25,16 +26,36 @@ final class Roster {
   List<Admin.NodeLoad> loads() {
     var replicas = HashMultiset.<Integer>create();
     var leads = HashMultiset.<Integer>create();
+    var leadTraffic = HashMultiset.<Integer>create();
+    var traffic = HashMultiset.<Integer>create();
+    var bytes = HashMultiset.<Integer>create();
     topology
         .placements()
         .forEach((shard, placement) -> {
           replicas.addAll(placement.hosts());
-          if (shard != Groups.CATALOG_SHARD) leads.add(placement.preferred());
+          if (shard == Groups.CATALOG_SHARD) return;
+          var weight = topology.weight(shard);
+          leads.add(placement.preferred());
+          leadTraffic.add(placement.preferred(), weight.traffic());
+          for (int node : placement.replicas()) {
+            traffic.add(node, weight.traffic());
+            bytes.add(node, weight.bytes());
+          }
         });
     return topology.members().stream()
         .map(member ->
-            new Admin.NodeLoad(member, replicas.count(member.id()), leads.count(member.id())))
+            new Admin.NodeLoad(
+                member,
+                replicas.count(member.id()),
+                leads.count(member.id()),
+                percentOfAverage(leadTraffic, member, traffic.elementSet().size()),
+                percentOfAverage(traffic, member, traffic.elementSet().size()),
+                percentOfAverage(bytes, member, traffic.elementSet().size())))
         .toList();
+  }
+
+  private static int percentOfAverage(Multiset<Integer> amounts, Member member, int nodes) {
+    return (int) Math.round(100.0 * amounts.count(member.id()) * nodes / amounts.size());
   }
 
   /** A node with ID 0 gets the next free one, and another if it loses that to a concurrent join. */

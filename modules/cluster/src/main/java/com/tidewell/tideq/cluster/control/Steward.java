@@ -8,8 +8,10 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Health;
+import com.tidewell.tideq.cluster.placement.Loads;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Planner;
+import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,20 +32,33 @@ public final class Steward {
   private static final long LEAST_SURVEY_MILLIS = 2_000;
   private static final long SURVEY_MILLIS_PER_NODE = 10;
 
+  /** Replicas are traded for their weights during at most a quarter of the time. */
+  private static final int REST_PER_MOVE = 3;
+
+  private static final long MOST_REST_MILLIS = 3_600_000;
+
+  /** What the latest survey found. */
+  private record Findings(
+      Health health, Map<Integer, Long> heldBytes, Map<Integer, Long> roomBytes) {}
+
   private final Catalog catalog;
   private final Topology topology;
   private final Control control;
   private final Loop home;
   private final Watch watch;
-  private @Nullable Health health;
+  private final Scales scales;
+  private @Nullable Findings findings;
   private long surveyDueMillis;
+  private long stillMillis;
+  private long exchangeDueMillis;
 
-  public Steward(Catalog catalog, Control control, long replaceAfterMillis) {
+  public Steward(Catalog catalog, Control control, long replaceAfterMillis, Weighing weighing) {
     this.catalog = catalog;
     this.topology = catalog.topology();
     this.control = control;
     this.home = control.home();
     watch = new Watch(replaceAfterMillis);
+    scales = new Scales(weighing);
   }
 
   public void start() {
@@ -53,11 +68,13 @@ public final class Steward {
   private void tick() {
     if (!catalog.isLeader()) {
       watch.forget();
-      health = null;
+      scales.forget();
+      findings = null;
       start();
       return;
     }
-    boolean surveyDue = health == null || home.nowMillis() >= surveyDueMillis;
+    restAfterMoves();
+    boolean surveyDue = findings == null || home.nowMillis() >= surveyDueMillis;
     if (!surveyDue && moving().isEmpty()) {
       start();
       return;
@@ -75,23 +92,36 @@ public final class Steward {
                       restoration.run(
                           donor.node(), donor.restorableRevision(), () -> round.succeed(true))));
     } else if (surveyDue) {
-      catalog.sync(
-          round,
-          () ->
-              control.surveyAll(
-                  round,
-                  survey -> {
-                    long now = home.nowMillis();
-                    health = watch.assess(survey, topology, now);
-                    surveyDueMillis =
-                        now
-                            + Math.max(
-                                LEAST_SURVEY_MILLIS,
-                                SURVEY_MILLIS_PER_NODE * topology.members().size());
-                    advance(round, misaligned(survey));
-                  }));
+      catalog.sync(round, () -> control.surveyAll(round, survey -> review(round, survey)));
     } else {
       advance(round, moving());
+    }
+  }
+
+  private void restAfterMoves() {
+    long now = home.nowMillis();
+    if (findings == null || moving().isEmpty()) {
+      stillMillis = now;
+    } else {
+      exchangeDueMillis = now + Math.min(MOST_REST_MILLIS, REST_PER_MOVE * (now - stillMillis));
+    }
+  }
+
+  private void review(Job<Boolean> round, Survey survey) {
+    long now = home.nowMillis();
+    findings =
+        new Findings(watch.assess(survey, topology, now), survey.heldBytes(), survey.roomBytes());
+    surveyDueMillis =
+        now + Math.max(LEAST_SURVEY_MILLIS, SURVEY_MILLIS_PER_NODE * topology.members().size());
+
+    var weights = scales.weigh(survey, topology, now);
+    Runnable next = () -> advance(round, misaligned(survey));
+    if (weights.isEmpty()) {
+      next.run();
+    } else {
+      LOG.info("New weights for {} shards", weights.size());
+      catalog.write(
+          round, catalog.revision(), catalog.tables().weights.putAll(weights), _ -> next.run());
     }
   }
 
@@ -115,14 +145,21 @@ public final class Steward {
 
   private void plan(Job<Boolean> round) {
     long asOf = catalog.revision();
-    var changes = Planner.plan(topology.members(), topology.placements(), health());
+    var loads =
+        new Loads(
+            catalog.tables().weights.sorted(),
+            findings().heldBytes(),
+            findings().roomBytes(),
+            home.nowMillis() >= exchangeDueMillis);
+    var changes =
+        Planner.plan(topology.members(), topology.placements(), findings().health(), loads);
     write(round, asOf, changes, () -> round.succeed(true));
   }
 
   /** Asks every replica that is up, since only they know which of them leads. */
   private void align(Job<?> round, int shard, Placement placement, Consumer<Boolean> done) {
 
-    var hosts = placement.hosts().stream().filter(health().up()::contains).toList();
+    var hosts = placement.hosts().stream().filter(findings().health().up()::contains).toList();
     Gather.<Integer, Boolean>all(
         Groups.of(shard),
         (group, groupDone) ->
@@ -146,14 +183,10 @@ public final class Steward {
       next.run();
       return;
     }
-    var edits =
-        changes.entrySet().stream()
-            .map(change -> catalog.tables().placements.put(change.getKey(), change.getValue()))
-            .toList();
     catalog.write(
         round,
         asOf,
-        edits,
+        catalog.tables().placements.putAll(changes),
         revision -> {
           if (revision != 0)
             changes.forEach((shard, placement) ->
@@ -162,8 +195,8 @@ public final class Steward {
         });
   }
 
-  private Health health() {
-    return Invariant.present(health, "the nodes' health");
+  private Findings findings() {
+    return Invariant.present(findings, "a survey's findings");
   }
 
   private NavigableMap<Integer, Placement> moving() {

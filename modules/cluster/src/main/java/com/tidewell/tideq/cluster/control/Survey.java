@@ -4,7 +4,6 @@ import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.hosting.Steering;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.routing.SendMeter;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,8 +100,19 @@ final class Survey {
         .orElse(null);
   }
 
-  List<SendMeter.Reading> sends() {
-    return byNode.values().stream().flatMap(report -> report.sends().stream()).toList();
+  List<Report.Usage> usage() {
+    return byNode.values().stream().flatMap(report -> report.shards().stream()).toList();
+  }
+
+  /** By shard, on the replica that holds most. */
+  Map<Integer, Long> heldBytes() {
+    return usage().stream()
+        .collect(Collectors.toMap(Report.Usage::shard, Report.Usage::heldBytes, Math::max));
+  }
+
+  /** By node. */
+  Map<Integer, Long> roomBytes() {
+    return byNode.values().stream().collect(Collectors.toMap(Report::node, Report::roomBytes));
   }
 
   ClusterStatus status(Topology topology, List<ClusterStatus.BusyQueue> busyQueues) {

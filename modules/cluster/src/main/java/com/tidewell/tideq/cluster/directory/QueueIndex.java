@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
@@ -17,12 +18,14 @@ public final class QueueIndex {
   private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
   private final Map<QueueName, QueueEntry> widened = new ConcurrentSkipListMap<>();
   private final AtomicIntegerArray partsByShard;
+  private final AtomicIntegerArray widePartsByShard;
 
   private final DeadLetterLinks deadLetterLinks;
 
   private QueueIndex(int shards, DeadLetterLinks deadLetterLinks) {
     this.deadLetterLinks = deadLetterLinks;
     partsByShard = new AtomicIntegerArray(shards);
+    widePartsByShard = new AtomicIntegerArray(shards);
   }
 
   /** Call it before the catalog starts. */
@@ -41,6 +44,10 @@ public final class QueueIndex {
     return partsByShard.get(shard);
   }
 
+  int widePartsOn(int shard) {
+    return widePartsByShard.get(shard);
+  }
+
   DeadLetterLinks deadLetterLinks() {
     return deadLetterLinks;
   }
@@ -54,19 +61,24 @@ public final class QueueIndex {
     return pending.values();
   }
 
+  private void count(Queue queue, Part part, int sign) {
+    partsByShard.addAndGet(part.shard(), sign);
+    if (queue.parts().size() > 1) widePartsByShard.addAndGet(part.shard(), sign);
+  }
+
   private void changed(QueueName name, @Nullable QueueEntry before, @Nullable QueueEntry after) {
     deadLetterLinks.changed(name, before, after);
     if (after != null) {
       for (var part : after.queue().parts()) {
         bySubject.put(part.subject(), after.queue());
-        partsByShard.incrementAndGet(part.shard());
+        count(after.queue(), part, 1);
       }
     }
     if (before != null) {
       for (var part : before.queue().parts()) {
         if (after == null || !after.queue().parts().contains(part))
           bySubject.remove(part.subject());
-        partsByShard.decrementAndGet(part.shard());
+        count(before.queue(), part, -1);
       }
     }
     if (after == null || after.queue().formerWidths().isEmpty()) widened.remove(name);

@@ -21,8 +21,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the shard for a new queue, from one loop: the emptiest of a few, if it is serving. Always
- * taking the emptiest of all would send every creation under way to the same one. A further part
+ * Chooses the shard for a new queue, from one loop: the least burdened of a few, if it is serving.
+ * Always taking the best of all would send every creation under way to the same one. A further part
  * goes where its queue has least: first by shard, then by leading node.
  */
 final class ShardPicker {
@@ -111,7 +111,15 @@ final class ShardPicker {
     }
     return Comparator.<Integer>comparingInt(onShard::count)
         .thenComparingInt(shard -> onNode.count(leaderOf(shard)))
-        .thenComparingInt(index::partsOn);
+        // Weights lag, so queues that are widened together would all choose the same light shards.
+        .thenComparingInt(shard -> siblings.isEmpty() ? 0 : index.widePartsOn(shard))
+        .thenComparingLong(this::burden);
+  }
+
+  /** A shard that weighs twice the average gets new queues until it has half as many. */
+  private long burden(int shard) {
+    var weight = topology.weight(shard);
+    return (index.partsOn(shard) + 1L) * (weight.traffic() + weight.bytes());
   }
 
   private int leaderOf(int shard) {

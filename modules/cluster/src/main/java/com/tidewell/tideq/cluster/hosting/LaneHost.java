@@ -108,7 +108,16 @@ public final class LaneHost {
     var engine = new QueueEngine(shard, loop, stream, state, router.courier(), sizes.engine());
     var door = new ShardHost(shard, post, engine, state.replica(), catalog.topology());
     door.start();
-    var local = new LocalShard(shard, loop, stream, state, engine, door.sends());
+    var local =
+        new LocalShard(
+            shard,
+            loop,
+            stream,
+            state,
+            engine,
+            door.sends(),
+            door.work(),
+            streamHost.storage()::retainedBytes);
     var salvager = new Salvager(local, catalog, index);
     salvager.start();
     Runnable stopAndDrop =

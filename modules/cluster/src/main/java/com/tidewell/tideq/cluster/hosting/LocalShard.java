@@ -2,10 +2,19 @@ package com.tidewell.tideq.cluster.hosting;
 
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.routing.SendMeter;
+import com.tidewell.tideq.cluster.routing.WorkMeter;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
+import java.util.function.LongSupplier;
 
 /** This node's replica of a shard. Its parts belong to the loop. */
 public record LocalShard(
-    int shard, Loop loop, Stream stream, StateStore state, Engine engine, SendMeter sends) {}
+    int shard,
+    Loop loop,
+    Stream stream,
+    StateStore state,
+    Engine engine,
+    SendMeter sends,
+    WorkMeter work,
+    LongSupplier heldBytes) {}

@@ -2,99 +2,159 @@ package com.tidewell.tideq.cluster.placement;
 
 import com.google.common.collect.Multiset;
 import com.tidewell.tideq.base.Invariant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Evens out how many shards each node is meant to lead. A lead can only go to another replica of
- * its shard, so it is passed along a chain of shards, from a busy node to one with two fewer.
+ * Evens out the traffic that each node is meant to lead. A lead can only go to another replica of
+ * its shard, so it is passed along a chain of shards, which may end where it began.
+ *
+ * <p>Every node of a chain ends clearly below where its first node was. So under unchanged weights
+ * no arrangement ever comes back, and balancing ends.
  */
 final class LeadBalancer {
-  /** Each search takes time on the home loop, and each lead that moves pauses its shard. */
+  /** Each lead that moves pauses its shard. */
   private static final int CHAINS_AT_ONCE = 32;
 
-  /** How a search reached a node: by taking that shard from that node. */
-  private record Link(int shard, int from) {}
+  /** The searches run on the home loop. The busiest nodes get theirs first. */
+  private static final int MOST_LINKS_TRIED = 50_000;
+
+  /** What a chain must take off its first node, in percent of the average node. */
+  private static final int LEAST_GAIN_PERCENT = 4;
+
+  /** One lead's change of hands, and the one before it in the chain. */
+  private record Link(int shard, int weight, int to, @Nullable Link before) {
+    Link first() {
+      return before == null ? this : before.first();
+    }
+
+    boolean visits(int node) {
+      return to == node || (before != null && before.visits(node));
+    }
+  }
 
   private final Map<Integer, Placement> movable;
-  private final Multiset<Integer> leads;
+  private final Multiset<Integer> traffic;
+  private final Loads loads;
   private final IntPredicate mayLead;
+  private int linksTried;
 
-  /** Both the placements and the counts are changed in place. */
-  LeadBalancer(Map<Integer, Placement> movable, Multiset<Integer> leads, IntPredicate mayLead) {
+  /** Both the placements and each node's traffic are changed in place. */
+  LeadBalancer(
+      Map<Integer, Placement> movable,
+      Multiset<Integer> traffic,
+      Loads loads,
+      IntPredicate mayLead) {
     this.movable = movable;
-    this.leads = leads;
+    this.traffic = traffic;
+    this.loads = loads;
     this.mayLead = mayLead;
   }
 
-  void balance() {
-    for (int chains = 0; chains < CHAINS_AT_ONCE && passOneLead(); chains++) {}
+  /** Passes leads among these nodes alone. */
+  void balance(Set<Integer> nodes) {
+    for (int chains = 0; chains < CHAINS_AT_ONCE && passOneChain(nodes); chains++) {}
   }
 
-  /** Takes the leads of these nodes away, whatever the counts. */
+  /** Takes the leads of these nodes away, whatever the traffic. */
   void relieve(IntPredicate retiring) {
     movable.forEach((shard, placement) -> {
       if (!retiring.test(placement.preferred())) return;
       placement.replicas().stream()
           .filter(mayLead::test)
-          .min(Comparator.comparingInt(leads::count))
+          .min(Comparator.comparingInt(traffic::count))
           .ifPresent(node -> give(shard, node));
     });
   }
 
-  private boolean passOneLead() {
+  private boolean passOneChain(Set<Integer> nodes) {
     var led = new TreeMap<Integer, List<Integer>>();
-    movable.forEach((shard, placement) ->
-        led.computeIfAbsent(placement.preferred(), _ -> new ArrayList<>()).add(shard));
-    // What a busier node reached in vain is of no use to the next, so the searches share their
-    // marks.
-    var reached = new HashMap<Integer, Link>();
+    nodes.forEach(node -> led.put(node, new ArrayList<>()));
+    movable.forEach((shard, placement) -> {
+      var shards = led.get(placement.preferred());
+      if (shards != null) shards.add(shard);
+    });
+    var totals = nodes.stream().mapToInt(traffic::count).summaryStatistics();
+    // With many leads a node, a gain of most of one average shard is as fine as it gets.
+    int gain =
+        Math.clamp(
+            Math.round(totals.getAverage() * LEAST_GAIN_PERCENT / 100),
+            1,
+            Weight.AVERAGE.traffic());
     for (int source :
         led.keySet().stream()
-            .sorted(Comparator.comparingInt(node -> -leads.count(node)))
+            .sorted(Comparator.comparingInt(node -> -traffic.count(node)))
             .toList()) {
-      if (reached.putIfAbsent(source, new Link(0, 0)) == null && search(source, led, reached))
-        return true;
+      int ceiling = traffic.count(source) - gain;
+      if (ceiling < totals.getMin() + gain || linksTried > MOST_LINKS_TRIED) return false;
+      var end = search(source, ceiling, led);
+      for (var link = end; link != null; link = link.before) give(link.shard, link.to);
+      if (end != null) return true;
     }
     return false;
   }
 
-  private boolean search(int source, Map<Integer, List<Integer>> led, Map<Integer, Link> reached) {
-    var frontier = new ArrayDeque<>(List.of(source));
-    while (!frontier.isEmpty()) {
-      int from = frontier.remove();
-      for (int shard : led.getOrDefault(from, List.of())) {
-        for (int node : placement(shard).replicas()) {
-          if (!mayLead.test(node) || reached.putIfAbsent(node, new Link(shard, from)) != null)
-            continue;
-          if (leads.count(node) <= leads.count(source) - 2) {
-            passAlong(source, node, reached);
-            return true;
-          }
-          frontier.add(node);
-        }
+  /** The last link of a short chain that leaves no node of it above the ceiling. */
+  private @Nullable Link search(int source, int ceiling, Map<Integer, List<Integer>> led) {
+    // A node is worth reaching again only with less to pass on.
+    var lightestTaken = new HashMap<Integer, Integer>();
+    var links = linksFrom(source, null, ceiling, led);
+    while (!links.isEmpty()) {
+      var end =
+          links.stream()
+              .filter(link -> trafficAfter(link, source) <= ceiling)
+              .min(Comparator.comparingInt(link -> worstAfter(link, source)));
+      if (end.isPresent()) return end.get();
+
+      var next = new ArrayList<Link>();
+      for (var link : links) {
+        if (link.to == source
+            || lightestTaken.getOrDefault(link.to, Integer.MAX_VALUE) <= link.weight) continue;
+        lightestTaken.put(link.to, link.weight);
+        next.addAll(linksFrom(link.to, link, ceiling, led));
+      }
+      links = next;
+    }
+    return null;
+  }
+
+  /** The ways in which a node that has taken a lead can get under the ceiling by giving one. */
+  private List<Link> linksFrom(
+      int node, @Nullable Link taken, int ceiling, Map<Integer, List<Integer>> led) {
+    int excess = traffic.count(node) + (taken == null ? 0 : taken.weight) - ceiling;
+    var links = new ArrayList<Link>();
+    for (int shard : led.getOrDefault(node, List.of())) {
+      int weight = loads.weight(shard).traffic();
+      if (weight < excess) continue;
+      for (int to : placement(shard).replicas()) {
+        if (to != node && led.containsKey(to) && (taken == null || !taken.visits(to)))
+          links.add(new Link(shard, weight, to, taken));
       }
     }
-    return false;
+    linksTried += links.size();
+    return links;
   }
 
-  private void passAlong(int source, int end, Map<Integer, Link> reached) {
-    for (int node = end; node != source; ) {
-      var link = Invariant.present(reached.get(node), "the link");
-      give(link.shard, node);
-      node = link.from;
-    }
+  private int trafficAfter(Link end, int source) {
+    return traffic.count(end.to) + end.weight - (end.to == source ? end.first().weight : 0);
+  }
+
+  /** Of the chain's two ends. */
+  private int worstAfter(Link end, int source) {
+    return Math.max(trafficAfter(end, source), traffic.count(source) - end.first().weight);
   }
 
   private void give(int shard, int node) {
-    leads.remove(placement(shard).preferred());
-    leads.add(node);
+    int weight = loads.weight(shard).traffic();
+    traffic.remove(placement(shard).preferred(), weight);
+    traffic.add(node, weight);
     movable.put(shard, placement(shard).preferring(node));
   }
 

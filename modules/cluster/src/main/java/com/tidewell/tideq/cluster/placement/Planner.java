@@ -2,21 +2,22 @@ package com.tidewell.tideq.cluster.placement;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Invariant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
- * Decides which replicas and leads should move next. It counts replicas, and begins only a few
- * moves per node, so it is run again as they finish. Every balancing move lowers the sum of the
- * squares of the counts, so balancing always ends.
+ * Decides which replicas and leads should move next. It begins only a few moves per node, so it is
+ * run again as they finish. Repairs come first, then the numbers of replicas, then the traffic of
+ * the leads, and last the weights of the replicas. No step undoes an earlier one, and each ends, so
+ * balancing does.
  */
 public final class Planner {
   static final int MOVES_PER_NODE = 2;
@@ -24,14 +25,18 @@ public final class Planner {
   private final NavigableMap<Integer, Member> members = new TreeMap<>();
   private final NavigableMap<Integer, Placement> placements;
   private final Health health;
+  private final Loads loads;
   private final Domains domains;
   private final boolean mayReplaceDead;
   private final NavigableMap<Integer, Placement> changes = new TreeMap<>();
 
-  /** Per node: what it will hold and lead once the moves under way have ended, and those moves. */
+  /**
+   * Per node: the replicas and the traffic as leader that it will have once the moves under way
+   * have ended, and those moves.
+   */
   private final Multiset<Integer> replicas = HashMultiset.create();
 
-  private final Multiset<Integer> leads = HashMultiset.create();
+  private final Multiset<Integer> leadTraffic = HashMultiset.create();
   private final Multiset<Integer> moves = HashMultiset.create();
   private final Multiset<List<Integer>> replicaSets = HashMultiset.create();
 
@@ -39,10 +44,14 @@ public final class Planner {
   private List<Member> targets = List.of();
 
   private Planner(
-      List<Member> current, NavigableMap<Integer, Placement> placements, Health health) {
+      List<Member> current,
+      NavigableMap<Integer, Placement> placements,
+      Health health,
+      Loads loads) {
     current.forEach(member -> members.put(member.id(), member));
     this.placements = placements;
     this.health = health;
+    this.loads = loads;
     domains =
         Domains.among(
             current.stream().filter(member -> member.role() == Member.Role.ACTIVE).toList());
@@ -57,18 +66,26 @@ public final class Planner {
    * @param members without those that have been removed
    */
   public static NavigableMap<Integer, Placement> plan(
-      List<Member> members, NavigableMap<Integer, Placement> placements, Health health) {
-    var planner = new Planner(members, placements, health);
+      List<Member> members,
+      NavigableMap<Integer, Placement> placements,
+      Health health,
+      Loads loads) {
+    var planner = new Planner(members, placements, health, loads);
     placements.forEach(planner::rescue);
     planner.forEachSettled(planner::repair);
-    if (members.stream()
-        .map(Member::id)
-        .filter(health::isDown)
-        .noneMatch(planner::isActiveAndNeeded)) {
-      planner.forEachSettled(planner::balanceReplicas);
-    }
+    boolean allUp =
+        members.stream()
+            .map(Member::id)
+            .filter(health::isDown)
+            .noneMatch(planner::isActiveAndNeeded);
+    if (allUp) planner.forEachSettled(planner::balanceReplicas);
     planner.balanceLeads();
+    if (allUp && loads.mayExchange() && planner.isAtRest()) planner.exchangeReplicas();
     return planner.changes;
+  }
+
+  private boolean isAtRest() {
+    return changes.isEmpty() && moves.isEmpty() && health.leaderless().isEmpty();
   }
 
   private void forEachSettled(BiConsumer<Integer, Placement> step) {
@@ -121,31 +138,33 @@ public final class Planner {
     var movable = new TreeMap<Integer, Placement>();
     forEachSettled(movable::put);
     movable.remove(Groups.CATALOG_SHARD);
-    var balancer = new LeadBalancer(movable, leads, this::isServing);
+    var balancer = new LeadBalancer(movable, leadTraffic, loads, this::isServing);
     balancer.relieve(node -> !isActive(node));
-    // While replicas move, the counts are not final, and a lead could be passed to and fro.
-    if (moves.isEmpty()) balancer.balance();
+    // While a node's replicas move, its traffic is not final, and a lead could be passed to and
+    // fro.
+    balancer.balance(
+        Sets.filter(members.keySet(), node -> isServing(node) && !moves.contains(node)));
     movable.forEach((shard, placement) -> {
       if (!placement.equals(placements.get(shard))) changes.put(shard, placement);
     });
   }
 
+  private void exchangeReplicas() {
+    var shards = placements.tailMap(Groups.CATALOG_SHARD, false);
+    for (var trade : new ReplicaExchange(shards, loads, this::fits).trades()) {
+      changes.put(trade.given(), placement(trade.given()).moving(trade.heavy(), trade.light()));
+      changes.put(trade.taken(), placement(trade.taken()).moving(trade.light(), trade.heavy()));
+    }
+  }
+
   /** Moves a replica to the emptiest node that may have it, and holds at most so many. */
   @CanIgnoreReturnValue
   private boolean move(int shard, Placement placement, int from, int mostReplicas) {
-    var taken =
-        placement.replicas().stream()
-            .filter(node -> node != from)
-            .map(members::get)
-            .filter(Objects::nonNull)
-            .map(domains::of)
-            .toList();
     Placement best = null;
     for (var target : targets) {
       int load = replicas.count(target.id());
       if (load > (best == null ? mostReplicas : replicas.count(best.joining()))) break;
-      if (placement.replicas().contains(target.id()) || taken.contains(domains.of(target)))
-        continue;
+      if (!fits(shard, from, target.id())) continue;
       var candidate = placement.moving(from, target.id());
       // Among equals, a set of nodes that already shares a shard adds no new way to lose a
       // majority.
@@ -155,12 +174,29 @@ public final class Planner {
     return best != null;
   }
 
+  /** Whether the node has room for the shard, and would be alone in its failure domain there. */
+  private boolean fits(int shard, int from, int to) {
+    var target = members.get(to);
+    if (target == null || !isServing(to) || !loads.hasRoom(to, shard)) return false;
+    for (int node : placement(shard).replicas()) {
+      var other = members.get(node);
+      if (node == to
+          || (node != from && other != null && domains.of(other).equals(domains.of(target))))
+        return false;
+    }
+    return true;
+  }
+
+  private Placement placement(int shard) {
+    return Invariant.present(placements.get(shard), "the placement");
+  }
+
   private int sharers(Placement move) {
     return replicaSets.count(move.advanced().replicas());
   }
 
   private void change(int shard, Placement next) {
-    count(shard, Invariant.present(placements.get(shard), "the placement"), -1);
+    count(shard, placement(shard), -1);
     count(shard, next, 1);
     changes.put(shard, next);
     rankTargets();
@@ -173,12 +209,12 @@ public final class Planner {
     if (shard == Groups.CATALOG_SHARD) return;
     var goal = placement.advanced();
     goal.replicas().forEach(node -> add(replicas, node, sign));
-    add(leads, goal.preferred(), sign);
+    add(leadTraffic, goal.preferred(), sign * loads.weight(shard).traffic());
     add(replicaSets, goal.replicas(), sign);
   }
 
-  private static <T> void add(Multiset<T> counts, T key, int sign) {
-    counts.setCount(key, counts.count(key) + sign);
+  private static <T> void add(Multiset<T> counts, T key, int amount) {
+    counts.setCount(key, counts.count(key) + amount);
   }
 
   private void rankTargets() {

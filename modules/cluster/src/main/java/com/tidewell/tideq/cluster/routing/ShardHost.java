@@ -43,6 +43,7 @@ public final class ShardHost {
   private final Replica<?> state;
   private final Topology topology;
   private final SendMeter sends = new SendMeter();
+  private final WorkMeter work = new WorkMeter();
   private final Map<CallId, Waiting> underWay = new LinkedHashMap<>();
 
   /** The receives among them, by {@link #attemptKey}. */
@@ -76,6 +77,10 @@ public final class ShardHost {
     return sends;
   }
 
+  public WorkMeter work() {
+    return work;
+  }
+
   public void close() {
     post.detach(shard);
     stopWatchingLinks.run();
@@ -94,6 +99,7 @@ public final class ShardHost {
   }
 
   private void ask(ToShard.Ask ask) {
+    if (state.isLeader()) work.count(ask.request().call());
     if (ask.request().call() instanceof Call.Send send)
       sends.count(ask.request().subject(), send.messages().size(), post.loop().nowMillis());
     if (!state.isLeader() || !Deadlines.isPlausible(ask.request(), engine.time())) {

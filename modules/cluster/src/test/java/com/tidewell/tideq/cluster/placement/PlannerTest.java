@@ -18,7 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
-  private static final Health ALL_WELL = withDead(Set.of(), Set.of());
+  static final Health ALL_WELL = withDead(Set.of(), Set.of());
+
+  private static final Loads UNWEIGHED = new Loads(Map.of(), Map.of(), Map.of(), true);
 
   private static Health withDead(Set<Integer> dead, Set<Integer> leaderless) {
     var up =
@@ -29,7 +31,7 @@ class PlannerTest {
     return new Health(up, dead, leaderless);
   }
 
-  private static NavigableMap<Integer, Placement> first(List<Member> founders, int shards) {
+  static NavigableMap<Integer, Placement> first(List<Member> founders, int shards) {
     var placements = new TreeMap<Integer, Placement>();
     FirstPlacement.of(founders, shards)
         .forEach(placement -> placements.put(placements.size(), placement));
@@ -43,9 +45,18 @@ class PlannerTest {
   @CanIgnoreReturnValue
   private static long settle(
       List<Member> members, NavigableMap<Integer, Placement> placements, Health health) {
+    return settle(members, placements, health, UNWEIGHED);
+  }
+
+  @CanIgnoreReturnValue
+  static long settle(
+      List<Member> members,
+      NavigableMap<Integer, Placement> placements,
+      Health health,
+      Loads loads) {
     long moved = 0;
     for (int round = 0; round < 500; round++) {
-      var changes = Planner.plan(members, placements, health);
+      var changes = Planner.plan(members, placements, health, loads);
       placements.putAll(changes);
       if (changes.isEmpty() && placements.values().stream().noneMatch(Placement::isMoving))
         return moved;
@@ -62,7 +73,7 @@ class PlannerTest {
     throw new AssertionError("still moving");
   }
 
-  private static Map<Integer, Long> counts(
+  static Map<Integer, Long> counts(
       Map<Integer, Placement> placements, Function<Placement, List<Integer>> nodes) {
     return placements.values().stream()
         .flatMap(placement -> nodes.apply(placement).stream())
@@ -132,7 +143,7 @@ class PlannerTest {
   void shardWithoutALeaderIsLeftAlone() {
     var members = members(6, 0, 6);
 
-    assertThat(Planner.plan(members, first(members, 4), withDead(Set.of(1), Set.of(0))))
+    assertThat(Planner.plan(members, first(members, 4), withDead(Set.of(1), Set.of(0)), UNWEIGHED))
         .containsOnlyKeys(2);
   }
 }

@@ -122,6 +122,9 @@ final class NodeActions {
       member(load.member()).write(out);
       out.number("replicas", load.replicas());
       out.number("leads", load.leads());
+      out.number("leadTrafficPercent", load.leadTraffic());
+      out.number("replicaTrafficPercent", load.replicaTraffic());
+      out.number("replicaBytesPercent", load.replicaBytes());
     };
   }
 

@@ -15,13 +15,27 @@ final class NodesCommand extends Subcommand {
     output.print(
         tideq().admin("ListNodes", Map.of()),
         answer -> {
-          var table = new Table("Node", "Role", "Replicas", "Leads", "Zone", "Machine", "Endpoint");
+          var table =
+              new Table(
+                  "Node",
+                  "Role",
+                  "Replicas",
+                  "Leads",
+                  "Led traffic",
+                  "All traffic",
+                  "Bytes",
+                  "Zone",
+                  "Machine",
+                  "Endpoint");
           for (var node : answer.path("nodes")) {
             table.row(
                 node.path("id"),
                 node.path("role").asString(),
                 node.path("replicas"),
                 node.path("leads"),
+                node.path("leadTrafficPercent") + "%",
+                node.path("replicaTrafficPercent") + "%",
+                node.path("replicaBytesPercent") + "%",
                 node.path("zone").asString(),
                 node.path("machine").asString(),
                 node.path("endpoint").asString());

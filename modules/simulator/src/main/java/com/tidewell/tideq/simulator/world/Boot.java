@@ -8,6 +8,7 @@ import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.simkit.SimNetwork;
@@ -84,7 +85,13 @@ public final class Boot {
             .toList();
     var spec =
         new NodeSpec(
-            id, shape.shards(), founders, () -> 0, shape.memoryBytes(), shape.replaceAfterMillis());
+            id,
+            shape.shards(),
+            founders,
+            () -> 0,
+            shape.memoryBytes(),
+            shape.replaceAfterMillis(),
+            Weighing.DEFAULT);
     var lanes = loops.stream().map(loop -> new Lane(loop, host.peers(loop))).toList();
     node = Node.start(spec, storage, raft, lanes);
   }

@@ -1,0 +1,28 @@
+package com.tidewell.tideq.cluster.placement;
+
+import java.util.Map;
+
+/**
+ * What has been measured, when moves are planned.
+ *
+ * @param weights by shard, for those that have been weighed
+ * @param heldBytes by shard
+ * @param roomBytes by node
+ * @param mayExchange whether replicas may now be moved for the sake of their weights
+ */
+public record Loads(
+    Map<Integer, Weight> weights,
+    Map<Integer, Long> heldBytes,
+    Map<Integer, Long> roomBytes,
+    boolean mayExchange) {
+
+  Weight weight(int shard) {
+    return weights.getOrDefault(shard, Weight.AVERAGE);
+  }
+
+  /** Leaves room for the other replicas that may be on their way to the node. */
+  boolean hasRoom(int node, int shard) {
+    return roomBytes.getOrDefault(node, Long.MAX_VALUE)
+        >= Planner.MOVES_PER_NODE * heldBytes.getOrDefault(shard, 0L);
+  }
+}

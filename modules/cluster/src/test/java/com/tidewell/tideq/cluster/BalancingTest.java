@@ -1,0 +1,135 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.founder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BalancingTest {
+  private static final int STEP_MILLIS = 50;
+
+  /** Each queue gets so many sends a step. They are repeats, so nothing piles up. */
+  private static void load(
+      TestCluster cluster, List<Queue> queues, IntUnaryOperator sendsByShard, int seconds) {
+    var messages =
+        queues.stream()
+            .map(queue -> cluster.sendOf("load on " + queue.name()).messages().getFirst())
+            .toList();
+    for (int step = 0; step < seconds * 1000 / STEP_MILLIS; step++) {
+      for (var queue : queues) {
+        var message = messages.get(TestCluster.shardOf(queue));
+        int sends = sendsByShard.applyAsInt(TestCluster.shardOf(queue));
+        var _ =
+            cluster.call(
+                cluster.running().getLast(),
+                queue,
+                new Call.Send(Collections.nCopies(sends, message)));
+      }
+      cluster.simulation.runFor(STEP_MILLIS);
+    }
+  }
+
+  private static List<Admin.NodeLoad> loads(TestCluster cluster) {
+    return cluster.node(cluster.running().getLast()).backend(0).admin().nodes();
+  }
+
+  /** The busiest node's share of the sends, by where the leaders really are, against the mean. */
+  private static double busiest(TestCluster cluster, int shards, IntUnaryOperator sendsByShard) {
+    var sends = HashMultiset.<Integer>create();
+    for (int shard = 0; shard < shards; shard++)
+      sends.add(cluster.leader(shard), sendsByShard.applyAsInt(shard));
+    return cluster.running().stream().mapToInt(sends::count).max().orElseThrow()
+        * (double) cluster.running().size()
+        / sends.size();
+  }
+
+  private static List<Long> terms(TestCluster cluster) {
+    return cluster.status(1).shards().stream().map(shard -> shard.state().term()).toList();
+  }
+
+  @Test
+  void leadsFollowTheTrafficOnceAndThenStayThroughAQuietSpellAndANewCatalogLeader() {
+    var cluster = new TestCluster(81, 3, 9);
+    var queues = cluster.queueOnEachShard(1);
+    IntUnaryOperator sends = shard -> shard % 3 == 0 ? 15 : 2;
+    assertThat(busiest(cluster, 9, sends)).isGreaterThan(2);
+
+    load(cluster, queues, sends, 30);
+    assertThat(busiest(cluster, 9, sends)).isLessThan(1.05);
+    var terms = terms(cluster);
+
+    load(cluster, queues, sends, 30);
+    int old = cluster.leader(Groups.CATALOG_SHARD);
+    cluster
+        .node(old)
+        .backend(0)
+        .loop()
+        .execute(
+            () -> cluster.node(old).replicas().get(Groups.CATALOG).transferLeadership(old % 3 + 1));
+    cluster.simulation.runFor(60_000);
+    assertThat(cluster.leader(Groups.CATALOG_SHARD)).isNotEqualTo(old);
+    load(cluster, queues, sends, 30);
+    assertThat(terms(cluster)).isEqualTo(terms);
+  }
+
+  @Test
+  void busyReplicaSetTradesShardsWithAQuietOne() {
+    var cluster =
+        new TestCluster(
+            82,
+            12,
+            IntStream.rangeClosed(1, 6).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var traffic = new Traffic(cluster);
+    var queues = cluster.queueOnEachShard(1);
+    IntUnaryOperator sends = shard -> shard % 2 == 0 ? 15 : 1;
+    assertThat(busiest(cluster, 12, sends)).isGreaterThan(1.8);
+
+    load(cluster, queues, sends, 70);
+    assertThat(busiest(cluster, 12, sends)).isLessThan(1.15);
+    assertThat(loads(cluster))
+        .allSatisfy(node -> assertThat(node.replicaTraffic()).isBetween(90, 110));
+    assertThat(traffic.failed()).isZero();
+    traffic.stopAndCheck();
+  }
+
+  @Test
+  void backlogsAreSpreadOverTheDisks() {
+    var cluster =
+        new TestCluster(
+            83,
+            8,
+            IntStream.rangeClosed(1, 6).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var deep =
+        cluster.queueOnEachShard(1).stream()
+            .filter(queue -> cluster.hosts(TestCluster.shardOf(queue)).contains(1))
+            .toList();
+    for (var queue : deep) {
+      for (int i = 0; i < 30; i++) cluster.send(1, queue, "x".repeat(10_000));
+    }
+
+    cluster.eventually(30_000, () -> loads(cluster).getFirst().replicaBytes() > 150);
+    cluster.eventually(
+        60_000, () -> loads(cluster).stream().allMatch(node -> node.replicaBytes() <= 110));
+    for (var queue : deep) assertThat(cluster.drain(2, queue)).hasSize(30);
+  }
+
+  @Test
+  void newQueuesAvoidABusyShard() {
+    var cluster = new TestCluster(84, 3, 6);
+    var queues = cluster.queueOnEachShard(1);
+    load(cluster, queues, shard -> shard == 0 ? 50 : 1, 25);
+
+    var onShard = HashMultiset.<Integer>create();
+    for (int i = 0; i < 120; i++) onShard.add(TestCluster.shardOf(cluster.create(2, "new-" + i)));
+    assertThat(onShard.count(0)).isLessThan(onShard.count(1) / 3);
+  }
+}
