@@ -26,6 +26,22 @@ public interface Loop extends Executor {
   @CanIgnoreReturnValue
   Timer schedule(long delayMillis, Runnable task);
 
+  /**
+   * Runs the task at the next multiple of the period, on which all loops of a node agree. Waking a
+   * thread costs an idle node more than its work does, so timers that can should share a wake-up.
+   */
+  @CanIgnoreReturnValue
+  default Timer onNextBeat(long periodMillis, Runnable task) {
+    return onBeatAfter(0, periodMillis, task);
+  }
+
+  /** Runs the task at the first multiple of the period that is more than the delay away. */
+  @CanIgnoreReturnValue
+  default Timer onBeatAfter(long delayMillis, long periodMillis, Runnable task) {
+    long sinceBeatMillis = Math.floorMod(nowMillis() + delayMillis, periodMillis);
+    return schedule(delayMillis + periodMillis - sinceBeatMillis, task);
+  }
+
   /** Runs the task once the input and tasks now waiting are done. This is how work is batched. */
   void atEndOfTurn(Runnable task);
 

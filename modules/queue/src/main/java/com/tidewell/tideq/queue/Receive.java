@@ -21,6 +21,11 @@ final class Receive {
 
   private static final long OVERTIME_STEP_MILLIS = 2;
 
+  /** Long waits end together, a little late, and so share their barriers, writes and wake-ups. */
+  private static final long LONG_WAIT_MILLIS = 4_000;
+
+  private static final long LONG_WAIT_BEAT_MILLIS = 200;
+
   private final Shard shard;
   private final Stores stores;
   private final Exchange exchange;
@@ -149,16 +154,16 @@ final class Receive {
       leftMillis = OVERTIME_STEP_MILLIS;
     }
     timer =
-        stores
-            .loop()
-            .schedule(
-                leftMillis,
-                () -> {
-                  shard.waitingRooms().leave(exchange.subject(), this);
-                  resume();
-                });
+        leftMillis >= LONG_WAIT_MILLIS
+            ? stores.loop().onBeatAfter(leftMillis, LONG_WAIT_BEAT_MILLIS, this::stopWaiting)
+            : stores.loop().schedule(leftMillis, this::stopWaiting);
     shard.waitingRooms().enter(view, this);
     return true;
+  }
+
+  private void stopWaiting() {
+    shard.waitingRooms().leave(exchange.subject(), this);
+    resume();
   }
 
   void stopTimer() {

@@ -100,7 +100,7 @@ final class Sightings {
 
   /** Aligned, so that the news of all peers shares one write. */
   private void saveSoon(int node) {
-    loop.execute(() -> loop.schedule(Ticker.untilNext(loop, SAVE_MILLIS), () -> save(node)));
+    loop.execute(() -> loop.onNextBeat(SAVE_MILLIS, () -> save(node)));
   }
 
   private void save(int node) {

@@ -16,11 +16,6 @@ final class Ticker {
     this.periodMillis = periodMillis;
   }
 
-  /** The time to the next multiple of the period, on which all loops of a node agree. */
-  static long untilNext(Loop loop, long periodMillis) {
-    return periodMillis - Math.floorMod(loop.nowMillis(), periodMillis);
-  }
-
   /** Returns what ends the ticks. */
   Runnable add(Runnable task) {
     tasks.add(task);
@@ -31,7 +26,7 @@ final class Ticker {
   private void schedule() {
     if (scheduled || tasks.isEmpty()) return;
     scheduled = true;
-    loop.schedule(untilNext(loop, periodMillis), this::tick);
+    loop.onNextBeat(periodMillis, this::tick);
   }
 
   private void tick() {

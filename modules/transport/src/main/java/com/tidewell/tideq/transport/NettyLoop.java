@@ -45,8 +45,16 @@ public final class NettyLoop implements Loop {
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
-    var future = events.schedule(() -> guard(task), delayMillis, TimeUnit.MILLISECONDS);
-    return () -> future.cancel(false);
+    return scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
+  }
+
+  /** To the nanosecond, or timers set at different moments of a millisecond would wake apart. */
+  @Override
+  public Timer onBeatAfter(long delayMillis, long periodMillis, Runnable task) {
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
+    long periodNanos = TimeUnit.MILLISECONDS.toNanos(periodMillis);
+    long sinceBeatNanos = (System.nanoTime() - ORIGIN_NANOS + delayNanos) % periodNanos;
+    return scheduleNanos(delayNanos + periodNanos - sinceBeatNanos, task);
   }
 
   @Override
@@ -98,6 +106,11 @@ public final class NettyLoop implements Loop {
 
   EventLoop events() {
     return events;
+  }
+
+  private Timer scheduleNanos(long delayNanos, Runnable task) {
+    var future = events.schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
   }
 
   private void takeTurns() {

@@ -55,7 +55,7 @@ public final class LaneHost {
   }
 
   void tick() {
-    loop.schedule(TICK_MILLIS, this::tick);
+    loop.onNextBeat(TICK_MILLIS, this::tick);
     if (leaving) return;
     long now = loop.nowMillis();
     hosted.forEach(

@@ -53,7 +53,7 @@ final class Salvager {
   }
 
   void start() {
-    local.loop().schedule(IDLE_MILLIS, this::round);
+    local.loop().onNextBeat(IDLE_MILLIS, this::round);
   }
 
   void close() {

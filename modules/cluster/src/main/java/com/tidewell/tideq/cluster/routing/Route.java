@@ -122,7 +122,9 @@ final class Route {
         prompt > 0 && now - Math.max(lead.heardMillis, promptSinceMillis) > QUIET_MILLIS;
     if (quiet || !lead.isUsable(now) || lead.ignoredMillis(now) > QUIET_MILLIS) {
       if (now - probedMillis >= PROBE_MILLIS) probeAll(now);
-    } else if ((calls.size() > prompt || lead.via != 0) && now - probedMillis >= SUBSCRIBE_MILLIS) {
+    } else if ((calls.size() > prompt || lead.via != 0)
+        && now / SUBSCRIBE_MILLIS != probedMillis / SUBSCRIBE_MILLIS) {
+      // All routes renew in the same tick, and so in one write a peer.
       probeAll(now);
     }
     return true;

@@ -119,7 +119,7 @@ public final class Router {
     if (timerSet) return;
     timerSet = true;
     tickedMillis = now;
-    loop.schedule(TICK_MILLIS, this::tick);
+    loop.onNextBeat(TICK_MILLIS, this::tick);
   }
 
   private void tick() {
