@@ -2,8 +2,8 @@
 # One node with a deep backlog of 64-byte messages: its memory, restarts, counts, purges and main job.
 # usage: benchmarks/deep.sh MESSAGES     each takes about 200 bytes of disk
 #
-# The fill is several times as fast as real traffic, and its dedup window as much larger. So the node
-# is killed every $KILL_EVERY (80) seconds while that window empties. The main job runs at $RATE (5000).
+#   FILL_RATE  messages a second, which also sets the size of the dedup window (250000)
+#   RATE       of the main job (30000)
 set -euo pipefail
 source "$(dirname "$0")/lib/cluster.sh"
 source "$(dirname "$0")/lib/usage.sh"
@@ -29,7 +29,6 @@ count_deepest() {
 kill_and_time_restart() {
   local pid began_ms
   pid=$(node_pids)
-  echo "resident before the kill: $(resident_mb "$pid") MB"
   began_ms=$(date +%s%3N)
   kill -KILL "$pid"
   while [[ -n $(ls "/proc/$pid/fd" 2>/dev/null) ]]; do sleep 0.02; done
@@ -43,25 +42,32 @@ kill_and_time_restart() {
 }
 
 main_job_on() {
-  echo "== the main job on $1"
-  bench "${main_job[@]}" --rate "${RATE:-5000}" --warmup 30s --duration 30s 2>/dev/null
-  echo "resident: $(resident_mb "$(node_pids)") MB"
+  for _ in 1 2; do
+    bench "${main_job[@]}" --rate "${RATE:-30000}" --warmup 20s --duration 20s --json 2>/dev/null |
+      jq -c --arg node "$1" '{$node, messagesPerSecond, serverCpu, sendMillis}'
+  done
+  show_memory
+}
+
+show_memory() {
+  local pid
+  pid=$(node_pids)
+  echo "resident: $(resident_mb "$pid") MB, at most $(peak_resident_mb "$pid") MB"
 }
 
 (($# == 1)) || die "usage: $0 MESSAGES"
 export TIDEQ_DEV_ARGS="--nodes 1"
 start_cluster
-main_job_on "an empty node"
+main_job_on empty
 stop_cluster
 
 start_cluster
-bench --mode fill --messages "$1" "${main_job[@]}" --batch 10 --size 64 --body random --window 16384
+bench --mode fill --messages "$1" "${main_job[@]}" --batch 10 --size 64 --body random --rate "${FILL_RATE:-250000}"
 echo "stored: $(stored_mb) MB"
-for _ in 1 2 3 4 5; do
-  kill_and_time_restart
-  sleep "${KILL_EVERY:-80}"
-done
-main_job_on "the deep node"
+show_memory
+kill_and_time_restart
+main_job_on deep
+kill_and_time_restart
 count_deepest
 call_deepest PurgeQueue
 count_deepest

@@ -19,3 +19,8 @@ stored_mb() {
 resident_mb() {
   awk '/^VmRSS/ { print int($2 / 1024) }' "/proc/$1/status"
 }
+
+# usage: peak_resident_mb PID
+peak_resident_mb() {
+  awk '/^VmHWM/ { print int($2 / 1024) }' "/proc/$1/status"
+}

@@ -2,6 +2,7 @@
 # One run: starts a fresh cluster on loopback, drives it, stops it and deletes its data. Prints JSON.
 # usage: benchmarks/peers/run.sh WORK SYSTEM [driver options]     --help lists the driver's options
 # SYSTEM: tideq, nats, nats-sync, rabbit, kafka, kafka-sync or elasticmq. Logs stay in WORK/logs/SYSTEM.
+# $SERVER_SETTINGS holds more lines for a peer's configuration file, with commas between them.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 source "$here/../lib/cluster.sh"
@@ -19,6 +20,7 @@ logs=$work/logs/$system
 server_pids=()
 helper_pids=()
 driver_options=()
+more_settings=$(tr , '\n' <<<"${SERVER_SETTINGS:-}")
 
 launch() {
   local name=$1

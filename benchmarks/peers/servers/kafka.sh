@@ -28,6 +28,7 @@ group.share.partition.max.record.locks=4000
 group.share.min.heartbeat.interval.ms=1000
 group.share.heartbeat.interval.ms=1000
 $sync_setting
+$more_settings
 CONF
   "$java" -cp "$work/lib/kafka/*" kafka.tools.StorageTool format -t cGVlcnMtYmVuY2gtMDAwMQ -c "$i.conf" \
     >"$logs/format$i.log" 2>&1 || die "could not format Kafka's storage; see $logs. Has setup.sh been run?"

@@ -20,6 +20,7 @@ cluster {
   listen: 127.0.0.1:2311$i
   routes: [nats://127.0.0.1:23110, nats://127.0.0.1:23111, nats://127.0.0.1:23112]
 }
+$more_settings
 CONF
   launch "$i" "$work/nats/usr/sbin/nats-server" -c "$i.conf"
 done

@@ -6,7 +6,7 @@ epmd -address 127.0.0.1 -port "$ERL_EPMD_PORT" 9>&- &
 helper_pids+=($!)
 echo '[].' >plugins
 (umask 077 && echo "bench$SRANDOM$SRANDOM" >.erlang.cookie)
-schedulers=$(($(nproc) < 3 ? 1 : $(nproc) / 3))
+schedulers=${RABBIT_SCHEDULERS:-$(($(nproc) < 3 ? 1 : $(nproc) / 3))}
 erlang_options="-noinput -start_epmd false +S $schedulers:$schedulers +stbt u +sbwt none +sbwtdcpu none +sbwtdio none"
 for i in 0 1 2; do
   cat >"$i.conf" <<CONF
@@ -21,6 +21,7 @@ cluster_formation.discovery_retry_limit = 100
 vm_memory_high_watermark.absolute = 24GB
 log.console = true
 log.file = false
+$more_settings
 CONF
   # RABBITMQ_ALLOW_INPUT makes the start script exec the VM, so that its pid is the server's.
   launch "$i" env HOME="$data" RABBITMQ_ALLOW_INPUT=1 RABBITMQ_NODENAME="r$i@localhost" \

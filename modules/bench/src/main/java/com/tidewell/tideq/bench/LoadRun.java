@@ -97,6 +97,10 @@ final class LoadRun {
   private void startDraining(int thread, long[] sends) {
     EventLoop loop = session.client.loops().get(thread);
     var receiver = new Receiver(load, loop, new Requests(options, load.bodies()), _ -> {});
+    if (plan.isOpenLoop()) {
+      loop.execute(new PacedDrain(load, loop, receiver, thread)::start);
+      return;
+    }
     loop.execute(() -> {
       for (int queue = 0; queue < sends.length; queue++) {
         // Over all threads, these quotients add up to the queue's sends.

@@ -287,7 +287,6 @@ final class Options {
     require(zipf >= 0 && zipf <= 4, "--zipf must be from 0 to 4");
     require(sizeSpread >= 0 && sizeSpread <= 2, "--size-spread must be from 0 to 2");
     require(name().matches("[a-z0-9-]{1,32}"), "--name must be 1 to 32 of a-z, 0-9 and -");
-    require(rate == 0 || mode != Mode.DRAIN, "a drain takes no --rate; limit it with --window");
   }
 
   private static void within(String option, long value, long min, long max) {

@@ -130,13 +130,14 @@ class BenchCommandTest {
     assertThat(result.number("/backlogGrowthPerSecond")).isGreaterThan(200);
   }
 
-  @Test
-  void drainFindsWhatAnEarlierFillSent() {
+  @ParameterizedTest
+  @CsvSource({"0", "5000"})
+  void drainFindsWhatAnEarlierFillSent(int rate) {
     String backlog = " --json --messages 500 --batch 10 --window 50";
 
     assertThat(bench("--mode fill" + backlog).exitCode()).isZero();
     assertThat(cluster.queues.held()).isEqualTo(500);
-    assertThat(bench("--mode drain" + backlog).exitCode()).isZero();
+    assertThat(bench("--mode drain --rate " + rate + backlog).exitCode()).isZero();
 
     assertThat(cluster.queues.held()).isZero();
     assertThat(cluster.queues.tenants).hasValue(4);
