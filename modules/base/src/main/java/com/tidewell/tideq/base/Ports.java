@@ -31,6 +31,12 @@ public final class Ports {
     return port(4, loop);
   }
 
+  /** Whether the port takes calls or replies, which pass between any two nodes of a cluster. */
+  public static boolean isForCalls(int port) {
+    int kind = port & 7;
+    return kind == shard(0) || kind == replies(0);
+  }
+
   private static int port(int kind, int index) {
     return index << 3 | kind;
   }

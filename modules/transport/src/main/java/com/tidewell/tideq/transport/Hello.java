@@ -11,13 +11,13 @@ import com.tidewell.tideq.base.MalformedException;
  *
  * @param lane the index of the loop that dialled
  */
-record Hello(int from, int to, int lane, Bytes greeting) implements Encodable {
+record Hello(int from, int to, int lane, Bytes greeting, LinkKind kind) implements Encodable {
   static final int MAX_BYTES = 64 << 10;
 
   /** The range of peer protocols that this build speaks. Two nodes need one in common. */
   private static final int OLDEST_PROTOCOL = 1;
 
-  private static final int NEWEST_PROTOCOL = 1;
+  private static final int NEWEST_PROTOCOL = 2;
 
   static Hello decode(Decoder in) {
     int oldest = in.smallNumber();
@@ -27,12 +27,17 @@ record Hello(int from, int to, int lane, Bytes greeting) implements Encodable {
           "the peer speaks protocols %d to %d, and this node %d to %d"
               .formatted(oldest, newest, OLDEST_PROTOCOL, NEWEST_PROTOCOL));
     }
-    return new Hello(in.smallNumber(), in.smallNumber(), in.smallNumber(), in.bytes());
+    return new Hello(
+        in.smallNumber(),
+        in.smallNumber(),
+        in.smallNumber(),
+        in.bytes(),
+        newest < 2 ? LinkKind.ONE_WAY : in.choice(LinkKind.values()));
   }
 
   @Override
   public void encode(Encoder out) {
     out.number(OLDEST_PROTOCOL).number(NEWEST_PROTOCOL);
-    out.number(from).number(to).number(lane).bytes(greeting);
+    out.number(from).number(to).number(lane).bytes(greeting).choice(kind);
   }
 }

@@ -3,17 +3,18 @@ package com.tidewell.tideq.transport;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 
-/** The receiving end of a link. */
+/** The end of a link that was dialled. It offers the way back to this loop's sender. */
 final class InboundLink extends LinkHandler {
   private final Mesh mesh;
   private NettyLoop loop;
 
   /** Until our greeter has let us answer, the peer may send nothing more. */
   private @Nullable Meeting meeting;
+
+  private boolean offered;
 
   InboundLink(Mesh mesh, NettyLoop loop) {
     super(mesh, LinkSecurity.End.LISTENER);
@@ -23,10 +24,7 @@ final class InboundLink extends LinkHandler {
 
   @Override
   void onHello(Channel channel, Hello hello) {
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(512, 16 << 10, 2 * Batch.FULL_BYTES));
+    expectBatches(channel);
     var lane = mesh.loop(hello.lane());
     channel
         .deregister()
@@ -47,23 +45,17 @@ final class InboundLink extends LinkHandler {
   void onFrame(Channel channel, Hello hello, Bytes frame) {
     var met = meeting;
     if (met == null) throw new MalformedException("messages before the greeting");
-    var contents = Batch.decode(frame);
-    loop.guard(() -> {
-      met.stamped(contents.stamp());
-      if (isParted()) return;
-      if (met.isStale()) {
-        // Closing at once would lose the stamps of a dead run's last batches.
-        var _ = askToPart(channel);
-        return;
-      }
-      for (var parcel : contents.parcels()) {
-        mesh.switchboard().deliver(loop, hello.from(), parcel.port(), parcel.message());
-      }
-    });
+    // Only its first batch shows that the dialler has dealt with our greeting.
+    if (hello.kind() != LinkKind.ONE_WAY && !offered) {
+      offered = true;
+      var link = mesh.lane(hello.lane()).link(hello.kind(), hello.from());
+      loop.guard(() -> link.offer(channel, this, met));
+    }
+    deliver(channel, loop, hello.from(), met, frame);
   }
 
   private void answer(Channel channel, Hello hello) {
-    var own = mesh.hello(hello.from(), hello.lane());
+    var own = mesh.hello(hello.from(), hello.lane(), hello.kind());
     meeting = mesh.greeter().meet(hello.from(), own.greeting(), hello.greeting());
     sayHello(channel, own);
   }

@@ -3,12 +3,12 @@ package com.tidewell.tideq.transport;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.transport.LinkSecurity.End;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
@@ -34,6 +34,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   private boolean refused;
 
   private boolean parted;
+  private long roundTripNanos;
 
   LinkHandler(Mesh mesh, End end) {
     this.mesh = mesh;
@@ -46,8 +47,33 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   abstract void onFrame(Channel channel, Hello hello, Bytes frame);
 
+  /** Readies the channel for batches, which are larger than anything before them. */
+  static void expectBatches(Channel channel) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(512, 16 << 10, 2 * Batch.FULL_BYTES));
+  }
+
+  /** Hands a batch's messages to their ports, unless the two ends must greet again first. */
+  final void deliver(Channel channel, NettyLoop loop, int from, Meeting meeting, Bytes frame) {
+    var contents = Batch.decode(frame);
+    loop.guard(() -> {
+      meeting.stamped(contents.stamp());
+      if (parted) return;
+      if (meeting.isStale()) {
+        part(channel);
+        return;
+      }
+      for (var parcel : contents.parcels()) {
+        mesh.switchboard().deliver(loop, from, parcel.port(), parcel.message());
+      }
+    });
+  }
+
   /** Begins the exchange on a connected channel. */
   final void challenge(Channel channel) {
+    roundTripNanos = Sockets.roundTripNanos(channel);
     var _ = channel.writeAndFlush(Frames.frame(channel, ownChallenge));
     Runnable giveUp =
         () -> {
@@ -61,15 +87,18 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     var _ = channel.writeAndFlush(Frames.frame(channel, signed));
   }
 
-  /** Closes the link so that neither end takes the other for dead. */
+  /**
+   * Has the other end close the link, so that neither takes the other for dead. Closing it here
+   * would lose the stamps of a dead run's last batches.
+   */
   final void part(Channel channel) {
-    askToPart(channel).addListener(ChannelFutureListener.CLOSE);
+    if (parted) return;
+    parted = true;
+    var _ = channel.writeAndFlush(Frames.frame(channel, Bytes.EMPTY));
   }
 
-  /** Has the other end close the link. What it has sent until then is still read. */
-  final ChannelFuture askToPart(Channel channel) {
-    parted = true;
-    return channel.writeAndFlush(Frames.frame(channel, Bytes.EMPTY));
+  final long roundTripNanos() {
+    return roundTripNanos;
   }
 
   final boolean isParted() {

@@ -1,18 +1,16 @@
 package com.tidewell.tideq.transport;
 
 import com.google.common.util.concurrent.RateLimiter;
-import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Switchboard;
 import io.netty.channel.Channel;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +34,7 @@ public final class Mesh {
   private final Greeter greeter;
   private final AddressBook addresses;
   private final Switchboard switchboard = new Switchboard();
+  private final List<LanePeers> lanes;
 
   public Mesh(
       LinkSecurity security,
@@ -59,11 +58,12 @@ public final class Mesh {
     this.loops = loops;
     this.greeter = greeter;
     this.addresses = addresses;
+    lanes = IntStream.range(0, loops.size()).mapToObj(lane -> new LanePeers(this, lane)).toList();
   }
 
-  /** Makes the view of the network for one loop. Call it once for each. */
+  /** The view of the network for one loop. */
   public Peers peers(int lane) {
-    return new LanePeers(lane);
+    return lanes.get(lane);
   }
 
   /** Starts to accept links, and returns the listening channel. */
@@ -94,14 +94,26 @@ public final class Mesh {
     if (complaints.tryAcquire()) LOG.warn("No link with {}: {}", peer, reason);
   }
 
-  Hello hello(int peer, int lane) {
-    return new Hello(self, peer, lane, greeter.greeting(peer));
+  Hello hello(int peer, int lane, LinkKind kind) {
+    return new Hello(self, peer, lane, greeter.greeting(peer), kind);
   }
 
   Hello checked(Hello hello) {
     if (hello.to() != self)
       throw new MalformedException("it takes this node for node " + hello.to());
     return hello;
+  }
+
+  int self() {
+    return self;
+  }
+
+  int lanes() {
+    return loops.size();
+  }
+
+  LanePeers lane(int lane) {
+    return lanes.get(Math.floorMod(lane, loops.size()));
   }
 
   NettyLoop loop(int lane) {
@@ -128,53 +140,5 @@ public final class Mesh {
 
   Switchboard switchboard() {
     return switchboard;
-  }
-
-  private final class LanePeers extends Switchboard.Line {
-    private final int lane;
-    private final Int2ObjectMap<OutboundLink> bulk = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<OutboundLink> urgent = new Int2ObjectOpenHashMap<>();
-
-    LanePeers(int lane) {
-      super(switchboard, loop(lane));
-      this.lane = lane;
-    }
-
-    @Override
-    public int self() {
-      return self;
-    }
-
-    @Override
-    public void send(int node, int port, Encodable message) {
-      sendOver(bulk, node, port, message);
-    }
-
-    @Override
-    public void sendUrgent(int node, int port, Encodable message) {
-      sendOver(urgent, node, port, message);
-    }
-
-    @Override
-    public boolean isCongested(int node) {
-      var link = bulk.get(node);
-      return link != null && link.isCongested();
-    }
-
-    private void sendOver(
-        Int2ObjectMap<OutboundLink> links, int node, int port, Encodable message) {
-      if (node == self) {
-        var loop = loop(lane);
-        var bytes = message.toBytes();
-        loop.execute(() -> switchboard.deliver(loop, self, port, bytes));
-        return;
-      }
-      var link = links.get(node);
-      if (link == null) {
-        link = new OutboundLink(Mesh.this, lane, node);
-        links.put(node, link);
-      }
-      link.send(port, message);
-    }
   }
 }

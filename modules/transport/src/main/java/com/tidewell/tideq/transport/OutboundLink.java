@@ -6,11 +6,16 @@ import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.channel.Channel;
 import io.netty.channel.ConnectTimeoutException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end of a link. It dials when it has something to send, drops what it cannot send, and
  * hangs up when it has long had nothing.
+ *
+ * <p>It shares a connection with the peer's, so that TCP's acknowledgements ride on batches and
+ * cost no packets of their own. If both ends have dialled, the lower ID's is kept.
  */
 final class OutboundLink {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
@@ -21,68 +26,96 @@ final class OutboundLink {
   /** Past this much unsent, batches are lost, as they may be on any network. */
   private static final long MAX_UNSENT_BYTES = 24 << 20;
 
-  private record Open(Meeting meeting, Runnable hangUp) {}
+  private record Open(Channel channel, LinkHandler handler, Meeting meeting) {}
 
   private final Mesh mesh;
   private final NettyLoop loop;
   private final int lane;
   private final int peer;
-  private final Runnable flushTask = this::flushAtEndOfTurn;
+  private final LinkKind kind;
+
+  /** The timetables on which it waits. The first departure takes the whole batch. */
+  private final List<Timetable> booked = new ArrayList<>(2);
+
   private Batch batch = new Batch();
   private @Nullable Channel channel;
 
   /** Present once the greetings are done. */
-  private @Nullable Open open;
+  private volatile @Nullable Open open;
 
-  private boolean flushDue;
+  /** While the link is being opened, one batch waits for it. */
+  private volatile boolean fullWhileOpening;
+
   private boolean usedLately;
   private long redialAtMillis;
 
-  OutboundLink(Mesh mesh, int lane, int peer) {
+  OutboundLink(Mesh mesh, int lane, int peer, LinkKind kind) {
     this.mesh = mesh;
     this.loop = mesh.loop(lane);
     this.lane = lane;
     this.peer = peer;
+    this.kind = kind;
   }
 
-  void send(int port, Encodable message) {
+  void send(int port, Encodable message, Timetable timetable) {
     if (channel == null) dial();
-    if (channel == null || unsentBytes() > MAX_UNSENT_BYTES) return;
-    // While the link is being opened, one batch waits for it.
-    if (open == null && batch.sizeBytes() >= Batch.FULL_BYTES) return;
+    if (channel == null || fullWhileOpening || unsentBytes() > MAX_UNSENT_BYTES) return;
     batch.add(port, message);
     if (batch.sizeBytes() >= Batch.FULL_BYTES) {
+      fullWhileOpening = open == null;
       flush();
-    } else if (!flushDue) {
-      flushDue = true;
-      loop.atEndOfTurn(flushTask);
+    } else if (!booked.contains(timetable)) {
+      booked.add(timetable);
+      timetable.book(() -> depart(timetable));
     }
   }
 
+  /** Safe for any thread. */
   boolean isCongested() {
-    return open != null ? unsentBytes() > CONGESTED_BYTES : batch.sizeBytes() >= Batch.FULL_BYTES;
+    return fullWhileOpening || unsentBytes() > CONGESTED_BYTES;
+  }
+
+  /** Takes a connection that the peer has dialled, unless its own is the one to keep. */
+  void offer(Channel accepted, LinkHandler handler, Meeting meeting) {
+    if (meeting.isStale() || (channel != null && mesh.self() < peer)) return;
+    var replaced = open;
+    if (replaced != null) replaced.handler().part(replaced.channel());
+    Sockets.limitRetransmissions(accepted);
+    channel = accepted;
+    accepted.closeFuture().addListener(_ -> forget(accepted));
+    begin(new Open(accepted, handler, meeting));
   }
 
   private long unsentBytes() {
-    var unsent = channel == null ? null : channel.unsafe().outboundBuffer();
+    var link = open;
+    var unsent = link == null ? null : link.channel().unsafe().outboundBuffer();
     return unsent == null ? 0 : unsent.totalPendingWriteBytes();
   }
 
-  private void flushAtEndOfTurn() {
-    flushDue = false;
+  private long depart(Timetable timetable) {
+    booked.remove(timetable);
+    var link = open;
+    if (link == null || batch.sizeBytes() == 0) return 0;
+    flush();
+    return link.handler().roundTripNanos();
+  }
+
+  private void begin(Open link) {
+    open = link;
+    fullWhileOpening = false;
     flush();
   }
 
   private void flush() {
-    if (channel == null || open == null || batch.sizeBytes() == 0) return;
-    if (open.meeting().isStale()) {
-      open.hangUp().run();
+    var link = open;
+    if (link == null || batch.sizeBytes() == 0) return;
+    if (link.meeting().isStale() || link.handler().isParted()) {
+      hangUp(link.channel(), link.handler());
       return;
     }
     usedLately = true;
-    var _ =
-        channel.writeAndFlush(
-            Frames.frame(channel, batch.finish(mesh.greeter().stamp())), channel.voidPromise());
+    var frame = Frames.frame(link.channel(), batch.finish(mesh.greeter().stamp()));
+    var _ = link.channel().writeAndFlush(frame, link.channel().voidPromise());
   }
 
   private void dial() {
@@ -93,6 +126,7 @@ final class OutboundLink {
     var dialled = Sockets.newLink();
     channel = dialled;
     dialled.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    if (kind == LinkKind.BULK) LinkHandler.expectBatches(dialled);
     var answers = new Answers();
     dialled.pipeline().addLast(answers);
     mesh.security().protect(dialled, LinkSecurity.End.DIALLER, address);
@@ -113,16 +147,25 @@ final class OutboundLink {
     if (!(failure instanceof ConnectTimeoutException)) mesh.switchboard().linkLost(peer);
   }
 
+  private void hangUp(Channel ended, LinkHandler handler) {
+    forget(ended);
+    handler.part(ended);
+  }
+
   private void forget(Channel ended) {
     if (!ended.equals(channel)) return;
     channel = null;
     open = null;
+    fullWhileOpening = false;
     batch = new Batch();
   }
 
-  /** The peer sends nothing on this connection but its hello. */
+  /** What the peer sends on a connection that this end has dialled. */
   private final class Answers extends LinkHandler {
     private Bytes said = Bytes.EMPTY;
+
+    /** Present once our greeter has dealt with the peer's greeting. */
+    private @Nullable Meeting meeting;
 
     Answers() {
       super(mesh, LinkSecurity.End.DIALLER);
@@ -130,7 +173,7 @@ final class OutboundLink {
 
     @Override
     void onChallenge(Channel answered) {
-      var own = mesh.hello(peer, lane);
+      var own = mesh.hello(peer, lane, kind);
       said = own.greeting();
       sayHello(answered, own);
     }
@@ -140,33 +183,33 @@ final class OutboundLink {
       if (hello.from() != peer)
         throw new MalformedException("node " + hello.from() + " answers for node " + peer);
       loop.guard(() -> {
-        var meeting = mesh.greeter().meet(peer, said, hello.greeting());
+        var met = mesh.greeter().meet(peer, said, hello.greeting());
         mesh.greeter()
-            .greeted(peer, hello.greeting(), () -> loop.execute(() -> begin(answered, meeting)));
+            .greeted(peer, hello.greeting(), () -> loop.execute(() -> greeted(answered, met)));
       });
     }
 
     @Override
     void onFrame(Channel answered, Hello hello, Bytes frame) {
-      throw new MalformedException("messages on a link that only sends");
+      if (meeting == null) throw new MalformedException("messages out of turn");
+      usedLately = true;
+      deliver(answered, loop, peer, meeting, frame);
     }
 
-    private void begin(Channel answered, Meeting meeting) {
-      if (!answered.equals(channel)) return;
-      open = new Open(meeting, () -> hangUp(answered));
-      flush();
+    private void greeted(Channel answered, Meeting met) {
+      if (!answered.equals(channel)) {
+        part(answered);
+        return;
+      }
+      meeting = met;
+      begin(new Open(answered, this, met));
       watchForIdleness(answered, 0);
-    }
-
-    private void hangUp(Channel answered) {
-      forget(answered);
-      part(answered);
     }
 
     /** Looks now and then, which spares each send a reading of the clock. */
     private void watchForIdleness(Channel answered, int idleLooks) {
       if (idleLooks == LOOKS_TO_BE_IDLE) {
-        hangUp(answered);
+        hangUp(answered, this);
         return;
       }
       usedLately = false;

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -33,7 +34,20 @@ final class Sockets {
   static Channel newLink() {
     Channel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+    limitRetransmissions(channel);
     return channel;
+  }
+
+  static void limitRetransmissions(Channel channel) {
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+  }
+
+  /** The kernel's estimate, or 0 if it gives none. Later, delayed acknowledgements inflate it. */
+  static long roundTripNanos(Channel justConnected) {
+    try {
+      return justConnected instanceof EpollSocketChannel socket ? socket.tcpInfo().rtt() * 1000 : 0;
+    } catch (ChannelException _) {
+      return 0;
+    }
   }
 }

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class LinkSecurityTest {
-  private static final Hello HELLO = new Hello(1, 2, 0, Bytes.EMPTY);
+  private static final Hello HELLO = new Hello(1, 2, 0, Bytes.EMPTY, LinkKind.BULK);
 
   @TempDir private Path dir;
 

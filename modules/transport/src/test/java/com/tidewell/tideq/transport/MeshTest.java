@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Peers;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +77,69 @@ class MeshTest {
     assertThat(two.received.take()).isEqualTo(Bytes.utf8("second"));
     assertThat(one.lost).isEmpty();
     assertThat(two.lost).isEmpty();
+  }
+
+  @Test
+  void anAnswerComesBackOnTheSameConnection() throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    two.send(1, Bytes.utf8("question"));
+    assertThat(one.received.take()).isEqualTo(Bytes.utf8("question"));
+
+    network.addresses.clear();
+    one.send(2, Bytes.utf8("answer"));
+
+    assertThat(two.received.take()).isEqualTo(Bytes.utf8("answer"));
+    assertThat(two.greetedBy).containsExactly(1);
+  }
+
+  @Test
+  void twoNodesThatDialEachOtherAtOnceLoseNothingAndRaiseNoAlarm() throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    one.holdsGreetings = true;
+    two.holdsGreetings = true;
+    one.send(2, Bytes.utf8("from 1"));
+    two.send(1, Bytes.utf8("from 2"));
+    var held = List.of(one.heldGreetings.take(), two.heldGreetings.take());
+    one.holdsGreetings = false;
+    two.holdsGreetings = false;
+
+    held.forEach(Runnable::run);
+
+    assertThat(two.received.take()).isEqualTo(Bytes.utf8("from 1"));
+    assertThat(one.received.take()).isEqualTo(Bytes.utf8("from 2"));
+    for (int round = 0; round < 20; round++) {
+      one.send(2, Bytes.utf8("ping"));
+      assertThat(two.received.take()).isEqualTo(Bytes.utf8("ping"));
+      two.send(1, Bytes.utf8("pong"));
+      assertThat(one.received.take()).isEqualTo(Bytes.utf8("pong"));
+    }
+    assertThat(one.lost).isEmpty();
+    assertThat(two.lost).isEmpty();
+  }
+
+  @Test
+  void callsToManyPeersAreSpreadOverTheLoopsLinksAndKeepTheirOrder() throws Exception {
+    var one = network.start(1);
+    var peers = new ArrayList<TestNetwork.Node>();
+    for (int id = 2; id <= 7; id++) {
+      peers.add(network.start(id));
+      one.send(id, Bytes.utf8("first"));
+      assertThat(peers.getLast().received.take()).isEqualTo(Bytes.utf8("first"));
+    }
+
+    for (int call = 0; call < 50; call++) {
+      for (int id = 2; id <= 7; id++) one.send(id, Bytes.utf8("call " + call));
+    }
+
+    for (var peer : peers) {
+      for (int call = 0; call < 50; call++)
+        assertThat(peer.received.take()).isEqualTo(Bytes.utf8("call " + call));
+    }
+    // Node 3 has now been dialled by the other loop too, whose link is the pool's for it.
+    assertThat(peers.get(0).greetedBy).hasSize(1);
+    assertThat(peers.get(1).greetedBy).hasSize(2);
   }
 
   @Test

@@ -17,7 +17,10 @@ class WireFuzzTest {
     var batch = new Batch();
     batch.add(300, out -> out.text("invoice 881"));
     var contents =
-        List.of(batch.finish(7), new Hello(1, 2, 3, Bytes.utf8("greeting")).toBytes(), Bytes.EMPTY);
+        List.of(
+            batch.finish(7),
+            new Hello(1, 2, 3, Bytes.utf8("greeting"), LinkKind.BULK).toBytes(),
+            Bytes.EMPTY);
     return Stream.concat(
         contents.stream().map(Bytes::toArray), Stream.of(WirePropertiesTest.wire(contents)));
   }

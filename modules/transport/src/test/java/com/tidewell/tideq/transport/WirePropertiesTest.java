@@ -62,7 +62,7 @@ class WirePropertiesTest {
       @ForAll @IntRange(min = 1) int to,
       @ForAll @IntRange(max = 255) int lane,
       @ForAll byte[] greeting) {
-    var hello = new Hello(from, to, lane, Bytes.wrap(greeting));
+    var hello = new Hello(from, to, lane, Bytes.wrap(greeting), LinkKind.URGENT);
 
     assertThat(Hello.decode(new Decoder(hello.toBytes()))).isEqualTo(hello);
   }
@@ -73,6 +73,15 @@ class WirePropertiesTest {
 
     assertThatThrownBy(() -> Hello.decode(new Decoder(hello)))
         .hasMessageContaining("protocols " + oldest);
+  }
+
+  @Property(tries = 20)
+  void aPeerOfTheFirstProtocolGetsNothingBackOnItsLink(@ForAll @IntRange(min = 1) int from) {
+    var hello =
+        new Encoder(16).number(1).number(1).number(from).number(2).number(0).bytes(Bytes.EMPTY);
+
+    assertThat(Hello.decode(new Decoder(hello.toBytes())))
+        .isEqualTo(new Hello(from, 2, 0, Bytes.EMPTY, LinkKind.ONE_WAY));
   }
 
   static byte[] wire(List<Bytes> contents) {
