@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,4 +15,11 @@ public interface Queues {
    * receive.
    */
   <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call);
+
+  /**
+   * The client endpoint of the node that this loop's calls to the part go to, if that is another.
+   */
+  default Optional<String> forwardsTo(Part part) {
+    return Optional.empty();
+  }
 }

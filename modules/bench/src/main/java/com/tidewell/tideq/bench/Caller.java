@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Outcome;
 import io.netty.channel.EventLoop;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a bounded number of calls at once from one thread. It retries as an SDK does, with the same
@@ -20,15 +22,24 @@ final class Caller {
 
   private static final int FIRST_PAUSE_MILLIS = 50;
   private static final int MAX_DOUBLINGS = 4;
-  private static final int NO_NODE = -1;
 
   private final EventLoop loop;
   private final NodePool nodes;
   private final Troubles troubles;
   private final int capacity;
+
+  /** Endpoints by queue URL, shared by all threads. Null unless leaders are followed. */
+  private final @Nullable Map<String, String> leaders;
+
   private int active;
 
-  Caller(EventLoop loop, NodePool nodes, int capacity, Troubles troubles) {
+  Caller(
+      EventLoop loop,
+      NodePool nodes,
+      int capacity,
+      Troubles troubles,
+      @Nullable Map<String, String> leaders) {
+    this.leaders = leaders;
     this.loop = loop;
     this.nodes = nodes;
     this.capacity = capacity;
@@ -42,12 +53,28 @@ final class Caller {
   /** Needs room. {@code done} gets a success or a refusal, and has room for one call again. */
   void call(Call call, Consumer<Outcome.Answered> done) {
     active++;
-    attempt(call, NO_NODE, System.nanoTime(), done);
+    attempt(call, nodes.take(NodePool.NO_NODE), System.nanoTime(), done);
+  }
+
+  /** The same for a call on a queue, which goes to the queue's leader if leaders are followed. */
+  void call(BenchQueue queue, Call call, Consumer<Outcome.Answered> done) {
+    if (leaders == null) {
+      call(call, done);
+      return;
+    }
+    active++;
+    attempt(
+        call,
+        nodes.takeAt(leaders.getOrDefault(queue.url(), "")),
+        System.nanoTime(),
+        answer -> {
+          if (answer.leader() != null) leaders.put(queue.url(), answer.leader());
+          done.accept(answer);
+        });
   }
 
   private void attempt(
-      Call call, int failedNode, long startNanos, Consumer<Outcome.Answered> done) {
-    var lease = nodes.take(failedNode);
+      Call call, NodePool.Lease lease, long startNanos, Consumer<Outcome.Answered> done) {
     lease
         .connection()
         .call(
@@ -62,7 +89,7 @@ final class Caller {
                 retryLater(
                     call,
                     outcome,
-                    () -> attempt(call.nextAttempt(), lease.node(), startNanos, done));
+                    () -> attempt(call.nextAttempt(), nodes.take(lease.node()), startNanos, done));
               }
             });
   }

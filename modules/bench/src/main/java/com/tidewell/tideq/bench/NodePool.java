@@ -5,7 +5,9 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -15,6 +17,8 @@ import java.util.function.Function;
  * fewest calls under way, passing over a node for a moment after it has failed to answer.
  */
 final class NodePool {
+  static final int NO_NODE = -1;
+
   private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A connection that carries a call. */
@@ -33,6 +37,7 @@ final class NodePool {
 
   private final Function<URI, Connection> connect;
   private final List<Node> nodes;
+  private final Map<String, Integer> indexes = new HashMap<>();
   private final int maxConnections;
   private int connections;
   private int turn;
@@ -41,13 +46,27 @@ final class NodePool {
   NodePool(List<URI> endpoints, int maxConnections, Function<URI, Connection> connect) {
     this.connect = connect;
     this.nodes = endpoints.stream().map(Node::new).toList();
+    endpoints.forEach(endpoint -> indexes.put(endpoint.toString(), endpoints.indexOf(endpoint)));
     this.maxConnections = maxConnections;
     turn = ThreadLocalRandom.current().nextInt(nodes.size());
   }
 
   /** Leases a connection, to a node other than {@code failedNode} if there is one. */
   Lease take(int failedNode) {
-    int index = choose(failedNode);
+    return lease(choose(failedNode));
+  }
+
+  /**
+   * Leases a connection to that endpoint, unless it is not one of the pool's or has just failed.
+   */
+  Lease takeAt(String endpoint) {
+    int index = indexes.getOrDefault(endpoint, NO_NODE);
+    boolean usable =
+        index != NO_NODE && nodes.get(index).shunnedUntilNanos - System.nanoTime() <= 0;
+    return usable ? lease(index) : take(NO_NODE);
+  }
+
+  private Lease lease(int index) {
     Node node = nodes.get(index);
     node.busy++;
     if (!node.idle.isEmpty()) {

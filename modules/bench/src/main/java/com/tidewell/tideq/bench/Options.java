@@ -187,6 +187,11 @@ final class Options {
   Set<Integer> via = new HashSet<>();
 
   @Option(
+      names = "--follow-leaders",
+      description = "Send a queue's calls to the node that its answers name in Tideq-Leader.")
+  boolean followLeaders;
+
+  @Option(
       names = "--connections",
       paramLabel = "N",
       description = "Most connections for the load (${DEFAULT-VALUE}).")

@@ -123,6 +123,7 @@ final class Producer {
             (dueNanos - plan.startNanos()) / 1000);
     messagesUnderWay += batch;
     caller.call(
+        queues.get(queue),
         call,
         answer -> {
           var failed = FailedEntry.of(call, answer);

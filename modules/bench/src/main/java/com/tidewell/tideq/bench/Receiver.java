@@ -83,13 +83,15 @@ final class Receiver {
       askLater(queue, next.messages() - asked);
       long askedNanos = System.nanoTime();
       require(
+          queue,
           requests.receive(queues.get(queue), asked, Requests.POLL_SECONDS),
           answer -> received(queue, asked, askedNanos, reader.apply(answer.body())));
     }
   }
 
-  private void require(Call call, Consumer<Outcome.Answered> success) {
+  private void require(int queue, Call call, Consumer<Outcome.Answered> success) {
     caller.call(
+        queues.get(queue),
         call,
         answer -> {
           if (answer.isSuccess()) {
@@ -122,12 +124,13 @@ final class Receiver {
 
   /** It takes one more receive from the queue to move a released message to the dead letters. */
   private void fail(int queue, Delivery delivery) {
-    require(requests.release(queues.get(queue), delivery), _ -> receiveOnceMore(queue));
+    require(queue, requests.release(queues.get(queue), delivery), _ -> receiveOnceMore(queue));
   }
 
   private void receiveOnceMore(int queue) {
     long askedNanos = System.nanoTime();
     require(
+        queue,
         requests.receive(queues.get(queue), 1, 0),
         answer -> {
           var deliveries = reader.apply(answer.body());
@@ -163,6 +166,7 @@ final class Receiver {
     Call call = requests.delete(queues.get(queue), deliveries);
     tally.deleteCallsUnderWay.increment();
     caller.call(
+        queues.get(queue),
         call,
         answer -> {
           tally.delete.record(System.nanoTime() - startNanos);

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -35,6 +36,7 @@ final class Session implements AutoCloseable {
 
   private final PrintWriter progress;
   private final List<URI> gateways;
+  private final Map<String, String> leaders = new ConcurrentHashMap<>();
   private final Caller bulk;
 
   Session(Options options, ClusterFile cluster, PrintWriter progress) {
@@ -76,7 +78,8 @@ final class Session implements AutoCloseable {
         loop,
         new NodePool(gateways, capacity, endpoint -> client.connection(endpoint, loop)),
         capacity,
-        troubles);
+        troubles,
+        options.followLeaders ? leaders : null);
   }
 
   /**

@@ -102,6 +102,18 @@ class BenchCommandTest {
   }
 
   @Test
+  void followingLeadersLeavesOnlyTheFirstCallsToBeForwarded() {
+    cluster.leader = 2;
+
+    var result = bench("--json --window 2 --follow-leaders" + BRIEFLY);
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.number("/counts/messages")).isPositive();
+    // Two sends and two polls can be under way before a queue's first answer.
+    assertThat(cluster.forwardedCalls.get()).isLessThanOrEqualTo(4 * 20);
+  }
+
+  @Test
   void runOutlivesANode() {
     var sends = new AtomicInteger();
     cluster.beforeCall =

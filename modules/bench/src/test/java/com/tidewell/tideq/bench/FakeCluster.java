@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -32,6 +33,11 @@ final class FakeCluster implements AutoCloseable {
 
   /** Picks the actions that take effect and then lose their answer, at the first attempt. */
   volatile Predicate<String> losesAnswer = _ -> false;
+
+  /** If not 0, the other nodes name this one as every queue's leader. */
+  volatile int leader;
+
+  final AtomicInteger forwardedCalls = new AtomicInteger();
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<HttpServer> nodes = new ArrayList<>();
@@ -89,9 +95,17 @@ final class FakeCluster implements AutoCloseable {
       }
       Map<String, ?> answer = answers.get(invocation).join();
       byte[] body = Json.MAPPER.writeValueAsBytes(answer);
+      if (leader != 0 && action.endsWith("Message")) nameLeader(exchange);
       exchange.sendResponseHeaders(answer.containsKey("__type") ? 400 : 200, body.length);
       exchange.getResponseBody().write(body);
     }
+  }
+
+  private void nameLeader(HttpExchange exchange) {
+    var endpoint = file().endpoints().get(leader - 1);
+    if (endpoint.getPort() == exchange.getLocalAddress().getPort()) return;
+    forwardedCalls.incrementAndGet();
+    exchange.getResponseHeaders().set("Tideq-Leader", endpoint.toString());
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers each HTTP response of one socket into an array, with one copy if its length is given. */
 final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
@@ -25,6 +26,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
   private final Listener listener;
   private int status;
   private boolean keepAlive;
+  private @Nullable String leader;
   private byte[] body = {};
   private int length;
 
@@ -39,6 +41,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (part instanceof HttpResponse head) {
       status = head.status().code();
+      leader = head.headers().get("Tideq-Leader");
       keepAlive = HttpUtil.isKeepAlive(head);
       body = new byte[bounded(HttpUtil.getContentLength(head, 0L))];
       length = 0;
@@ -53,7 +56,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (part instanceof LastHttpContent) {
       byte[] whole = length == body.length ? body : Arrays.copyOf(body, length);
-      listener.answered(Outcome.Answered.of(status, whole), keepAlive);
+      listener.answered(Outcome.Answered.of(status, whole, leader), keepAlive);
     }
   }
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** How one attempt ended. */
@@ -20,14 +21,16 @@ public sealed interface Outcome {
    *
    * @param errorCode the error's JSON shape without its namespace, such as {@code
    *     QueueDoesNotExist}; empty on success or if the body names none
+   * @param leader the endpoint of the node that the call was forwarded to, if the answer names it
    */
   @SuppressWarnings("ArrayRecordComponent") // Bodies are handed over, never compared or copied.
-  record Answered(int status, String errorCode, byte[] body) implements Outcome {
+  record Answered(int status, String errorCode, byte[] body, @Nullable String leader)
+      implements Outcome {
     private static final Pattern XML_CODE = Pattern.compile("<.*?<Code>([^<]*)</Code>");
 
-    static Answered of(int status, byte[] body) {
+    static Answered of(int status, byte[] body, @Nullable String leader) {
       String type = status == 200 ? "" : errorType(body);
-      return new Answered(status, type.substring(type.indexOf('#') + 1), body);
+      return new Answered(status, type.substring(type.indexOf('#') + 1), body, leader);
     }
 
     private static String errorType(byte[] body) {

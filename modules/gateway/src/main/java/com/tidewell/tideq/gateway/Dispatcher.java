@@ -123,11 +123,17 @@ final class Dispatcher implements HttpService {
         signatures.verify(call, signature, pass.caller().secret());
         pass.begin();
         var request = protocol.parse(call);
+        var exchange = new Exchange(context, call, request, pass, signature);
         Actions.find(request, pass.caller().isAdmin())
-            .run(new Exchange(context, call, request, pass, signature))
+            .run(exchange)
             .thenAccept(result -> {
               pass.end(true);
-              call.respond(protocol.success(request.action(), result, call.id()));
+              var response = protocol.success(request.action(), result, call.id());
+              call.respond(
+                  exchange
+                      .nearerEndpoint()
+                      .map(url -> response.withHeader("Tideq-Leader", url))
+                      .orElse(response));
               traffic.succeeded(request.action(), backend.loop().nowMillis() - startMillis);
             })
             .whenComplete((_, failure) -> {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
@@ -10,6 +11,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -30,6 +32,11 @@ final class RoutedQueues implements Queues {
     var pending = new Pending<R>(queue, part.shard());
     pending.id = router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, pending);
     return pending;
+  }
+
+  @Override
+  public Optional<String> forwardsTo(Part part) {
+    return router.remoteLeader(part.shard()).map(Member::endpoint);
   }
 
   private final class Pending<R extends Reply> extends CompletableFuture<R>

@@ -60,6 +60,11 @@ final class Route {
     direct = new Caller(post.peers().self(), post.lane(), 0);
   }
 
+  /** 0 while unknown. */
+  int leader() {
+    return lead.node;
+  }
+
   boolean hasServedSince(long millis) {
     return servedMillis >= millis;
   }

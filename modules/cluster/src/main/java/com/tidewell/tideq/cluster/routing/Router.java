@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.routing;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
@@ -12,6 +13,7 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,14 @@ public final class Router {
   /** Whether the shard has answered one of this loop's calls within that time. */
   public boolean hasServed(int shard, long withinMillis) {
     return route(shard).hasServedSince(loop.nowMillis() - withinMillis);
+  }
+
+  /** The shard's leader as last heard, unless it is unknown or this node. */
+  public Optional<Member> remoteLeader(int shard) {
+    int node = route(shard).leader();
+    return node == post.peers().self()
+        ? Optional.empty()
+        : Optional.ofNullable(topology.member(node));
   }
 
   /** How this loop's engines reach other shards. */

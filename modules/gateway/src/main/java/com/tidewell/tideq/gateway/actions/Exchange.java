@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Part;
@@ -19,6 +20,7 @@ import com.tidewell.tideq.gateway.tenancy.Pass;
 import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** One authenticated request, and its way to the cluster. */
 public final class Exchange implements Queues {
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
+
+  /** An operator names a node's endpoint freely, and this is what fits a header. */
+  private static final int MAX_ENDPOINT_CHARS = 128;
+
+  private static final CharMatcher VISIBLE = CharMatcher.inRange('!', '~');
 
   private final Context context;
   private final HttpCall http;
@@ -35,6 +42,7 @@ public final class Exchange implements Queues {
   private final Signature signature;
   private final long startMillis;
   private @Nullable Invocation invocation;
+  private @Nullable Queue called;
 
   public Exchange(
       Context context, HttpCall http, ApiRequest request, Pass pass, Signature signature) {
@@ -145,6 +153,7 @@ public final class Exchange implements Queues {
               "The queue's owner has reached its quota of stored bytes. Receives and deletes still work."));
     }
     pass.reachesShard();
+    called = queue;
     var reply = context.backend().queues().call(queue, part, call);
     if (!(call instanceof Call.Receive receive)) return reply;
     http.onAbandon(() -> reply.cancel(false));
@@ -154,6 +163,20 @@ public final class Exchange implements Queues {
       pass.checkStanding();
       return messages;
     });
+  }
+
+  /**
+   * Where the client would spare a hop by sending its next call on this queue. Behind a public URL
+   * the nodes' own addresses are none of its business.
+   */
+  public Optional<String> nearerEndpoint() {
+    return called == null || called.parts().size() > 1 || context.publicUrl() != null
+        ? Optional.empty()
+        : context
+            .backend()
+            .queues()
+            .forwardsTo(called.parts().getFirst())
+            .filter(url -> url.length() <= MAX_ENDPOINT_CHARS && VISIBLE.matchesAllOf(url));
   }
 
   /** Gives an answer that was made from the route alone, once a quorum has confirmed the route. */

@@ -11,6 +11,10 @@ import java.util.function.Consumer;
  * @param headers whole lines, each with its CRLF
  */
 public record Response(int status, String headers, Consumer<ByteBuf> body) {
+  public Response withHeader(String name, String value) {
+    return new Response(status, headers + name + ": " + value + "\r\n", body);
+  }
+
   public static Response plain(int status, String text) {
     return new Response(
         status, "Content-Type: text/plain\r\n", out -> out.writeCharSequence(text, UTF_8));
