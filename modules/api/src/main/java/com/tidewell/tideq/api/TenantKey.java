@@ -21,6 +21,10 @@ public record TenantKey(
     implements Encodable {
   public static final long NEVER = Long.MAX_VALUE;
 
+  public boolean worksAt(long wallMillis) {
+    return wallMillis / 1000 < expiresSeconds;
+  }
+
   /** Never extends the key's life. */
   public TenantKey expiringBy(long seconds) {
     return new TenantKey(

@@ -15,8 +15,10 @@ public interface Tenants {
 
   record Details(Tenant tenant, int queues, List<TenantKey> keys) {}
 
-  /** Rises once this node's copy shows any change of a tenant or a key. */
+  /** Rises once this node's copy shows any change of a tenant or a key, an admin key too. */
   long version();
+
+  AdminKeys adminKeys();
 
   /** As far as this node's copy knows. */
   @Nullable Access known(String keyId);

@@ -85,6 +85,17 @@ public record ClusterFile(
         nodes);
   }
 
+  public ClusterFile withAdmin(Credentials admin) {
+    return new ClusterFile(
+        accessKey,
+        secretKey,
+        accountId,
+        admin.accessKey(),
+        admin.secretKey(),
+        caCertificate,
+        nodes);
+  }
+
   public ClusterFile withNodes(List<Node> newNodes) {
     return new ClusterFile(
         accessKey, secretKey, accountId, adminKey, adminSecret, caCertificate, newNodes);

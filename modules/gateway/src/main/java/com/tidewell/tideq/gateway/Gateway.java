@@ -45,9 +45,9 @@ public final class Gateway {
     connectionsOf(backend).accept(channel);
   }
 
-  /** The credentials that sign admin actions. */
+  /** The credentials that sign admin actions, until they are rotated. */
   public static AccessKey adminKey(Bytes clusterSecret) {
-    return Credentials.admin(clusterSecret);
+    return Credentials.founding(clusterSecret);
   }
 
   @CanIgnoreReturnValue

@@ -24,6 +24,7 @@ final class FakeTenants implements Tenants {
   private final Map<Long, Tenant> tenants = new HashMap<>();
   private final Map<String, TenantKey> keys = new HashMap<>();
   private long version;
+  private final FakeAdminKeys adminKeys = new FakeAdminKeys();
 
   FakeTenants() {
     put(FakeCatalog.TENANT, Scope.ALL);
@@ -43,7 +44,12 @@ final class FakeTenants implements Tenants {
 
   @Override
   public long version() {
-    return version;
+    return version + adminKeys.known().size();
+  }
+
+  @Override
+  public FakeAdminKeys adminKeys() {
+    return adminKeys;
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
+import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.server.monitor.Monitor;
@@ -81,7 +82,9 @@ public final class NodeProcess {
             .mapToObj(i -> new Lane(loops.get(i), mesh.peers(i)))
             .toList();
     node = Node.start(spec, storage, raft, lanes);
-    monitor = new Monitor(node, storage, Gateway.adminKey(config.secretBytes()).secret());
+    monitor =
+        new Monitor(
+            node, storage, new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()));
     addresses.learnFrom(node);
     mesh.listen(socketAddress("peerListen", config.peerListen()));
   }

@@ -55,8 +55,21 @@ public final class Tables {
   public final Table<Integer, Weight> weights =
       new Table<>(9, ID, new Codec<>(Encoder::value, Weight::decode));
 
+  public final Table<String, TenantKey> adminKeys =
+      new Table<>(9, TEXT, new Codec<>(Encoder::value, TenantKey::decode));
+
   private final List<Table<?, ?>> all =
-      List.of(tenants, accounts, keys, queues, members, placements, losses, salvages, weights);
+      List.of(
+          tenants,
+          accounts,
+          keys,
+          queues,
+          members,
+          placements,
+          losses,
+          salvages,
+          adminKeys,
+          weights);
 
   /** The account's queues whose names sort after that one. */
   public NavigableMap<QueueName, QueueEntry> queuesOf(long account, String afterName) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
@@ -32,12 +33,19 @@ public final class LaneTenants implements Tenants {
   private final Catalog catalog;
   private final Tables tables;
   private final TenantIndex index;
+  private final AdminKeys adminKeys;
 
   public LaneTenants(Loop loop, Catalog catalog, TenantIndex index) {
     this.loop = loop;
     this.catalog = catalog;
     this.tables = catalog.tables();
     this.index = index;
+    adminKeys = new LaneAdminKeys(loop, catalog);
+  }
+
+  @Override
+  public AdminKeys adminKeys() {
+    return adminKeys;
   }
 
   @Override

@@ -20,6 +20,7 @@ public final class TenantIndex {
   /** Make it before the catalog starts. */
   public TenantIndex(Tables tables) {
     tables.keys.listen((_, _, _) -> version.incrementAndGet());
+    tables.adminKeys.listen((_, _, _) -> version.incrementAndGet());
     tables.accounts.listen((account, _, after) -> changed(account, after));
     tables.queues.listen((name, before, after) -> {
       if ((before == null) != (after == null)) count(name.account(), after == null ? -1 : 1);

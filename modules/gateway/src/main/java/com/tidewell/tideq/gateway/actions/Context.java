@@ -7,6 +7,7 @@ import com.tidewell.tideq.gateway.auth.Crypto;
 import com.tidewell.tideq.gateway.message.DedupKeys;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
+import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.gateway.tenancy.Vault;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public record Context(
     Handles handles,
     DedupKeys keys,
     Vault vault,
+    Admins admins,
     EmptyQueues emptyQueues,
     MessageDigest md5,
     MessageDigest sha256) {
@@ -30,6 +32,7 @@ public record Context(
         new Handles(clusterSecret),
         new DedupKeys(clusterSecret),
         new Vault(clusterSecret),
+        new Admins(backend.tenants().adminKeys(), clusterSecret),
         new EmptyQueues(),
         Crypto.md5(),
         Crypto.sha256());

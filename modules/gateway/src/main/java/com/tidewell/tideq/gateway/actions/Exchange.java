@@ -107,6 +107,15 @@ public final class Exchange implements Queues {
     http.extendDeadline(millis);
   }
 
+  /** Throws if the key has stopped working since the call began. */
+  void checkStanding() {
+    pass.checkStanding();
+  }
+
+  long wallSeconds() {
+    return context.backend().loop().wallMillis() / 1000;
+  }
+
   long elapsedMillis() {
     return context.backend().loop().nowMillis() - startMillis;
   }

@@ -31,16 +31,18 @@ final class Guards {
 
   private static final Set<String> DESTROYING = Set.of("PurgeQueue", "DeleteQueue");
 
-  /** Admin actions that change nothing. Any other is audited. */
+  /** The other admin actions that change nothing. The rest are audited. */
   private static final Set<String> READING =
       Set.of(
-          "Status",
           "QueueInfo",
-          "NodeInfo",
           "ListNodes",
           "CanStopNode",
+          "ListAdminKeys",
           "ListTenants",
           "DescribeTenant");
+
+  /** Admin actions that must work on a node that has never heard from the catalog. */
+  private static final Set<String> DIAGNOSING = Set.of("Status", "NodeInfo");
 
   private Guards() {}
 
@@ -61,7 +63,26 @@ final class Guards {
   static Map<String, Action> forAdmin(Map<String, Action> actions) {
     return Map.copyOf(
         Maps.transformEntries(
-            actions, (name, action) -> READING.contains(name) ? action : Audit.of(action)));
+            actions,
+            (name, action) -> {
+              if (DIAGNOSING.contains(name)) return action;
+              return withCopy(READING.contains(name) ? action : Audit.of(action));
+            }));
+  }
+
+  /** A wiped node takes the founding key for good, until it learns of the keys that replaced it. */
+  private static Action withCopy(Action action) {
+    return exchange ->
+        exchange
+            .context()
+            .backend()
+            .tenants()
+            .adminKeys()
+            .awaitCopy()
+            .thenCompose(_ -> {
+              exchange.checkStanding();
+              return action.run(exchange);
+            });
   }
 
   private static Action needing(Scope.Right right, Action action) {

@@ -102,8 +102,7 @@ final class TenantActions {
 
   static CompletableFuture<Result> rotateKey(Exchange exchange) {
     String oldId = exchange.params().text("accessKey");
-    int grace =
-        exchange.params().integer("graceSeconds", 0, Integer.MAX_VALUE, DEFAULT_GRACE_SECONDS);
+    int grace = graceSeconds(exchange);
     return tenants(exchange)
         .find(oldId)
         .exceptionallyCompose(failure ->
@@ -125,15 +124,18 @@ final class TenantActions {
         .thenApply(TenantActions::show);
   }
 
-  /** The one answer that holds a secret. */
+  static int graceSeconds(Exchange exchange) {
+    return exchange.params().integer("graceSeconds", 0, Integer.MAX_VALUE, DEFAULT_GRACE_SECONDS);
+  }
+
+  /** The one answer that holds a tenant's secret. */
   private static CompletableFuture<Result> issue(
       Exchange exchange,
       long account,
       Scope scope,
       Function<TenantKey, CompletableFuture<?>> store) {
     var clear = Credentials.forTenant(account);
-    var context = exchange.context();
-    var key = context.vault().seal(clear, scope, context.backend().loop().wallMillis() / 1000);
+    var key = exchange.context().vault().seal(clear, scope, exchange.wallSeconds());
     return store
         .apply(key)
         .thenApply(_ -> {
@@ -183,9 +185,15 @@ final class TenantActions {
 
   private static Result show(TenantKey key) {
     return out -> {
-      out.text("accessKey", key.id());
+      life(key).write(out);
       out.texts("rights", "right", key.scope().rights().stream().map(TenantActions::word).toList());
       out.text("prefix", key.scope().prefix());
+    };
+  }
+
+  static Result life(TenantKey key) {
+    return out -> {
+      out.text("accessKey", key.id());
       out.number("createdSeconds", key.createdSeconds());
       if (key.expiresSeconds() != TenantKey.NEVER)
         out.number("expiresSeconds", key.expiresSeconds());

@@ -2,23 +2,34 @@ package com.tidewell.tideq.gateway.auth;
 
 import com.google.common.io.BaseEncoding;
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.base.Bytes;
 import java.security.SecureRandom;
 
 /** Makes access keys and account IDs, in the shapes that AWS tools expect. */
 public final class Credentials {
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final String ADMIN_PREFIX = "TQAD";
   private static final int ID_BYTES = 10;
   private static final int SECRET_BYTES = 30;
 
   private Credentials() {}
 
-  public static AccessKey admin(Bytes clusterSecret) {
+  /** The admin key of a cluster that has never rotated it. */
+  public static AccessKey founding(Bytes clusterSecret) {
     return key(
-        "TQAD",
+        ADMIN_PREFIX,
         Crypto.derive(clusterSecret, "admin key ID"),
         Crypto.derive(clusterSecret, "admin secret"),
-        0);
+        AdminKeys.ACCOUNT);
+  }
+
+  public static AccessKey forAdmin() {
+    return key(ADMIN_PREFIX, randomBytes(ID_BYTES), randomBytes(SECRET_BYTES), AdminKeys.ACCOUNT);
+  }
+
+  public static boolean namesAdmin(String keyId) {
+    return keyId.startsWith(ADMIN_PREFIX);
   }
 
   public static AccessKey forTenant(long account) {

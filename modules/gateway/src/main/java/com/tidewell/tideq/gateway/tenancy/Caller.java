@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
@@ -41,8 +42,11 @@ public final class Caller {
     return key.scope();
   }
 
-  /** No tenant can have account 0. */
+  public TenantKey key() {
+    return key;
+  }
+
   public boolean isAdmin() {
-    return key.account() == 0;
+    return key.account() == AdminKeys.ACCOUNT;
   }
 }

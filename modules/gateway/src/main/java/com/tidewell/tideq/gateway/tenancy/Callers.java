@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.tenancy;
 
-import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Bytes;
@@ -18,7 +19,7 @@ public final class Callers {
   private final Tenants tenants;
   private final Vault vault;
   private final Usage usage;
-  private final Caller admin;
+  private final Admins admins;
   private final Map<String, Caller> byKeyId = new HashMap<>();
   private final Map<Long, Share> shares = new HashMap<>();
 
@@ -26,9 +27,7 @@ public final class Callers {
     this.tenants = tenants;
     this.usage = usage;
     vault = new Vault(clusterSecret);
-    var key = Credentials.admin(clusterSecret);
-    var access = new Tenants.Access(new Tenant("", key.account()), vault.seal(key, Scope.ALL, 0));
-    admin = new Caller(access, key.secret(), shareOf(key.account()), 0);
+    admins = new Admins(tenants.adminKeys(), clusterSecret);
   }
 
   /** Null if this node's copy of the catalog lacks the key. Then {@link #find} decides. */
@@ -36,8 +35,7 @@ public final class Callers {
     long version = tenants.version();
     var kept = byKeyId.get(keyId);
     if (kept != null && kept.version == version) return kept;
-    if (keyId.equals(admin.keyId())) return admin;
-    var access = tenants.known(keyId);
+    var access = Credentials.namesAdmin(keyId) ? adminAccess(keyId) : tenants.known(keyId);
     if (access == null) {
       byKeyId.remove(keyId);
       return null;
@@ -55,6 +53,8 @@ public final class Callers {
   }
 
   public CompletableFuture<Caller> find(String keyId) {
+    if (Credentials.namesAdmin(keyId))
+      return tenants.adminKeys().list().thenApply(_ -> admin(keyId));
     long version = tenants.version();
     return tenants.find(keyId).thenApply(access -> make(access, vault.open(access.key()), version));
   }
@@ -62,7 +62,7 @@ public final class Callers {
   /** Throws unless the key still works, as far as this node's copy knows. */
   void checkStanding(Caller earlier, long wallMillis) {
     var caller = earlier.version == tenants.version() ? earlier : known(earlier.keyId());
-    if (caller == null || caller.key.expiresSeconds() <= wallMillis / 1000) {
+    if (caller == null || !caller.key.worksAt(wallMillis)) {
       throw SqsError.UNKNOWN_KEY.because("The access key has expired or been revoked.");
     }
     if (caller.tenant.state() != Tenant.State.ACTIVE) {
@@ -74,6 +74,17 @@ public final class Callers {
     var owner =
         ownerAccount == caller.account() ? caller.tenant : tenants.withAccount(ownerAccount);
     return owner != null && owner.full();
+  }
+
+  private Tenants.@Nullable Access adminAccess(String keyId) {
+    var key = admins.known(keyId);
+    return key == null ? null : new Tenants.Access(new Tenant("", key.account()), key);
+  }
+
+  private Caller admin(String keyId) {
+    var caller = known(keyId);
+    if (caller == null) throw new RefusedException(Refusal.NO_SUCH_KEY);
+    return caller;
   }
 
   private Caller make(Tenants.Access access, String secret, long version) {

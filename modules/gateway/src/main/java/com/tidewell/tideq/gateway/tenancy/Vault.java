@@ -15,7 +15,7 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Seals tenants' secrets with AES-GCM, under a key made from the cluster's secret. Nothing below
- * the gateway sees one in the clear. It belongs to one loop.
+ * the gateway sees one in the clear. Safe for any thread.
  */
 public final class Vault {
   private static final int NONCE_BYTES = 12;

@@ -79,7 +79,7 @@ final class KeyCommand extends Subcommand {
     return table;
   }
 
-  private static String time(JsonNode seconds) {
+  static String time(JsonNode seconds) {
     return seconds.isMissingNode() ? "never" : Instant.ofEpochSecond(seconds.asLong()).toString();
   }
 }

@@ -38,6 +38,7 @@ import tools.jackson.databind.JsonNode;
       StatusCommand.class,
       TenantCommand.class,
       KeyCommand.class,
+      AdminKeyCommand.class,
       QuotaCommand.class,
       QueueCommand.class,
       SendCommand.class,

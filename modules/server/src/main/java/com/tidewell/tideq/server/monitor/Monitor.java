@@ -10,6 +10,7 @@ import com.tidewell.tideq.gateway.Pages;
 import com.tidewell.tideq.gateway.Traffic;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Response;
+import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.storage.NodeStorage;
 import java.security.MessageDigest;
@@ -41,7 +42,7 @@ public final class Monitor implements Pages {
 
   private final Node node;
   private final ConsoleFiles console = new ConsoleFiles();
-  private final byte[] authorization;
+  private final Admins admins;
   private final List<Traffic> traffic = new CopyOnWriteArrayList<>();
   private final Supplier<List<ShardReading>> shards;
   private final Supplier<byte[]> nodeText;
@@ -54,9 +55,9 @@ public final class Monitor implements Pages {
           new ArrayBlockingQueue<>(MAX_WAITING_SCRAPES),
           Thread.ofPlatform().name("metrics").daemon().factory());
 
-  public Monitor(Node node, NodeStorage storage, String adminSecret) {
+  public Monitor(Node node, NodeStorage storage, Admins admins) {
     this.node = node;
-    authorization = ("Bearer " + MetricsToken.of(adminSecret)).getBytes(UTF_8);
+    this.admins = admins;
     shards = Suppliers.memoizeWithExpiration(() -> ShardReading.takeAll(node), FRESH);
     // A node that nobody scrapes never loads the library.
     var metrics =
@@ -89,8 +90,7 @@ public final class Monitor implements Pages {
   private void serveQueues(HttpCall call, Loop loop) {
     var query = TENANT_QUERY.matcher(call.query());
     String tenant = query.matches() ? query.group(1) : null;
-    if (!MessageDigest.isEqual(
-        call.headers().get("authorization", "").getBytes(UTF_8), authorization)) {
+    if (!hasToken(call, loop)) {
       var refusal =
           Response.plain(401, "This needs the bearer token that 'tideq metrics-token' prints.\n");
       call.respond(
@@ -100,6 +100,13 @@ public final class Monitor implements Pages {
     } else {
       scrape(call, loop, () -> QueueMetrics.render(node.backend(0), shards.get(), tenant));
     }
+  }
+
+  private boolean hasToken(HttpCall call, Loop loop) {
+    byte[] given = call.headers().get("authorization", "").getBytes(UTF_8);
+    return admins.secrets(loop.wallMillis()).stream()
+        .map(secret -> ("Bearer " + MetricsToken.of(secret)).getBytes(UTF_8))
+        .anyMatch(expected -> MessageDigest.isEqual(given, expected));
   }
 
   private void scrape(HttpCall call, Loop loop, Supplier<byte[]> text) {

@@ -1,0 +1,24 @@
+# Rotating the cluster's own credentials
+
+## The admin key
+
+It was derived from the cluster's secret, which is permanent, so a leaked `cluster.json` meant a new cluster. The options
+were reasoned about, not measured.
+
+| Option | Why not, or why |
+|---|---|
+| Derive it from the secret and a generation number in the catalog | A lost key could be derived again. But so could every future key, by whoever once read a `node.yaml`. |
+| A list of keys in `node.yaml` | Needs an edit on every node, and nodes can disagree unnoticed. |
+| Random keys, sealed in the catalog like tenants' | Chosen. The price is that a lost cluster file cannot be made again. |
+
+- **Two calls, not one.** Tenants' keys rotate in one step, because the admin can always issue another. If the one answer that
+  holds the new admin key were lost, the operator would be locked out when the grace ended. So the key is made and saved first,
+  and itself signs the call that retires the rest.
+- **That call retires all other keys**, not just the last: a thief may have made keys of their own.
+- **A key in its grace may not change the keys.** Otherwise a thief would use the hour to make an heir, and two operators could
+  retire each other. Each change rewrites the asking key's entry, so of two that race, one fails.
+- **The derived key counts only while the catalog has no admin key.** That needs no marker that must be kept for ever. A wiped
+  node has an empty copy, though, and would have let the derived key create a tenant. So admin actions wait for a copy, and check
+  the key again.
+- `join` compared the cluster file's key with the derived one, to catch files of different clusters. It now asks the cluster for
+  the derived key's ID.

@@ -1,0 +1,77 @@
+package com.tidewell.tideq.acceptance;
+
+import static com.tidewell.tideq.acceptance.DevCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Credentials;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator replaces the cluster's own credentials. */
+@Timeout(300)
+class RotationTest {
+  @TempDir private Path newDir;
+
+  @Test
+  void aRotatedAdminKeyAndItsMetricsTokenStopWorkingForGood() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "2")) {
+      var founding = cluster.file().admin();
+      String oldToken = cluster.tideq("metrics-token").path("token").asString();
+
+      cluster.tideq("admin-key", "rotate");
+      var second = ClusterFile.read(cluster.clusterFile()).admin();
+      assertThat(errorOf(cluster, 2, founding)).as("during its grace").isEmpty();
+      cluster.tideq("admin-key", "rotate", "--grace-seconds", "0");
+      var third = ClusterFile.read(cluster.clusterFile()).admin();
+      cluster.kill(3);
+      cluster.restart(3);
+
+      for (int node : cluster.ids()) {
+        cluster.awaitReady(node);
+        await("the second key is refused", () -> !errorOf(cluster, node, second).isEmpty());
+        assertThat(errorOf(cluster, node, founding)).isEqualTo("InvalidClientTokenId");
+        assertThat(errorOf(cluster, node, third)).isEmpty();
+      }
+      assertThat(scrape(cluster, oldToken)).isEqualTo(401);
+      assertThat(scrape(cluster, cluster.tideq("metrics-token").path("token").asString()))
+          .isEqualTo(200);
+      assertThat(Files.readString(Path.of(cluster.file().nodes().getFirst().dir(), "node.log")))
+          .contains("\"CreateAdminKey\"", "\"ExpireOtherAdminKeys\"", third.accessKey())
+          .doesNotContain(third.secretKey());
+      assertThat(cluster.join(newDir)).as("founding.yaml still fits").isEqualTo(4);
+    }
+  }
+
+  private static String errorOf(DevCluster cluster, int node, Credentials key) {
+    try (var client = new BlockingClient(List.of(cluster.endpoint(node)))) {
+      client.call(key, Actions.admin("NodeInfo"), Map.of());
+      return "";
+    } catch (CallFailedException e) {
+      return e.errorCode();
+    }
+  }
+
+  private static int scrape(DevCluster cluster, String token)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(cluster.endpoint(1).resolve("/metrics/queues"))
+            .header("Authorization", "Bearer " + token)
+            .build();
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+  }
+}

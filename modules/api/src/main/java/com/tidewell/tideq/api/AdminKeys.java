@@ -1,0 +1,29 @@
+package com.tidewell.tideq.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The catalog's admin keys, from one loop. It holds none until the first is added. Until then the
+ * only admin key is the founding one, which the gateway derives from the cluster's secret.
+ *
+ * <p>Only a key that is not set to expire may change them, and it stays so. Thus one always works.
+ */
+public interface AdminKeys {
+  /** No tenant can have it. */
+  long ACCOUNT = 0;
+
+  /** As far as this node's copy knows, expired ones included. Any thread may ask. */
+  List<TenantKey> known();
+
+  /** Completes once this node has a copy, however old. Before that it knows of no rotation. */
+  CompletableFuture<Boolean> awaitCopy();
+
+  CompletableFuture<List<TenantKey>> list();
+
+  /** Stores the founding key too, if that is the one that asks. Gives all the keys. */
+  CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking);
+
+  /** Gives all the keys. */
+  CompletableFuture<List<TenantKey>> expireOthers(TenantKey asking, long expiresSeconds);
+}

@@ -1,0 +1,93 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.AdminKeys;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The catalog's admin keys, for one loop. Every change rewrites the key that asks for it, so it
+ * conflicts with a change that makes that key expire.
+ */
+final class LaneAdminKeys implements AdminKeys {
+  private final Loop loop;
+  private final Catalog catalog;
+  private final Table<String, TenantKey> table;
+
+  LaneAdminKeys(Loop loop, Catalog catalog) {
+    this.loop = loop;
+    this.catalog = catalog;
+    table = catalog.tables().adminKeys;
+  }
+
+  @Override
+  public List<TenantKey> known() {
+    return List.copyOf(table.sorted().values());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitCopy() {
+    return Job.start(
+        loop, job -> catalog.syncUnless(job, catalog::hasCopy, _ -> job.succeed(true)));
+  }
+
+  @Override
+  public CompletableFuture<List<TenantKey>> list() {
+    return Job.start(loop, job -> catalog.sync(job, () -> job.succeed(known())));
+  }
+
+  @Override
+  public CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking) {
+    return change(
+        asking,
+        keys -> {
+          if (keys.contains(key)) return List.of();
+          var edits = new ArrayList<>(List.of(table.put(key.id(), key)));
+          keys.stream()
+              .filter(other -> other.expiresSeconds() <= key.createdSeconds())
+              .forEach(expired -> edits.add(table.remove(expired.id())));
+          return edits;
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<TenantKey>> expireOthers(TenantKey asking, long expiresSeconds) {
+    return change(
+        asking,
+        keys ->
+            keys.stream()
+                .filter(key -> !key.id().equals(asking.id()))
+                .filter(key -> key.expiresSeconds() > expiresSeconds)
+                .map(key -> table.put(key.id(), key.expiringBy(expiresSeconds)))
+                .toList());
+  }
+
+  private CompletableFuture<List<TenantKey>> change(
+      TenantKey asking, Function<List<TenantKey>, List<Edit>> editsLeft) {
+    return Job.start(loop, job -> catalog.sync(job, () -> change(job, asking, editsLeft)));
+  }
+
+  /** Writes until the table shows the change, so a write whose answer was lost is made once. */
+  private void change(
+      Job<List<TenantKey>> job, TenantKey asking, Function<List<TenantKey>, List<Edit>> editsLeft) {
+    long asOf = catalog.revision();
+    var keys = known();
+    var stored = keys.isEmpty() ? asking : table.get(asking.id());
+    var edits = new ArrayList<>(editsLeft.apply(keys));
+    if (stored == null || stored.expiresSeconds() != TenantKey.NEVER) {
+      job.reject("The admin key %s has been replaced. Use the new one.", asking.id());
+    } else if (edits.isEmpty()) {
+      job.succeed(keys);
+    } else {
+      edits.addFirst(table.put(stored.id(), stored));
+      catalog.write(job, asOf, edits, _ -> change(job, asking, editsLeft));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package com.tidewell.tideq.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.AdminKeys;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.TenantKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A copy of the admin keys that a test fills. Changes are tested against the real catalog. */
+final class FakeAdminKeys implements AdminKeys {
+  final List<TenantKey> keys = new ArrayList<>();
+  CompletableFuture<Boolean> copy = completedFuture(true);
+
+  @Override
+  public List<TenantKey> known() {
+    return keys;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitCopy() {
+    return copy;
+  }
+
+  @Override
+  public CompletableFuture<List<TenantKey>> list() {
+    return completedFuture(keys);
+  }
+
+  @Override
+  public CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking) {
+    return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
+  }
+
+  @Override
+  public CompletableFuture<List<TenantKey>> expireOthers(TenantKey asking, long expiresSeconds) {
+    return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
+  }
+}

@@ -1,0 +1,54 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.server.UserException;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "admin-key", description = "Manage the key that signs operators' commands.")
+final class AdminKeyCommand extends Subcommand {
+  @Command(description = "List the admin keys, without their secrets.")
+  void list(@Mixin Output output) {
+    output.print(tideq().admin("ListAdminKeys", Map.of()), AdminKeyCommand::table);
+  }
+
+  @Command(description = "Put a new admin key in the cluster file, and let all others expire.")
+  void rotate(
+      @Option(
+              names = "--grace-seconds",
+              paramLabel = "N",
+              defaultValue = "3600",
+              description = "How long the others go on working (${DEFAULT-VALUE}).")
+          int graceSeconds,
+      @Mixin Output output)
+      throws IOException {
+    UserException.require(graceSeconds >= 0, "--grace-seconds must be 0 or more");
+    var issued = tideq().admin("CreateAdminKey", Map.of());
+    var key =
+        new Credentials(issued.path("accessKey").asString(), issued.path("secretKey").asString());
+    tideq().save(tideq().cluster().withAdmin(key));
+    output.print(
+        tideq().admin("ExpireOtherAdminKeys", Map.of("graceSeconds", graceSeconds)),
+        keys ->
+            "%s%nOnly %s holds the new key: back it up. The metrics token has changed too."
+                .formatted(table(keys), tideq().clusterFile()));
+  }
+
+  private static Table table(JsonNode answer) {
+    var table = new Table("ACCESS KEY", "CREATED", "EXPIRES");
+    for (var key : answer.path("keys")) {
+      String id = key.path("accessKey").asString();
+      table.row(
+          id,
+          id.equals(answer.path("foundingKey").asString())
+              ? "with the cluster"
+              : KeyCommand.time(key.path("createdSeconds")),
+          KeyCommand.time(key.path("expiresSeconds")));
+    }
+    return table;
+  }
+}
