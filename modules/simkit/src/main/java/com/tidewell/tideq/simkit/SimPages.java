@@ -89,10 +89,12 @@ final class SimPages {
     }
 
     @Override
-    public void write(List<PageChange> batch) {
+    public void write(Iterable<PageChange> changes) {
       beforeChange.run();
+      var batch = new ArrayList<PageChange>();
+      changes.forEach(batch::add);
       apply(batch, pages);
-      unflushed.add(List.copyOf(batch));
+      unflushed.add(batch);
     }
 
     @Override

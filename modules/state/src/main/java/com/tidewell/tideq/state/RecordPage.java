@@ -64,7 +64,7 @@ final class RecordPage {
     int end = start < size && array[start] == slot ? endOf(start) : start;
     var encoded = record == null ? Bytes.EMPTY : encode(slot, record);
     int newSize = size - (end - start) + encoded.length();
-    if (newSize > array.length) array = Arrays.copyOf(array, newSize + newSize / 4 + SPARE_BYTES);
+    if (newSize > array.length) array = Arrays.copyOf(array, 2 * newSize + SPARE_BYTES);
     System.arraycopy(array, end, array, start + encoded.length(), size - end);
     System.arraycopy(encoded.array(), encoded.offset(), array, start, encoded.length());
     size = newSize;

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.storage;
 
+import com.google.common.collect.FluentIterable;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.base.disk.PageChange;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,8 +156,7 @@ final class Checkpointer {
         LOG.warn("No log can be freed: a stored group has been neither replayed nor dropped");
       }
       long logStart = held ? head.logStart() : syncedAtStart;
-      var batch = new ArrayList<PageChange>();
-      cuts.forEach(cut -> cut.addTo(batch));
+      var batch = FluentIterable.from(cuts).transformAndConcat(GroupCut::toBatch);
       boolean passesSegment = Addresses.segment(logStart) > Addresses.segment(head.logStart());
       if (batch.isEmpty() && !passesSegment && forcedBy.isEmpty()) {
         finish();
@@ -165,8 +164,7 @@ final class Checkpointer {
       }
       long synced = Math.max(head.syncedAddress(), buffer.syncedAddress());
       var next = new CheckpointHead(head.number() + 1, logStart, synced);
-      batch.add(next.toChange());
-      database.write(batch);
+      database.write(batch.append(next.toChange()));
       worker.execute(() -> flush(next));
     }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.google.common.collect.Iterables;
 import com.tidewell.tideq.base.disk.PageChange;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
@@ -16,17 +17,17 @@ import org.jspecify.annotations.Nullable;
 record GroupCut(
     Group group,
     @Nullable PageChange row,
-    Overlay pages,
+    PackedChanges pages,
     Long2LongMap liveBytes,
     boolean awaitsReplay,
     List<Runnable> waiters) {
 
-  void addTo(List<PageChange> batch) {
-    if (row == null) return;
-    batch.add(row);
-    pages.addTo(batch);
-    for (var live : liveBytes.long2LongEntrySet()) {
-      batch.add(SavedGroup.liveRow(group.id(), live.getLongKey(), live.getLongValue()));
-    }
+  Iterable<PageChange> toBatch() {
+    if (row == null) return List.of();
+    var counts =
+        Iterables.transform(
+            liveBytes.long2LongEntrySet(),
+            live -> SavedGroup.liveRow(group.id(), live.getLongKey(), live.getLongValue()));
+    return Iterables.concat(List.of(row), pages.toBatch(), counts);
   }
 }

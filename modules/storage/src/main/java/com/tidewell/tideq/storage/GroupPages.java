@@ -19,15 +19,15 @@ final class GroupPages {
   private final int group;
   private final PageDatabase database;
   private final IntConsumer onChange;
-  private Overlay open;
-  private @Nullable Overlay sealed;
+  private OpenChanges open;
+  private @Nullable PackedChanges sealed;
 
   /** The listener is told how many bytes of memory each change takes. */
   GroupPages(int group, PageDatabase database, IntConsumer onChange) {
     this.group = group;
     this.database = database;
     this.onChange = onChange;
-    this.open = new Overlay(group, database);
+    this.open = new OpenChanges(group);
   }
 
   Pages table(int table) {
@@ -39,17 +39,19 @@ final class GroupPages {
   }
 
   /** Gives the changes since the last call. They are read from here until {@link #written}. */
-  Overlay seal() {
+  PackedChanges seal() {
     Invariant.check(sealed == null, "two checkpoints overlap");
-    var changes = open;
-    sealed = changes;
-    open = new Overlay(group, changes);
-    return changes;
+    sealed = open.pack();
+    open = new OpenChanges(group);
+    return sealed;
   }
 
   void written() {
     sealed = null;
-    open.moveOnto(database);
+  }
+
+  private PageView onTopOf(PageView stored, Changes newest) {
+    return new Overlay(newest, sealed == null ? stored : new Overlay(sealed, stored));
   }
 
   private abstract class Reader implements PageReader {
@@ -97,7 +99,7 @@ final class GroupPages {
 
     @Override
     PageView view() {
-      return open;
+      return onTopOf(database, open);
     }
 
     @Override
@@ -121,9 +123,7 @@ final class GroupPages {
     /** Whether or not the snapshot has the sealed changes yet, with them on top it reads right. */
     @Override
     public Frozen freeze() {
-      var stored = database.snapshot();
-      return new FrozenTable(
-          table, open.copyOnto(sealed == null ? stored : sealed.copyOnto(stored)));
+      return new FrozenTable(table, onTopOf(database.snapshot(), open.pack()));
     }
   }
 

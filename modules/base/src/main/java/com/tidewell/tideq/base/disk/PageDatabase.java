@@ -1,13 +1,11 @@
 package com.tidewell.tideq.base.disk;
 
-import java.util.List;
-
 /** A sorted database without a log of its own. Safe for any thread. */
 public interface PageDatabase extends PageView {
   String DIRECTORY = "pages";
 
   /** Applies the changes in order, all or none. A crash may lose the batches since the flush. */
-  void write(List<PageChange> batch);
+  void write(Iterable<PageChange> batch);
 
   /** Makes every batch durable. */
   void flush();

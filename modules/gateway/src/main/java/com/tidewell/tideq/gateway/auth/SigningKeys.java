@@ -5,56 +5,48 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.tidewell.tideq.base.Bytes;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.HexFormat;
 import javax.crypto.Mac;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that secrets give for a day and a region, which take four HMACs to derive. It belongs to
  * one loop. With thousands of tenants most look-ups miss the processor's cache, so each key is one
- * small array in one slot, and all share a single {@code Mac}.
+ * small entry in one slot, and all share a single {@code Mac}.
  */
 final class SigningKeys {
   private static final int SLOTS = 1 << 14;
-  private static final int KEY_BYTES = 32;
 
-  /** Each holds the secret and the scope, and then their key. */
-  private final byte[][] slots = new byte[SLOTS][];
+  private record Entry(String secret, String scope, Bytes key) {}
 
-  private final Mac mac = Crypto.hmac(new byte[KEY_BYTES]);
-
-  SigningKeys() {
-    Arrays.fill(slots, new byte[0]);
-  }
+  private final @Nullable Entry[] slots = new Entry[SLOTS];
+  private final Mac mac = Crypto.hmac(new byte[1]);
 
   /** Whether the signature is that of the text under this secret. */
   boolean confirm(Signature signature, String secret, Bytes text) {
-    byte[] id = (secret + "\n" + signature.scope()).getBytes(UTF_8);
-    int slot = Arrays.hashCode(id) & (SLOTS - 1);
-    byte[] entry = slots[slot];
-    boolean known =
-        entry.length == id.length + KEY_BYTES
-            && Arrays.equals(entry, 0, id.length, id, 0, id.length);
-    if (!known)
-      entry =
-          ByteBuffer.allocate(id.length + KEY_BYTES)
-              .put(id)
-              .put(derive(secret, signature.scope()))
-              .array();
-    String expected = HexFormat.of().formatHex(sign(Bytes.wrap(entry, id.length, KEY_BYTES), text));
-    boolean matches =
-        MessageDigest.isEqual(expected.getBytes(ISO_8859_1), signature.hex().getBytes(ISO_8859_1));
+    String scope = signature.scope();
+    int slot = (signature.keyId().hashCode() + scope.hashCode()) & (SLOTS - 1);
+    var entry = slots[slot];
+    if (entry != null && entry.secret.equals(secret) && entry.scope.equals(scope))
+      return matches(signature, entry.key, text);
+    var key = derive(secret, scope);
+    if (!matches(signature, key, text)) return false;
     // Only now, so that a stranger cannot push the tenants' keys out.
-    if (matches && !known) slots[slot] = entry;
-    return matches;
+    slots[slot] = new Entry(secret, scope, key);
+    return true;
   }
 
-  private byte[] derive(String secret, String scope) {
+  private boolean matches(Signature signature, Bytes key, Bytes text) {
+    String expected = HexFormat.of().formatHex(sign(key, text));
+    return MessageDigest.isEqual(
+        expected.getBytes(ISO_8859_1), signature.hex().getBytes(ISO_8859_1));
+  }
+
+  private Bytes derive(String secret, String scope) {
     byte[] key = ("AWS4" + secret).getBytes(UTF_8);
     for (String step : Splitter.on('/').split(scope)) key = sign(Bytes.wrap(key), Bytes.utf8(step));
-    return key;
+    return Bytes.wrap(key);
   }
 
   private byte[] sign(Bytes key, Bytes text) {

@@ -46,6 +46,7 @@ public record Payload(
     return out.raw(stored).toBytes();
   }
 
+  /** The body lasts only until this thread encodes or decodes another payload. */
   public static Payload decode(Bytes stored) {
     var in = new Decoder(stored);
     int format = in.u8();

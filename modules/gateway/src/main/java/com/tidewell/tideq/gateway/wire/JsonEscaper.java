@@ -35,7 +35,7 @@ final class JsonEscaper {
     int end = text.offset() + text.length();
     int from = JsonStrings.skipPlainWords(array, text.offset(), end);
     int to = from - text.offset();
-    byte[] escaped = Scratch.atLeast(to + 2 * (end - from) + 1);
+    byte[] escaped = Scratch.STRING.atLeast(to + 2 * (end - from) + 1);
     System.arraycopy(array, text.offset(), escaped, 0, to);
     for (; from < end; from++) {
       int escape = ESCAPES[array[from] & 0xFF];

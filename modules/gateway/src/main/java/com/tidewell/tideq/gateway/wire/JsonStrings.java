@@ -37,7 +37,7 @@ final class JsonStrings {
 
   /** Goes on to the closing quote, and gives the length decoded. */
   private int decodeAside() {
-    if (aside.length < end - from) aside = Scratch.atLeast(end - from);
+    if (aside.length < end - from) aside = Scratch.STRING.atLeast(end - from);
     int to = 0;
     while (true) {
       if (from + 8 <= end) {

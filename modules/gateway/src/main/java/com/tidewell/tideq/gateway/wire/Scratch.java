@@ -1,14 +1,19 @@
 package com.tidewell.tideq.gateway.wire;
 
-/** Room for one string on its way in or out, which stays warm in the processor's cache. */
-final class Scratch {
+/**
+ * Room for one passing value at a time on each thread, which stays warm in the processor's cache.
+ */
+public final class Scratch {
   private static final int BYTES = 64 << 10;
-  private static final ThreadLocal<byte[]> ARRAY = ThreadLocal.withInitial(() -> new byte[BYTES]);
 
-  private Scratch() {}
+  /** For a JSON string on its way in or out. */
+  static final Scratch STRING = new Scratch();
+
+  @SuppressWarnings("ThreadLocalUsage") // Every instance is a constant.
+  private final ThreadLocal<byte[]> array = ThreadLocal.withInitial(() -> new byte[BYTES]);
 
   /** The caller must be done with it before this thread asks again. */
-  static byte[] atLeast(int bytes) {
-    return bytes <= BYTES ? ARRAY.get() : new byte[bytes];
+  public byte[] atLeast(int bytes) {
+    return bytes <= BYTES ? array.get() : new byte[bytes];
   }
 }

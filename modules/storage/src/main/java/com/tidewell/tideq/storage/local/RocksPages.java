@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -89,7 +88,7 @@ final class RocksPages implements PageDatabase {
   }
 
   @Override
-  public void write(List<PageChange> changes) {
+  public void write(Iterable<PageChange> changes) {
     run(() -> {
       try (var batch = new WriteBatch()) {
         for (var change : changes) add(change, batch);
