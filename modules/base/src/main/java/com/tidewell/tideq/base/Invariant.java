@@ -22,9 +22,9 @@ public final class Invariant {
   }
 
   /** Like the general form, but boxes nothing while the invariant holds. */
-  @SuppressWarnings("AnnotateFormatMethod") // The annotation needs varargs.
+  @FormatMethod
   public static void check(boolean holds, String format, long a, long b) {
-    if (!holds) throw new Broken(format.formatted(a, b));
+    if (!holds) throw broken(format, a, b);
   }
 
   @FormatMethod
