@@ -5,7 +5,11 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a tenant has set on a queue.
@@ -42,34 +46,63 @@ public record QueueSettings(
         ImmutableSortedMap.of());
   }
 
+  /** A copy to change. */
+  public static final class Draft {
+    public int retentionSeconds;
+    public Rules.@Nullable DeadLetter deadLetter;
+    public int visibilitySeconds;
+    public int delaySeconds;
+    public int waitSeconds;
+    public int maxMessageBytes;
+    public int width;
+    public String deadLetterQueue;
+    public final NavigableMap<String, String> documents;
+    public final NavigableMap<String, String> tags;
+    private final Rules fixed;
+
+    public Draft(QueueSettings from) {
+      fixed = from.rules;
+      retentionSeconds = from.rules.retentionSeconds();
+      deadLetter = from.rules.deadLetter();
+      visibilitySeconds = from.visibilitySeconds;
+      delaySeconds = from.delaySeconds;
+      waitSeconds = from.waitSeconds;
+      maxMessageBytes = from.maxMessageBytes;
+      width = from.width;
+      deadLetterQueue = from.deadLetterQueue;
+      documents = new TreeMap<>(from.documents);
+      tags = new TreeMap<>(from.tags);
+    }
+
+    public QueueSettings settings() {
+      return new QueueSettings(
+          new Rules(fixed.fifo(), retentionSeconds, fixed.maxInFlight(), deadLetter),
+          visibilitySeconds,
+          delaySeconds,
+          waitSeconds,
+          maxMessageBytes,
+          width,
+          deadLetterQueue,
+          ImmutableSortedMap.copyOf(documents),
+          ImmutableSortedMap.copyOf(tags));
+    }
+  }
+
+  public QueueSettings with(Consumer<Draft> change) {
+    var draft = new Draft(this);
+    change.accept(draft);
+    return draft.settings();
+  }
+
   public QueueSettings withWidth(int parts) {
-    return with(rules, parts, deadLetterQueue, tags);
+    return with(draft -> draft.width = parts);
   }
 
   public QueueSettings withDeadLetter(String queue, Rules.DeadLetter rule) {
-    return with(
-        new Rules(rules.fifo(), rules.retentionSeconds(), rules.maxInFlight(), rule),
-        width,
-        queue,
-        tags);
-  }
-
-  public QueueSettings withTags(SortedMap<String, String> all) {
-    return with(rules, width, deadLetterQueue, all);
-  }
-
-  private QueueSettings with(
-      Rules rules, int width, String deadLetterQueue, SortedMap<String, String> tags) {
-    return new QueueSettings(
-        rules,
-        visibilitySeconds,
-        delaySeconds,
-        waitSeconds,
-        maxMessageBytes,
-        width,
-        deadLetterQueue,
-        documents,
-        tags);
+    return with(draft -> {
+      draft.deadLetterQueue = queue;
+      draft.deadLetter = rule;
+    });
   }
 
   @Override

@@ -8,7 +8,9 @@ import java.util.TreeMap;
 
 /**
  * A set of numbers from 0 up, held as runs. Keys are retired nearly in order, so a space has about
- * one run for each record that is stuck. Equal sets have equal encodings, whatever their history.
+ * one run for each record that is stuck. Equal sets have equal encodings, whatever their history,
+ * so replicas can be compared by hash. A RoaringBitmap, which the queue engine uses for sets that
+ * it never stores, does not promise that.
  */
 final class Runs implements Encodable {
   static final long NONE = -1;

@@ -7,8 +7,6 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.gateway.wire.Params;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies attributes and tags to a queue's settings. A bad value throws, and nothing changes. */
@@ -18,6 +16,10 @@ public final class SettingsEditor {
   static final String THROUGHPUT_LIMIT = "FifoThroughputLimit";
 
   static final String WIDTH = "Width";
+  private static final Map<String, String> FIFO_DEFAULTS =
+      Map.of(CONTENT_DEDUP, "false", DEDUP_SCOPE, "queue", THROUGHPUT_LIMIT, "perQueue");
+  private static final int DEFAULT_VISIBILITY_SECONDS = 30;
+  private static final int DEFAULT_RETENTION_SECONDS = 345_600;
   private static final int MAX_IN_FLIGHT = 2_000_000;
   private static final int MAX_TAGS = 50;
   private static final int MAX_TAG_KEY_LENGTH = 128;
@@ -25,55 +27,24 @@ public final class SettingsEditor {
 
   private final QueueName queue;
   private final boolean fifo;
-  private final int maxInFlight;
-  private final NavigableMap<String, String> documents;
-  private final NavigableMap<String, String> tags;
-  private int retentionSeconds;
-  private Rules.@Nullable DeadLetter deadLetter;
-  private int visibilitySeconds;
-  private int delaySeconds;
-  private int waitSeconds;
-  private int maxMessageBytes;
-  private int width;
-  private String deadLetterQueue;
+  private final QueueSettings.Draft draft;
 
   public SettingsEditor(QueueName queue, QueueSettings current) {
     this.queue = queue;
     fifo = current.rules().fifo();
-    maxInFlight = current.rules().maxInFlight();
-    retentionSeconds = current.rules().retentionSeconds();
-    deadLetter = current.rules().deadLetter();
-    visibilitySeconds = current.visibilitySeconds();
-    delaySeconds = current.delaySeconds();
-    waitSeconds = current.waitSeconds();
-    maxMessageBytes = current.maxMessageBytes();
-    width = current.width();
-    deadLetterQueue = current.deadLetterQueue();
-    documents = new TreeMap<>(current.documents());
-    tags = new TreeMap<>(current.tags());
+    draft = new QueueSettings.Draft(current);
   }
 
   public static QueueSettings defaults(boolean fifo) {
-    var documents = new TreeMap<String, String>();
-    if (fifo)
-      documents.putAll(
-          Map.of(CONTENT_DEDUP, "false", DEDUP_SCOPE, "queue", THROUGHPUT_LIMIT, "perQueue"));
-    return new QueueSettings(
-        new Rules(fifo, 345_600, MAX_IN_FLIGHT, null),
-        30,
-        0,
-        0,
-        Limits.MAX_MESSAGE_BYTES,
-        1,
-        "",
-        documents,
-        new TreeMap<>());
+    var rules = new Rules(fifo, DEFAULT_RETENTION_SECONDS, MAX_IN_FLIGHT, null);
+    var plain = QueueSettings.plain(rules, DEFAULT_VISIBILITY_SECONDS, Limits.MAX_MESSAGE_BYTES);
+    return fifo ? plain.with(draft -> draft.documents.putAll(FIFO_DEFAULTS)) : plain;
   }
 
   public SettingsEditor set(Map<String, String> attributes) {
     attributes.forEach(this::set);
-    if ("perMessageGroupId".equals(documents.get(THROUGHPUT_LIMIT))
-        && "queue".equals(documents.get(DEDUP_SCOPE))) {
+    if ("perMessageGroupId".equals(draft.documents.get(THROUGHPUT_LIMIT))
+        && "queue".equals(draft.documents.get(DEDUP_SCOPE))) {
       throw Documents.invalid(
           THROUGHPUT_LIMIT, "perMessageGroupId needs DeduplicationScope to be messageGroup.");
     }
@@ -84,12 +55,12 @@ public final class SettingsEditor {
    * Gives a new RedrivePolicy its effect, once its target has been looked up. Null does nothing.
    */
   public SettingsEditor deadLetter(Rules.@Nullable DeadLetter rule) {
-    if (rule != null) deadLetter = rule;
+    if (rule != null) draft.deadLetter = rule;
     return this;
   }
 
   public SettingsEditor noNarrowerThan(QueueSettings current) {
-    if (width < current.width())
+    if (draft.width < current.width())
       throw Documents.invalid(WIDTH, "It can only be raised, and is " + current.width() + ".");
     return this;
   }
@@ -103,41 +74,31 @@ public final class SettingsEditor {
             "Tags", "A key has from 1 to 128 characters, and a value at most 256.");
       }
     });
-    tags.putAll(added);
-    if (tags.size() > MAX_TAGS)
+    draft.tags.putAll(added);
+    if (draft.tags.size() > MAX_TAGS)
       throw Params.invalid("Tags", "A queue may have at most " + MAX_TAGS + ".");
     return this;
   }
 
   public SettingsEditor untag(List<String> keys) {
-    keys.forEach(tags::remove);
+    keys.forEach(draft.tags::remove);
     return this;
   }
 
   public QueueSettings settings() {
-    var rules = new Rules(fifo, retentionSeconds, maxInFlight, deadLetter);
-    return new QueueSettings(
-        rules,
-        visibilitySeconds,
-        delaySeconds,
-        waitSeconds,
-        maxMessageBytes,
-        width,
-        deadLetterQueue,
-        documents,
-        tags);
+    return draft.settings();
   }
 
   private void set(String name, String value) {
     switch (name) {
       case "VisibilityTimeout" ->
-          visibilitySeconds = number(name, value, 0, Limits.MAX_VISIBILITY_SECONDS);
-      case "DelaySeconds" -> delaySeconds = number(name, value, 0, Limits.MAX_DELAY_SECONDS);
+          draft.visibilitySeconds = number(name, value, 0, Limits.MAX_VISIBILITY_SECONDS);
+      case "DelaySeconds" -> draft.delaySeconds = number(name, value, 0, Limits.MAX_DELAY_SECONDS);
       case "ReceiveMessageWaitTimeSeconds" ->
-          waitSeconds = number(name, value, 0, Limits.MAX_WAIT_SECONDS);
-      case "MessageRetentionPeriod" -> retentionSeconds = number(name, value, 60, 1_209_600);
+          draft.waitSeconds = number(name, value, 0, Limits.MAX_WAIT_SECONDS);
+      case "MessageRetentionPeriod" -> draft.retentionSeconds = number(name, value, 60, 1_209_600);
       case "MaximumMessageSize" ->
-          maxMessageBytes = number(name, value, 1_024, Limits.MAX_MESSAGE_BYTES);
+          draft.maxMessageBytes = number(name, value, 1_024, Limits.MAX_MESSAGE_BYTES);
       case Policy.ATTRIBUTE, RedrivePolicy.ATTRIBUTE, RedriveAllowPolicy.ATTRIBUTE ->
           setDocument(name, value);
       case WIDTH -> setWidth(value);
@@ -154,27 +115,27 @@ public final class SettingsEditor {
 
   private void setDocument(String name, String value) {
     if (value.isEmpty()) {
-      documents.remove(name);
+      draft.documents.remove(name);
       if (name.equals(RedrivePolicy.ATTRIBUTE)) {
-        deadLetter = null;
-        deadLetterQueue = "";
+        draft.deadLetter = null;
+        draft.deadLetterQueue = "";
       }
     } else if (name.equals(RedrivePolicy.ATTRIBUTE)) {
       var policy = RedrivePolicy.parse(value, queue);
-      documents.put(name, policy.toJson());
-      deadLetterQueue = policy.target().name();
+      draft.documents.put(name, policy.toJson());
+      draft.deadLetterQueue = policy.target().name();
     } else {
       if (name.equals(Policy.ATTRIBUTE)) Policy.check(value, queue);
       if (name.equals(RedriveAllowPolicy.ATTRIBUTE)) {
         var _ = RedriveAllowPolicy.parse(value);
       }
-      documents.put(name, value);
+      draft.documents.put(name, value);
     }
   }
 
   private void setWidth(String value) {
-    width = number(WIDTH, value, 1, QueueSettings.MAX_WIDTH);
-    if (fifo && width > 1)
+    draft.width = number(WIDTH, value, 1, QueueSettings.MAX_WIDTH);
+    if (fifo && draft.width > 1)
       throw Documents.invalid(WIDTH, "A FIFO queue keeps its order on one shard.");
   }
 
@@ -187,7 +148,7 @@ public final class SettingsEditor {
 
   private void setFifoChoice(String name, String value, String first, String second) {
     if (!fifo) throw QueueAttributes.unknown(name);
-    documents.put(name, choice(name, value, first, second));
+    draft.documents.put(name, choice(name, value, first, second));
   }
 
   private static void refuseEncryptionIf(boolean asked, String name) {

@@ -11,8 +11,6 @@ import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.harness.history.Event;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,10 +74,15 @@ final class Tenant {
 
   /** Gives the queue a new version, and then looks for the old one through some other node. */
   void retag(TestQueue queue) {
-    var tags = new TreeMap<>(Map.of("change", Integer.toString(++changes)));
+    String change = Integer.toString(++changes);
     wire.ask(
         backend ->
-            backend.directory().update(Wire.ACCOUNT, queue.name(), old -> old.withTags(tags)),
+            backend
+                .directory()
+                .update(
+                    Wire.ACCOUNT,
+                    queue.name(),
+                    old -> old.with(draft -> draft.tags.put("change", change))),
         changed -> {
           if (!changed.ok()) return;
           wire.ask(
