@@ -1,10 +1,15 @@
 package com.tidewell.tideq.storage.local;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -20,6 +25,9 @@ import org.rocksdb.WriteOptions;
 
 /** How RocksDB is set up, and the native objects that must live as long as the database. */
 final class RocksOptions implements AutoCloseable {
+  private static final String LIBRARY_FOLDER = "tideq-rocksdb";
+  private static final Duration LEFTOVER_AGE = Duration.ofMinutes(10);
+
   private static final long MIB = 1 << 20;
 
   static {
@@ -76,10 +84,26 @@ final class RocksOptions implements AutoCloseable {
     cache.close();
   }
 
+  /** Removes what starts have left that were killed while they unpacked the library. */
+  private static void removeLeftovers(Path own) {
+    var cutOff = Instant.now().minus(LEFTOVER_AGE);
+    try (var folders = Files.newDirectoryStream(own.resolveSibling(""), LIBRARY_FOLDER + "*")) {
+      for (var folder : folders) {
+        if (Files.getOwner(folder, NOFOLLOW_LINKS).equals(Files.getOwner(own))
+            && Files.getLastModifiedTime(folder, NOFOLLOW_LINKS).toInstant().isBefore(cutOff)) {
+          MoreFiles.deleteRecursively(folder);
+        }
+      }
+    } catch (IOException _) {
+      // Another start is removing them too.
+    }
+  }
+
   /** Left to itself, RocksDB leaves a copy of its library in the temporary folder at every kill. */
   private static void loadLibrary() {
     try {
-      var folder = Files.createTempDirectory("tideq-rocksdb");
+      var folder = Files.createTempDirectory(LIBRARY_FOLDER);
+      removeLeftovers(folder);
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
         RocksDB.loadLibrary();
