@@ -2,6 +2,7 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.client.ClusterFile;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -101,6 +102,37 @@ class CommandLineTest {
       var damaged = tideq("inspect", dir, "--scan");
       assertThat(damaged.status()).isOne();
       assertThat(damaged.output()).contains("DAMAGED", "has a bad batch");
+    }
+  }
+
+  @Test
+  void aSettingIsChangedAndAMistakeNamesItsOption() throws Exception {
+    tideq("queue", "create", "jobs.fifo").succeeds();
+
+    assertThat(tideq("queue", "set", "jobs.fifo", "--visibility-seconds", "90").succeeds())
+        .containsPattern("VisibilityTimeout +90");
+
+    assertThat(tideq("queue", "set", "jobs.fifo", "--retention-seconds", "5").fails())
+        .contains("--retention-seconds is invalid", "from 60");
+    assertThat(tideq("send", "jobs.fifo", "load 7").fails()).contains("needs --group");
+    assertThat(tideq("send", "job", "load 7").fails()).contains("no queue 'job'");
+  }
+
+  @Test
+  void statusGetsPastAHungNodeAndASecondDevLeavesTheFirstAlone() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "2")) {
+      String file = cluster.clusterFile().toString();
+      String dir = cluster.clusterFile().getParent().toString();
+      assertThat(tideq("dev", "--dir", dir).fails()).contains("Is node 1 still running");
+      assertThat(ClusterFile.read(cluster.clusterFile())).isEqualTo(cluster.file());
+      assertThat(tideq("--cluster", dir, "status", "--check").succeeds()).contains("All is well");
+
+      long pid = cluster.file().nodes().getFirst().pid();
+      Program.run(Map.of(), "", List.of("bash", "-c", "kill -STOP " + pid)).succeeds();
+      var status = tideq("--cluster", file, "status", "--check");
+
+      assertThat(status.status()).isOne();
+      assertThat(status.output()).contains("1(down)", "Down: node 1.");
     }
   }
 

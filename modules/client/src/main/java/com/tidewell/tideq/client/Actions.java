@@ -5,6 +5,9 @@ public final class Actions {
   /** Stands for the target of a call in the Query protocol, whose body names the action. */
   public static final String QUERY = "Query";
 
+  /** Stands for the target of {@code GET /health/ready}, which is not signed. */
+  static final String READY = "Ready";
+
   private Actions() {}
 
   /** An action of the public API, such as {@code SendMessage}. */

@@ -2,18 +2,24 @@ package com.tidewell.tideq.client;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Calls for command-line tools: plain objects in, a JSON tree out. It passes over nodes that cannot
- * be dialled, and never repeats a request that was sent. One thread at a time may use it.
+ * Calls for command-line tools: plain objects in, a JSON tree out. It passes over nodes that are
+ * down, hung or not ready, and never repeats a request that was sent. One thread at a time may use
+ * it.
  */
 public final class BlockingClient implements AutoCloseable {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
   private final Client client;
   private final List<Connection> connections;
   private final Duration timeout;
-  private int current;
+  private @Nullable Connection chosen;
 
   public BlockingClient(ClusterFile cluster) {
     this(cluster.endpoints(), cluster.trust(), Call.DEFAULT_TIMEOUT);
@@ -43,12 +49,10 @@ public final class BlockingClient implements AutoCloseable {
    */
   public JsonNode call(Credentials credentials, String target, Object request) {
     var call = new Call(credentials, target, Json.MAPPER.writeValueAsBytes(request), timeout, null);
-    var outcome = connections.get(current).call(call).join();
-    for (int tried = 1;
-        outcome instanceof Outcome.NeverSent && tried < connections.size();
-        tried++) {
-      current = (current + 1) % connections.size();
-      outcome = connections.get(current).call(call).join();
+    var outcome = chosen == null ? null : chosen.call(call).join();
+    if (outcome == null || outcome instanceof Outcome.NeverSent) {
+      chosen = choose(credentials);
+      outcome = chosen.call(call).join();
     }
     if (outcome instanceof Outcome.Answered answer && answer.isSuccess()) {
       return answer.json();
@@ -59,5 +63,25 @@ public final class BlockingClient implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  /**
+   * A node that is ready, else one that answers at all. Asking first is what finds a hung one: its
+   * kernel still accepts connections, and a real call to it could not be repeated elsewhere.
+   */
+  private Connection choose(Credentials credentials) {
+    var fallback = connections.getFirst();
+    if (connections.size() == 1) return fallback;
+    var candidates = new ArrayList<>(connections);
+    // Neighbours in the list tend to share a zone, and so to be down together.
+    Collections.shuffle(candidates.subList(1, candidates.size()));
+    var probe = new Call(credentials, Actions.READY, new byte[0], PROBE_TIMEOUT, null);
+    for (var candidate : candidates) {
+      if (candidate.call(probe).join() instanceof Outcome.Answered answer) {
+        if (answer.isSuccess()) return candidate;
+        fallback = candidate;
+      }
+    }
+    return fallback;
   }
 }

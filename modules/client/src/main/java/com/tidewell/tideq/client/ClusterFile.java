@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonReadFeature;
 
 /**
  * The contents of {@code cluster.json}: where a cluster's nodes are, and the keys to call them
@@ -57,9 +58,21 @@ public record ClusterFile(
 
   public static ClusterFile read(Path file) throws IOException {
     try {
-      return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterFile.class);
+      return Json.MAPPER
+          .readerFor(ClusterFile.class)
+          .withFeatures(
+              JsonReadFeature.ALLOW_JAVA_COMMENTS,
+              JsonReadFeature.ALLOW_YAML_COMMENTS,
+              JsonReadFeature.ALLOW_TRAILING_COMMA)
+          .readValue(Files.readAllBytes(file));
     } catch (JacksonException e) {
-      throw new IOException(file + " is not a cluster file: " + e.getOriginalMessage(), e);
+      int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
+      throw new IOException(
+          file
+              + " is not a cluster file: "
+              + (line > 0 ? "line " + line + ": " : "")
+              + e.getOriginalMessage(),
+          e);
     }
   }
 

@@ -30,6 +30,9 @@ final class RequestSigner {
   private String scope = "";
 
   byte[] head(Call call, String host, long epochSecond) {
+    if (call.target().equals(Actions.READY)) {
+      return ("GET /health/ready HTTP/1.1\r\nHost: " + host + "\r\n\r\n").getBytes(ISO_8859_1);
+    }
     stamp(epochSecond);
     boolean query = call.target().equals(Actions.QUERY);
     String contentType = query ? FORM : JSON;

@@ -33,6 +33,20 @@ class ClusterFileTest {
   }
 
   @Test
+  void fileMayHaveCommentsAsPeopleSaveThem(@TempDir Path dir) throws IOException {
+    String text =
+        """
+        // production
+        {"adminKey": "ADMIN", "adminSecret": "hush", # ask the team
+         "nodes": [{"id": 1, "endpoint": "http://127.0.0.1:9324", "dir": "node1"},]}
+        """;
+    Path file =
+        Files.writeString(dir.resolve("cluster.json"), (char) 0xFEFF + text.replace("\n", "\r\n"));
+
+    assertThat(ClusterFile.read(file)).isEqualTo(NEW_CLUSTER);
+  }
+
+  @Test
   void fileWithoutNodesIsRefusedByName(@TempDir Path dir) throws IOException {
     Path file = Files.writeString(dir.resolve("cluster.json"), "{}");
 

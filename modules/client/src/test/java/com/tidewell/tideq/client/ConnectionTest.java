@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -108,6 +109,24 @@ class ConnectionTest {
       assertThatThrownBy(() -> blocking.call(KEY, Actions.sqs("GetQueueUrl"), Map.of()))
           .hasMessage("GetQueueUrl failed with 400 QueueDoesNotExist: No such queue.");
     }
+  }
+
+  @Test
+  void blockingClientSendsNothingToANodeThatIsHungOrNotReady() throws IOException {
+    var paths = new CopyOnWriteArrayList<String>();
+    var hung = serve(exchange -> paths.add(exchange.getRequestURI().getPath()));
+    var unready =
+        serve(exchange -> {
+          paths.add(exchange.getRequestURI().getPath());
+          reply(exchange, 503, "not ready");
+        });
+    var ready = serve(exchange -> reply(exchange, 200, "{\"id\": 3}"));
+
+    try (var blocking = new BlockingClient(List.of(hung, unready, ready))) {
+      assertThat(blocking.call(KEY, Actions.admin("NodeInfo"), Map.of()).path("id").asInt())
+          .isEqualTo(3);
+    }
+    assertThat(paths).containsOnly("/health/ready");
   }
 
   private URI serve(HttpHandler handler) throws IOException {

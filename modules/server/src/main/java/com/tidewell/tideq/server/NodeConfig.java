@@ -171,9 +171,13 @@ public record NodeConfig(
         : replaceAfterSeconds * 1000L;
   }
 
+  int totalMemoryMb() {
+    return Objects.requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB);
+  }
+
   /** What caches and buffers are sized from. Half of the smallest node is the JVM and its code. */
   long memoryBytes() {
-    int total = Objects.requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB);
+    int total = totalMemoryMb();
     return (long) (total <= SMALL_MEMORY_MB ? total - RUNTIME_MB : total) << 20;
   }
 

@@ -102,7 +102,15 @@ public final class NodeProcess {
   }
 
   public static NodeProcess start(Path nodeDir) throws IOException {
-    var process = new NodeProcess(NodeConfig.read(nodeDir), nodeDir);
+    var config = NodeConfig.read(nodeDir);
+    // The launcher sizes the heap, and has to find the setting without a YAML parser.
+    UserException.require(
+        Integer.getInteger("tideq.memoryMb", config.totalMemoryMb()) == config.totalMemoryMb(),
+        NodeConfig.file(nodeDir)
+            + ": write 'memoryMb: "
+            + config.totalMemoryMb()
+            + "' on a line of its own, in UTF-8.");
+    var process = new NodeProcess(config, nodeDir);
     process.serveClients();
     return process;
   }

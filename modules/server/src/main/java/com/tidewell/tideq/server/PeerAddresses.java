@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.transport.Mesh;
 import java.net.InetSocketAddress;
@@ -26,8 +27,7 @@ final class PeerAddresses implements Mesh.AddressBook {
     var name = source == null ? null : source.peerAddress(peer);
     if (name == null) return null;
     var address = NodeConfig.address("peer", name);
-    if (com.google.common.net.InetAddresses.isInetAddress(address.getHost()))
-      return resolve(address);
+    if (InetAddresses.isInetAddress(address.getHost())) return resolve(address);
     if (resolving.add(name)) {
       Thread.startVirtualThread(() -> {
         var found = resolve(address);

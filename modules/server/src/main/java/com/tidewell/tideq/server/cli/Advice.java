@@ -1,24 +1,73 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.base.CaseFormat;
 import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.Outcome;
+import java.util.Map;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Model.CommandSpec;
 
-/** What to do about the errors that people meet most. */
+/** Puts a failed call in the words of the command line, and says what to do about it. */
 final class Advice {
+  private static final Pattern INVALID =
+      Pattern.compile(
+          "The value of the parameter (\\w+) is invalid|Invalid value for the attribute (\\w+)");
+  private static final Pattern MISSING =
+      Pattern.compile("The request must contain the parameter (\\w+)");
+
+  /** The admin API needs no entries, since its parameters are named as the options are. */
+  private static final Map<String, String> OPTIONS =
+      Map.of(
+          "MaxNumberOfMessages", "--max",
+          "WaitTimeSeconds", "--wait-seconds",
+          "VisibilityTimeout", "--visibility-seconds",
+          "MessageRetentionPeriod", "--retention-seconds",
+          "RedrivePolicy", "--dead-letter",
+          "MessageGroupId", "--group",
+          "MessageDeduplicationId", "--dedup-id",
+          "DestinationArn", "--to",
+          "MaxNumberOfMessagesPerSecond", "--per-second");
+
   private Advice() {}
 
-  static String on(CallFailedException failure) {
-    return failure.getMessage()
-        + switch (failure.errorCode()) {
-          case "QueueDoesNotExist" ->
-              " See 'tideq queue list', or make it with 'tideq queue create'.";
-          case "QueueNameExists" -> " See its settings with 'tideq queue show'.";
-          case "NoSuchTenant" -> " See 'tideq tenant list'.";
-          case "InvalidClientTokenId" ->
-              " Check TIDEQ_ACCESS_KEY and the cluster file. An operator makes keys with 'tideq key create'.";
-          case "ReceiptHandleIsInvalid" -> " Receive the message again for a new receipt.";
-          case "RequestThrottled" -> " An operator can raise the limit with 'tideq quota set'.";
-          case "ServiceUnavailable" -> " 'tideq status' shows which nodes and shards are down.";
-          default -> "";
-        };
+  static String on(CallFailedException failure, CommandSpec command) {
+    if (!(failure.outcome() instanceof Outcome.Answered answer)
+        || answer.errorMessage().isEmpty()) {
+      return String.valueOf(failure.getMessage()).contains("NotSslRecordException")
+          ? "the node speaks plain HTTP. Begin its endpoint with http://."
+          : String.valueOf(failure.getMessage());
+    }
+    String text =
+        INVALID
+            .matcher(answer.errorMessage())
+            .replaceFirst(match ->
+                option(match.group(match.group(1) != null ? 1 : 2), command) + " is invalid");
+    text =
+        MISSING
+            .matcher(text)
+            .replaceFirst(match -> "This needs " + option(match.group(1), command));
+    return text + remedy(answer.errorCode()) + " (" + answer.errorCode() + ")";
+  }
+
+  /** The option that sets the parameter, or its own name if the command has none. */
+  private static String option(String parameter, CommandSpec command) {
+    String option =
+        OPTIONS.getOrDefault(
+            parameter, "--" + CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_HYPHEN, parameter));
+    return command.findOption(option) == null ? parameter : option;
+  }
+
+  private static String remedy(String errorCode) {
+    return switch (errorCode) {
+      case "QueueNameExists" ->
+          " See them with 'tideq queue show', and change them with 'tideq queue set'.";
+      case "NoSuchTenant" -> " See 'tideq tenant list'.";
+      case "InvalidClientTokenId" ->
+          " Check TIDEQ_ACCESS_KEY and the cluster file. An operator makes keys with 'tideq key create'.";
+      case "ReceiptHandleIsInvalid" -> " Receive the message again for a new receipt.";
+      case "RequestThrottled" -> " An operator can raise the limit with 'tideq quota set'.";
+      case "ServiceUnavailable" -> " 'tideq status' shows which nodes and shards are down.";
+      default -> "";
+    };
   }
 }

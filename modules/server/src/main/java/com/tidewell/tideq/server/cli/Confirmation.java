@@ -1,5 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.tidewell.tideq.server.UserException;
 import picocli.CommandLine.Option;
 
@@ -9,14 +11,13 @@ final class Confirmation {
   private boolean given;
 
   /** Returns only if the user has agreed. Typing the name shows that it is the one meant. */
-  @SuppressWarnings("SystemConsoleNull") // It is null again, without a terminal, since JDK 25.
   void require(String consequence, String name) {
     if (given) return;
-    var console = System.console();
-    if (console == null || !console.isTerminal())
-      throw new UserException("this " + consequence + ". Add --yes to go ahead.");
+    UserException.require(
+        Terminal.isInteractive(), "this " + consequence + ". Add --yes to go ahead.");
     String question = "This " + consequence + ". Type " + name + " to go ahead: ";
     UserException.require(
-        name.equals(console.readLine("%s", Terminal.safeLine(question))), "nothing was changed.");
+        name.equals(requireNonNull(System.console()).readLine("%s", Terminal.safeLine(question))),
+        "nothing was changed.");
   }
 }

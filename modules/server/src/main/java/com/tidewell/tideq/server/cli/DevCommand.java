@@ -1,14 +1,20 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.net.HostAndPort;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -28,10 +34,7 @@ final class DevCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var cluster =
-        Files.exists(options.clusterFile())
-            ? options.reopen()
-            : options.create(options.loopbackHosts());
+    var cluster = Files.exists(options.clusterFile()) ? reopen() : create();
     Runtime.getRuntime().addShutdownHook(new Thread(children::stop, "stop"));
     var started = new ArrayList<ClusterFile.Node>();
     for (var node : cluster.nodes()) {
@@ -54,6 +57,41 @@ final class DevCommand implements Callable<Integer> {
         cluster.endpoints().getFirst());
     Thread.currentThread().join();
     return 0;
+  }
+
+  private ClusterFile create() throws IOException {
+    var hosts = options.loopbackHosts();
+    for (var host : hosts.nodes()) {
+      for (int port : List.of(host.clientPort(), host.linkPort()))
+        requireFree(host.address(port), "Choose another --port.");
+    }
+    return options.create(hosts);
+  }
+
+  private ClusterFile reopen() throws IOException {
+    var cluster = options.reopen();
+    for (var node : cluster.nodes()) {
+      var config = NodeConfig.read(options.dirOf(node));
+      String remedy =
+          "Is node "
+              + node.id()
+              + " still running"
+              + (node.pid() == null ? "?" : ", as process " + node.pid() + "?");
+      for (String address : List.of(config.clientListen(), config.peerListen()))
+        requireFree(address, remedy);
+    }
+    return cluster;
+  }
+
+  /** Whatever has the port would answer in our node's place, and pass for it. */
+  private static void requireFree(String address, String remedy) throws IOException {
+    var parts = HostAndPort.fromString(address);
+    try (var socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(parts.getHost(), parts.getPort()));
+    } catch (BindException e) {
+      throw new UserException(
+          "cannot listen on " + address + ": " + e.getMessage() + ". " + remedy, e);
+    }
   }
 
   private static ClusterFile withFirstTenant(ClusterFile cluster, BlockingClient client) {

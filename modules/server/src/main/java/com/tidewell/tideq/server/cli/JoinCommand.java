@@ -138,7 +138,7 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
                 .formatted(id, dir, address, dir);
     return replaces == null
         ? joined
-        : "%s%nWhen 'tideq nodes list' shows node %d empty, run 'tideq nodes remove %d'."
+        : "%s%nThen run 'tideq nodes drain %d --wait', and 'tideq nodes remove %d'."
             .formatted(joined, replaces, replaces);
   }
 }

@@ -3,7 +3,6 @@ package com.tidewell.tideq.server.cli;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,7 +70,7 @@ final class KeyCommand extends Subcommand {
     for (var key : tenant.path("keys")) {
       table.row(
           key.path("accessKey").asString(),
-          key.path("rights").valueStream().map(JsonNode::asString).collect(Collectors.joining(",")),
+          Table.joined(key.path("rights")),
           key.path("prefix").asString(),
           time(key.path("createdSeconds")),
           time(key.path("expiresSeconds")));

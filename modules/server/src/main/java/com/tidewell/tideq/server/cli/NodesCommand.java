@@ -1,15 +1,19 @@
 package com.tidewell.tideq.server.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "nodes", description = "List, drain and remove nodes.")
 final class NodesCommand extends Subcommand {
+  private static final Duration POLL = Duration.ofSeconds(1);
+  private static final int OBSTACLES_SHOWN = 10;
+
   @Command(description = "List the nodes, with the replicas and leads placed on each.")
   void list(@Mixin Output output) {
     output.print(
@@ -17,16 +21,16 @@ final class NodesCommand extends Subcommand {
         answer -> {
           var table =
               new Table(
-                  "Node",
-                  "Role",
-                  "Replicas",
-                  "Leads",
-                  "Led traffic",
-                  "All traffic",
-                  "Bytes",
-                  "Zone",
-                  "Machine",
-                  "Endpoint");
+                  "NODE",
+                  "ROLE",
+                  "REPLICAS",
+                  "LEADS",
+                  "LED TRAFFIC",
+                  "ALL TRAFFIC",
+                  "BYTES",
+                  "ZONE",
+                  "MACHINE",
+                  "ENDPOINT");
           for (var node : answer.path("nodes")) {
             table.row(
                 node.path("id"),
@@ -44,10 +48,24 @@ final class NodesCommand extends Subcommand {
         });
   }
 
-  @Command(
-      description = "Move every replica off a node, alive or dead. 'nodes list' shows progress.")
-  void drain(@Parameters(paramLabel = "ID") int id, @Mixin Output output) {
-    output.print(tideq().admin("DrainNode", Map.of("id", id)), NodesCommand::role);
+  @Command(description = "Move every replica off a node, alive or dead.")
+  void drain(
+      @Parameters(paramLabel = "ID") int id,
+      @Option(
+              names = "--wait",
+              description =
+                  "Show progress until it holds none. The drain goes on if you interrupt.")
+          boolean wait,
+      @Mixin Output output)
+      throws InterruptedException {
+    var drained = tideq().admin("DrainNode", Map.of("id", id));
+    if (wait) awaitEmpty(id, output);
+    output.print(
+        drained,
+        node ->
+            wait
+                ? "Node %d is empty. 'tideq nodes remove %d' forgets it.".formatted(id, id)
+                : role(node) + " Add --wait to follow its progress.");
   }
 
   @Command(description = "Let a drained node hold replicas again.")
@@ -70,19 +88,37 @@ final class NodesCommand extends Subcommand {
   int canStop(@Parameters(paramLabel = "ID") int id, @Mixin Output output) {
     var answer = tideq().admin("CanStopNode", Map.of("id", id));
     boolean canStop = answer.path("canStop").asBoolean();
-    var obstacles =
-        answer
-            .path("obstacles")
-            .valueStream()
-            .map(JsonNode::asString)
-            .collect(Collectors.joining("\n"));
+    var obstacles = answer.path("obstacles").valueStream().map(JsonNode::asString).toList();
     output.print(
         answer,
         _ ->
             canStop
                 ? "Node " + id + " can be stopped."
-                : "Do not stop node " + id + " now.\n" + obstacles);
+                : "Do not stop node "
+                    + id
+                    + " now.\n"
+                    + Terminal.some(obstacles, OBSTACLES_SHOWN, "\n"));
     return canStop ? 0 : 1;
+  }
+
+  private void awaitEmpty(int id, Output output) throws InterruptedException {
+    int shown = 0;
+    for (int held = replicasOn(id); held > 0; held = replicasOn(id)) {
+      if (held != shown)
+        output.note("Node " + id + " still holds " + Terminal.counted(held, "replica") + ".");
+      shown = held;
+      Thread.sleep(POLL);
+    }
+  }
+
+  private int replicasOn(int id) {
+    return tideq()
+        .admin("ListNodes", Map.of())
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("id").asInt() == id)
+        .mapToInt(node -> node.path("replicas").asInt())
+        .sum();
   }
 
   private static String role(JsonNode node) {

@@ -2,6 +2,7 @@ package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-@Command(name = "queue", description = "Create, list, purge and delete queues.")
+@Command(name = "queue", description = "Create, list, change, purge and delete queues.")
 final class QueueCommand extends Subcommand {
   private static final String VISIBLE = "ApproximateNumberOfMessages";
   private static final String IN_FLIGHT = "ApproximateNumberOfMessagesNotVisible";
@@ -26,7 +27,9 @@ final class QueueCommand extends Subcommand {
       @Mixin QueueOptions options,
       @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
-      var request = Map.of("QueueName", name, "Attributes", options.attributes(name, session));
+      var attributes = options.attributes(session);
+      if (name.endsWith(".fifo")) attributes.put("FifoQueue", "true");
+      var request = Map.of("QueueName", name, "Attributes", attributes);
       output.print(session.call("CreateQueue", request), made -> made.path("QueueUrl").asString());
     }
   }
@@ -73,13 +76,23 @@ final class QueueCommand extends Subcommand {
   @Command(description = "Show a queue's counts and settings.")
   void show(@Parameters(paramLabel = "QUEUE") String queue, @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
-      output.print(
-          session.attributes(queue),
-          attributes -> {
-            var table = new Table("ATTRIBUTE", "VALUE");
-            attributes.forEachEntry((name, value) -> table.row(name, value.asString()));
-            return table;
-          });
+      output.print(session.attributes(queue), QueueCommand::attributeTable);
+    }
+  }
+
+  @Command(description = "Change some of a queue's settings, and show them all.")
+  void set(
+      @Parameters(paramLabel = "QUEUE") String queue,
+      @Mixin QueueOptions options,
+      @Mixin Output output) {
+    try (var session = new TenantSession(tideq())) {
+      var attributes = options.attributes(session);
+      UserException.require(
+          !attributes.isEmpty(), "name a setting to change. See 'tideq queue set --help'.");
+      var request = session.on(queue);
+      request.put("Attributes", attributes);
+      session.call("SetQueueAttributes", request);
+      output.print(session.attributes(queue), QueueCommand::attributeTable);
     }
   }
 
@@ -111,18 +124,27 @@ final class QueueCommand extends Subcommand {
     UserException.require(slash > 0, "name the queue as TENANT/NAME, such as acme/invoices");
     var request = Map.of("tenant", queue.substring(0, slash), "name", queue.substring(slash + 1));
     output.print(
-        tideq().admin("QueueInfo", request), info -> new Table("Shards", info.path("shards")));
+        tideq().admin("QueueInfo", request),
+        info -> new Table("Shards", Table.joined(info.path("shards"))));
   }
 
   private static String contents(TenantSession session, String queue) {
-    long count = held(session.attributes(queue));
-    return count + (count == 1 ? " message in " : " messages in ") + queue;
+    return Terminal.counted(held(session.attributes(queue)), "message") + " in " + queue;
   }
 
   private static long held(JsonNode attributes) {
     return Stream.of(VISIBLE, IN_FLIGHT, DELAYED)
         .mapToLong(name -> attributes.path(name).asLong())
         .sum();
+  }
+
+  private static Table attributeTable(JsonNode attributes) {
+    var table = new Table("ATTRIBUTE", "VALUE");
+    attributes.forEachEntry((name, value) ->
+        table.row(
+            name,
+            name.endsWith("Timestamp") ? Instant.ofEpochSecond(value.asLong()) : value.asString()));
+    return table;
   }
 
   private static Table table(JsonNode answer) {

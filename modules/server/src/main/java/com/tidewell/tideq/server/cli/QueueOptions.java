@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The settings of a new queue. */
+/** The options that set a queue's attributes. */
 final class QueueOptions {
   @Option(
       names = "--visibility-seconds",
@@ -35,16 +35,22 @@ final class QueueOptions {
   private @Nullable Integer maxReceives;
 
   @Option(
+      names = "--width",
+      paramLabel = "N",
+      description = "How many shards share its traffic (1). It can only be raised.")
+  private @Nullable Integer width;
+
+  @Option(
       names = "--attribute",
       paramLabel = "NAME=VALUE",
       description = "Any other SQS queue attribute.")
   private Map<String, String> others = new TreeMap<>();
 
-  Map<String, String> attributes(String name, TenantSession session) {
+  Map<String, String> attributes(TenantSession session) {
     UserException.require(
         maxReceives == null || deadLetter != null, "--max-receives needs --dead-letter QUEUE");
     var attributes = new TreeMap<>(others);
-    if (name.endsWith(".fifo")) attributes.put("FifoQueue", "true");
+    if (width != null) attributes.put("Width", width.toString());
     if (visibilitySeconds != null)
       attributes.put("VisibilityTimeout", visibilitySeconds.toString());
     if (retentionSeconds != null)

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.tidewell.tideq.server.UserException;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ final class QuotaCommand extends Subcommand {
     if (connections != null) request.put("connections", connections);
     if (queues != null) request.put("queues", queues);
     if (storedMb != null) request.put("storedMb", storedMb);
+    UserException.require(
+        request.size() > 1, "name a quota to change. See 'tideq quota set --help'.");
     output.print(tideq().admin("SetQuotas", request), QuotaCommand::table);
   }
 

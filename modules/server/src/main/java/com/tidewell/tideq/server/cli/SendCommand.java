@@ -72,10 +72,14 @@ final class SendCommand extends Subcommand implements Callable<Integer> {
           "the locale cannot decode this body. Set LC_ALL=C.UTF-8, or give it on standard input.");
       return body;
     }
+    if (Terminal.isInteractive()) output.note("Type the body, and end it with Ctrl-D.");
     byte[] bytes = System.in.readNBytes(MAX_BODY_BYTES + 1);
     UserException.require(
         bytes.length <= MAX_BODY_BYTES,
         "a message may hold 1 MiB. Store the data elsewhere, and send its address.");
+    UserException.require(
+        bytes.length > 0,
+        "the body is empty. Give it after the queue's name, or on standard input.");
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException e) {

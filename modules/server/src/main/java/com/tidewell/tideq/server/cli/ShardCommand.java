@@ -1,7 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.api.Admin;
-import com.tidewell.tideq.server.UserException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +24,15 @@ final class ShardCommand extends Subcommand {
   int verify(
       @Parameters(paramLabel = "SHARD", description = SHARD) String shard, @Mixin Output output) {
     var answer = tideq().admin("VerifyShard", Map.of("shard", shard), VERIFY_TIMEOUT);
-    var table = new Table("Group", "At entry", "Equal", "Different", "Unchecked");
+    var table = new Table("GROUP", "AT ENTRY", "EQUAL", "DIFFERENT", "UNCHECKED");
     boolean sound = true;
     for (var group : answer.path("groups")) {
       table.row(
           group.path("group").asString(),
           group.path("index"),
-          group.path("equal"),
-          group.path("different"),
-          group.path("unchecked"));
+          Table.joined(group.path("equal")),
+          Table.joined(group.path("different")),
+          Table.joined(group.path("unchecked")));
       sound &=
           !group.path("equal").isEmpty()
               && group.path("different").isEmpty()
@@ -56,15 +55,13 @@ final class ShardCommand extends Subcommand {
               description =
                   "Nodes that are down and will never return with their data. Two that do could serve old state.")
           @Nullable List<Integer> gone,
-      @Option(names = "--yes", description = "Confirm that acknowledged work may be undone.")
-          boolean confirmed,
+      @Mixin Confirmation confirmation,
       @Mixin Output output) {
-    UserException.require(
-        confirmed,
-        "acknowledged messages may be lost, and deleted ones may return. Add --yes to go on.");
+    confirmation.require("may lose acknowledged messages, and bring deleted ones back", shard);
     var request = Map.of("shard", shard, "goneNodes", Objects.requireNonNullElse(gone, List.of()));
     output.print(
         tideq().admin("AcceptLoss", request),
-        answer -> "Going on from the replicas on nodes " + answer.path("keptNodes") + ".");
+        answer ->
+            "Going on from the replicas on nodes " + Table.joined(answer.path("keptNodes")) + ".");
   }
 }

@@ -1,10 +1,12 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** Rows of text in aligned columns. */
 final class Table {
@@ -14,7 +16,14 @@ final class Table {
     row(firstRow);
   }
 
-  @com.google.errorprone.annotations.CanIgnoreReturnValue
+  /** An array as one cell. */
+  static String joined(JsonNode array) {
+    return array.isEmpty()
+        ? "-"
+        : array.valueStream().map(JsonNode::asString).collect(Collectors.joining(","));
+  }
+
+  @CanIgnoreReturnValue
   Table row(Object... cells) {
     rows.add(Arrays.stream(cells).map(String::valueOf).map(Terminal::safeLine).toList());
     return this;

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server.cli;
 
-import com.tidewell.tideq.server.UserException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,12 +68,11 @@ final class TenantCommand extends Subcommand {
   @Command(description = "Remove a tenant for good, with its keys, queues and messages.")
   void remove(
       @Parameters(paramLabel = "NAME") String name,
-      @Option(names = "--yes", description = "Confirm that its messages may be destroyed.")
-          boolean confirmed,
+      @Mixin Confirmation confirmation,
       @Mixin Output output) {
-    UserException.require(
-        confirmed,
-        "this destroys all the queues and messages of " + name + ". Add --yes to go ahead.");
+    var queues = tideq().admin("DescribeTenant", Map.of("name", name)).path("queueCount").asInt();
+    confirmation.require(
+        "destroys the tenant " + name + " and its " + Terminal.counted(queues, "queue"), name);
     output.print(tideq().admin("RemoveTenant", Map.of("name", name)), TenantCommand::summary);
   }
 

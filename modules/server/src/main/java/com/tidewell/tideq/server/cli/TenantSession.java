@@ -3,37 +3,39 @@ package com.tidewell.tideq.server.cli;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.server.UserException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Calls on queues, under a tenant's key from the environment or else from the cluster file. */
 final class TenantSession implements AutoCloseable {
-  /** Longer than a long poll and a failover together. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(35);
 
   private final Credentials key;
   private final BlockingClient client;
 
   TenantSession(Tideq tideq) {
     key = key(tideq);
+    client =
+        endpointFromEnvironment()
+            .map(endpoint -> new BlockingClient(List.of(endpoint)))
+            .orElseGet(() -> new BlockingClient(tideq.cluster()));
+  }
+
+  static Optional<URI> endpointFromEnvironment() {
     String endpoint = System.getenv("TIDEQ_ENDPOINT");
-    if (endpoint == null) {
-      var cluster = tideq.cluster();
-      client = new BlockingClient(cluster.endpoints(), cluster.trust(), TIMEOUT);
-    } else {
-      UserException.require(
-          endpoint.matches("https?://[\\w.-]+(:\\d{1,5})?/?"),
-          "TIDEQ_ENDPOINT must look like https://queues.example.com:9324");
-      client = new BlockingClient(List.of(URI.create(endpoint)), TIMEOUT);
-    }
+    if (endpoint == null) return Optional.empty();
+    UserException.require(
+        endpoint.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?"),
+        "TIDEQ_ENDPOINT must look like https://queues.example.com:9324");
+    return Optional.of(URI.create(endpoint));
   }
 
   /** Members that are null are left out of the request. */
@@ -49,11 +51,7 @@ final class TenantSession implements AutoCloseable {
   /** A request that names the queue, to add more members to. */
   Map<String, @Nullable Object> on(String queue) {
     var request = new HashMap<String, @Nullable Object>();
-    request.put(
-        "QueueUrl",
-        queue.contains("://")
-            ? queue
-            : call("GetQueueUrl", Map.of("QueueName", queue)).path("QueueUrl").asString());
+    request.put("QueueUrl", queue.contains("://") ? queue : url(queue));
     return request;
   }
 
@@ -86,7 +84,20 @@ final class TenantSession implements AutoCloseable {
     client.close();
   }
 
-  private static Credentials key(Tideq tideq) {
+  private String url(String name) {
+    try {
+      return call("GetQueueUrl", Map.of("QueueName", name)).path("QueueUrl").asString();
+    } catch (CallFailedException e) {
+      if (!e.errorCode().equals("QueueDoesNotExist")) throw e;
+      throw new UserException(
+          "there is no queue '"
+              + name
+              + "'. See 'tideq queue list', or make it with 'tideq queue create'.",
+          e);
+    }
+  }
+
+  static Credentials key(Tideq tideq) {
     String accessKey = System.getenv("TIDEQ_ACCESS_KEY");
     String secretKey = System.getenv("TIDEQ_SECRET_KEY");
     if (accessKey != null && secretKey != null) return new Credentials(accessKey, secretKey);

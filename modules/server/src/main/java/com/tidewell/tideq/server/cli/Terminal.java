@@ -1,7 +1,11 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -27,8 +31,32 @@ final class Terminal {
                 .collect(Collectors.joining()));
   }
 
+  @SuppressWarnings("SystemConsoleNull") // It is null again, without a terminal, since JDK 25.
+  static boolean isInteractive() {
+    var console = System.console();
+    return console != null && console.isTerminal();
+  }
+
   static String safeLine(String text) {
     return safe(text).replace("\n", "\\n").replace("\t", "\\t");
+  }
+
+  static String counted(long count, String noun) {
+    return count + " " + noun + (count == 1 ? "" : "s");
+  }
+
+  static String bytes(long bytes) {
+    return bytes < 1L << 30
+        ? (bytes >> 20) + " MiB"
+        : String.format(Locale.ROOT, "%.1f GiB", bytes / (double) (1L << 30));
+  }
+
+  /** The first few, and how many more there are. */
+  static String some(List<?> items, int most, String separator) {
+    String first = Joiner.on(separator).join(Iterables.limit(items, most));
+    return items.size() <= most
+        ? first
+        : first + separator + "and " + (items.size() - most) + " more";
   }
 
   /** The two largest units, such as {@code 3h 5m}. */

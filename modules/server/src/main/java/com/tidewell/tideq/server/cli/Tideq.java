@@ -13,14 +13,17 @@ import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 import tools.jackson.databind.JsonNode;
 
 /** The root command, which knows the cluster that its subcommands talk to. */
@@ -46,12 +49,14 @@ import tools.jackson.databind.JsonNode;
       AckCommand.class,
       PeekCommand.class,
       RedriveCommand.class,
+      EnvCommand.class,
       NodesCommand.class,
       ShardCommand.class,
       InspectCommand.class,
       MetricsTokenCommand.class,
       BenchCommand.class,
-      CompletionCommand.class
+      CompletionCommand.class,
+      HelpCommand.class
     })
 public final class Tideq implements ClusterSource {
   static final String DEFAULT_DIR = ".tideq";
@@ -61,7 +66,7 @@ public final class Tideq implements ClusterSource {
       paramLabel = "FILE",
       scope = ScopeType.INHERIT,
       description =
-          "The cluster's cluster.json (default: $$TIDEQ_CLUSTER, else "
+          "The cluster's cluster.json, or its directory (default: $$TIDEQ_CLUSTER, else "
               + DEFAULT_DIR
               + "/cluster.json).")
   private Path clusterFile =
@@ -83,22 +88,22 @@ public final class Tideq implements ClusterSource {
   @Override
   public ClusterFile cluster() {
     UserException.require(
-        Files.exists(clusterFile),
-        clusterFile
+        Files.exists(clusterFile()),
+        clusterFile()
             + " does not exist. Start a cluster with 'tideq dev', or name one with --cluster.");
     try {
-      return ClusterFile.read(clusterFile);
+      return ClusterFile.read(clusterFile());
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
   }
 
   Path clusterFile() {
-    return clusterFile;
+    return Files.isDirectory(clusterFile) ? clusterFile.resolve("cluster.json") : clusterFile;
   }
 
   void save(ClusterFile cluster) throws IOException {
-    cluster.write(clusterFile);
+    cluster.write(clusterFile());
   }
 
   JsonNode admin(String action, Object request) {
@@ -114,8 +119,16 @@ public final class Tideq implements ClusterSource {
 
   private static int reportMisuse(CommandLine.ParameterException misuse, String[] arguments) {
     var command = misuse.getCommandLine();
+    if (String.valueOf(misuse.getMessage()).equals("Missing required subcommand")) {
+      command.usage(command.getErr());
+      return CommandLine.ExitCode.USAGE;
+    }
     command.getErr().println(Terminal.safe("tideq: " + misuse.getMessage()));
-    CommandLine.UnmatchedArgumentException.printSuggestions(misuse, command.getErr());
+    if (misuse instanceof UnmatchedArgumentException unmatched) {
+      if (unmatched.getUnmatched().contains("--json") && !command.getSubcommands().isEmpty())
+        command.getErr().println("Put --json after the command.");
+      else unmatched.printSuggestions(command.getErr());
+    }
     command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
     return CommandLine.ExitCode.USAGE;
   }
@@ -126,8 +139,8 @@ public final class Tideq implements ClusterSource {
     var message =
         switch (failure) {
           case NoSuchFileException e -> e.getFile() + " does not exist";
-          case java.nio.file.AccessDeniedException e -> "no permission to use " + e.getFile();
-          case CallFailedException e -> Advice.on(e);
+          case AccessDeniedException e -> "no permission to use " + e.getFile();
+          case CallFailedException e -> Advice.on(e, command.getCommandSpec());
           case UserException _, IOException _, UncheckedIOException _, IllegalStateException _ ->
               failure.getMessage();
           default -> throw failure;

@@ -32,6 +32,11 @@ final class ConsoleFiles {
     return path.equals(ROOT) || path.startsWith(ROOT + "/");
   }
 
+  static Response redirect(String path) {
+    return new Response(
+        302, "Location: " + (path.equals("/") ? ROOT : ROOT + "/icon.svg") + "\r\n", _ -> {});
+  }
+
   Response get(String path) {
     String file = path.length() <= ROOT.length() + 1 ? ROOT + "/index.html" : path;
     var found = loaded.computeIfAbsent(file, ConsoleFiles::load);

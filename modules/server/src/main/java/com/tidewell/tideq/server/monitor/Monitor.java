@@ -79,6 +79,13 @@ public final class Monitor implements Pages {
     switch (call.path()) {
       case "/metrics" -> scrape(call, loop, nodeText);
       case "/metrics/queues" -> serveQueues(call, loop);
+      case "/", "/favicon.ico" -> {
+        // Only a person's browser asks for these with no signature and no action.
+        if (!call.method().equals("GET")
+            || !call.query().isEmpty()
+            || call.headers().contains("authorization")) return false;
+        call.respond(ConsoleFiles.redirect(call.path()));
+      }
       default -> {
         if (!ConsoleFiles.covers(call.path())) return false;
         call.respond(console.get(call.path()));

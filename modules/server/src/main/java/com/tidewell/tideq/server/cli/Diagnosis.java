@@ -1,0 +1,151 @@
+package com.tidewell.tideq.server.cli;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** What is wrong with a cluster, going by its status, and what to do about it. */
+final class Diagnosis {
+  /** A replica under load is always a few entries behind. */
+  private static final long NOTABLE_LAG_ENTRIES = 1_000;
+
+  private static final int NAMES_SHOWN = 8;
+
+  /** The worst that can be said of a shard. The most urgent comes first. */
+  enum Condition {
+    LEADERLESS,
+    SHORT,
+    SUSPECT,
+    LAGGING,
+    MOVING,
+    SOUND
+  }
+
+  /** A shard, or the catalog, which has no stream. */
+  record Shard(String name, JsonNode stream, JsonNode state, int joining, int leaving) {
+    Stream<JsonNode> groups() {
+      return Stream.of(stream, state).filter(JsonNode::isObject);
+    }
+
+    boolean hasReplica(Predicate<JsonNode> test) {
+      return groups().flatMap(group -> group.path("replicas").valueStream()).anyMatch(test);
+    }
+  }
+
+  private final JsonNode nodes;
+  private final Set<Integer> down;
+  private final List<Shard> shards = new ArrayList<>();
+
+  Diagnosis(JsonNode status) {
+    nodes = status.path("nodes");
+    down =
+        nodes
+            .valueStream()
+            .filter(node -> !node.path("up").asBoolean())
+            .map(node -> node.path("id").asInt())
+            .collect(Collectors.toSet());
+    shards.add(new Shard("catalog", MissingNode.getInstance(), status.path("catalog"), 0, 0));
+    for (var shard : status.path("shards")) {
+      shards.add(
+          new Shard(
+              shard.path("shard").asString(),
+              shard.path("stream"),
+              shard.path("state"),
+              shard.path("joining").asInt(),
+              shard.path("leaving").asInt()));
+    }
+  }
+
+  List<Shard> shards() {
+    return shards;
+  }
+
+  /** Those that are not simply sound, the most urgent first. */
+  List<Shard> notableShards() {
+    return shards.stream()
+        .filter(shard -> condition(shard) != Condition.SOUND)
+        .sorted(Comparator.comparing(this::condition))
+        .toList();
+  }
+
+  boolean isDown(JsonNode replica) {
+    return down.contains(replica.path("node").asInt());
+  }
+
+  /** Empty if all is well. A move is no problem. */
+  List<String> problems() {
+    return Stream.of(
+            problem(
+                "No leader, so calls fail",
+                "shard",
+                shardsThatAre(Condition.LEADERLESS),
+                "Bring two replicas of each back. If their data is gone, see 'tideq shard accept-loss --help'."),
+            problem(
+                "Down",
+                "node",
+                nodesThat(node -> !node.path("up").asBoolean()),
+                "Read the end of its log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
+            problem(
+                "Disk full, so sends are refused",
+                "node",
+                nodesThat(node -> node.at("/vitals/diskFull").asInt(0) != 0),
+                "Drain or purge the deepest queues, or add room. Never delete files under data/."),
+            problem(
+                "One more failure would stop",
+                "shard",
+                shardsThatAre(Condition.SHORT),
+                "Stop no other node until 'tideq nodes can-stop ID' allows it."),
+            problem(
+                "A replica is being rebuilt",
+                "shard",
+                shardsThatAre(Condition.SUSPECT),
+                "This ends by itself once all of the shard's nodes are up. Stop none of them meanwhile."),
+            problem(
+                "A replica lags",
+                "shard",
+                shardsThatAre(Condition.LAGGING),
+                "If the lag does not fall, look at that node's disk and network, or run 'tideq nodes drain ID'."))
+        .flatMap(each -> each)
+        .toList();
+  }
+
+  private Condition condition(Shard shard) {
+    if (shard.groups().anyMatch(group -> group.path("leader").asInt() == 0))
+      return Condition.LEADERLESS;
+    // The newcomer of a move starts empty, and nothing depends on it yet.
+    Predicate<JsonNode> settled = replica -> replica.path("node").asInt() != shard.joining;
+    if (shard.hasReplica(settled.and(this::isDown))) return Condition.SHORT;
+    if (shard.hasReplica(settled.and(replica -> replica.path("suspect").asBoolean())))
+      return Condition.SUSPECT;
+    if (shard.hasReplica(
+        settled.and(replica -> replica.path("lag").asLong() > NOTABLE_LAG_ENTRIES)))
+      return Condition.LAGGING;
+    return shard.joining != 0 || shard.leaving != 0 ? Condition.MOVING : Condition.SOUND;
+  }
+
+  private List<String> shardsThatAre(Condition wanted) {
+    return shards.stream().filter(shard -> condition(shard) == wanted).map(Shard::name).toList();
+  }
+
+  private List<String> nodesThat(Predicate<JsonNode> test) {
+    return nodes.valueStream().filter(test).map(node -> node.path("id").asString()).toList();
+  }
+
+  private static Stream<String> problem(
+      String what, String noun, List<String> names, String remedy) {
+    if (names.isEmpty()) return Stream.empty();
+    return Stream.of(
+        "%s: %s %s. %s"
+            .formatted(
+                what,
+                names.size() == 1 ? noun : noun + "s",
+                Terminal.some(names, NAMES_SHOWN, ", "),
+                remedy));
+  }
+}
