@@ -23,7 +23,16 @@ public sealed interface Call<R extends Reply> {
    * @param replay whether an earlier attempt may have claimed messages, to be returned again
    */
   record Receive(int max, int visibilitySeconds, int waitMillis, long attempt, boolean replay)
-      implements Call<Reply.Messages> {}
+      implements Call<Reply.Messages> {
+    /** Claims nothing, and is answered as soon as a receive would be likely to get a message. */
+    public static Receive watch(int waitMillis) {
+      return new Receive(0, 0, waitMillis, 1, false);
+    }
+
+    public boolean isWatch() {
+      return max == 0;
+    }
+  }
 
   record Delete(List<Receipt> receipts) implements Call<Reply.Verdicts> {}
 
@@ -68,8 +77,9 @@ public sealed interface Call<R extends Reply> {
    * @param id the same for every attempt at this call
    * @param destination null to send each message back to its own source
    * @param perSecond 0 for the default
+   * @param inAllParts as in {@link Redrive}
    */
-  record StartRedrive(long id, @Nullable Part destination, int perSecond)
+  record StartRedrive(long id, @Nullable Part destination, int perSecond, long inAllParts)
       implements Call<Reply.Redrives> {}
 
   /** Stops the task if it is running. */

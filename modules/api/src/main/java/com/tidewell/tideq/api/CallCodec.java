@@ -54,10 +54,10 @@ final class CallCodec {
       case Call.Check _ -> out.choice(Kind.CHECK);
       case Call.Configure configure -> out.choice(Kind.CONFIGURE).value(configure.rules());
       case Call.Drop _ -> out.choice(Kind.DROP);
-      case Call.StartRedrive(long id, Part destination, int perSecond) -> {
+      case Call.StartRedrive(long id, Part destination, int perSecond, long inAllParts) -> {
         out.choice(Kind.START_REDRIVE).fixed64(id).bool(destination != null);
         if (destination != null) out.value(destination);
-        out.number(perSecond);
+        out.number(perSecond).number(inAllParts);
       }
       case Call.CancelRedrive cancel -> out.choice(Kind.CANCEL_REDRIVE).fixed64(cancel.id());
       case Call.ListRedrives _ -> out.choice(Kind.LIST_REDRIVES);
@@ -88,7 +88,8 @@ final class CallCodec {
       case CONFIGURE -> new Call.Configure(Rules.decode(in));
       case DROP -> new Call.Drop();
       case START_REDRIVE ->
-          new Call.StartRedrive(in.fixed64(), in.bool() ? Part.decode(in) : null, in.smallNumber());
+          new Call.StartRedrive(
+              in.fixed64(), in.bool() ? Part.decode(in) : null, in.smallNumber(), in.number());
       case CANCEL_REDRIVE -> new Call.CancelRedrive(in.fixed64());
       case LIST_REDRIVES -> new Call.ListRedrives();
       case ADMIT -> new Call.Admit(in.number(), in.list(CallCodec::moved));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param destination null if each message goes back to its own source
  * @param perSecond 0 if the tenant set no rate
  * @param toMove the messages that the queue held when the task began
+ * @param inAllParts the same for all parts of a wide queue, which share the rate; else 0
  */
 public record Redrive(
     long id,
@@ -19,6 +20,7 @@ public record Redrive(
     int perSecond,
     long moved,
     long toMove,
+    long inAllParts,
     long startedWallMillis)
     implements Encodable {
   public enum Status {
@@ -40,7 +42,7 @@ public record Redrive(
   public void encode(Encoder out) {
     out.fixed64(id).choice(status).bool(destination != null);
     if (destination != null) out.value(destination);
-    out.number(perSecond).number(moved).number(toMove).number(startedWallMillis);
+    out.number(perSecond).number(moved).number(toMove).number(inAllParts).number(startedWallMillis);
   }
 
   public static Redrive decode(Decoder in) {
@@ -49,6 +51,7 @@ public record Redrive(
         in.choice(Status.values()),
         in.bool() ? Part.decode(in) : null,
         in.smallNumber(),
+        in.number(),
         in.number(),
         in.number(),
         in.number());

@@ -35,8 +35,8 @@ class CodecTest {
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
         new Call.Configure(new Rules(false, 60, 100, null)),
         new Call.Drop(),
-        new Call.StartRedrive(-2, PART, 500),
-        new Call.StartRedrive(2, null, 0),
+        new Call.StartRedrive(-2, PART, 500, 77),
+        new Call.StartRedrive(2, null, 0, 0),
         new Call.CancelRedrive(-2),
         new Call.ListRedrives(),
         new Call.Admit(9, List.of(new Call.Moved(8, -7, BODY))));
@@ -63,7 +63,8 @@ class CodecTest {
         new Reply.Verdicts(List.of(Reply.Verdict.values())),
         new Reply.Counts(1, 2, 3, 4, 5),
         new Reply.Listing(List.of(new Reply.Listed(1, Message.State.VISIBLE, 2, 3, origin)), 4),
-        new Reply.Redrives(List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 5))),
+        new Reply.Redrives(
+            List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 9, 5))),
         new Reply.Admitted(3),
         new Reply.Found(List.of(Reply.Found.NOTHING, 3L)),
         new Reply.Refused(Refusal.DISK_FULL),

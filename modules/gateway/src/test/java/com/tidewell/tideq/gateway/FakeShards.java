@@ -31,6 +31,9 @@ final class FakeShards implements Queues {
   /** The one part at which every attempt is said to hold a claim. */
   @Nullable Part claimedAt;
 
+  /** The latest watch on each part. None is ever answered by itself. */
+  final Map<Part, CompletableFuture<Reply>> watches = new HashMap<>();
+
   private final FakeCatalog catalog;
   private final Map<Part, List<Message>> stored = new HashMap<>();
   private final Map<Part, Integer> delivered = new HashMap<>();
@@ -64,7 +67,9 @@ final class FakeShards implements Queues {
     if (!catalog.confirms(queue)) return failedFuture(new RefusedException(Refusal.STALE_ROUTE));
     calls.add(call);
     var reply = new CompletableFuture<Reply>();
-    if (holding) {
+    if (call instanceof Call.Receive receive && receive.isWatch()) {
+      watches.put(part, reply);
+    } else if (holding) {
       held.add(reply);
     } else {
       reply.complete(answer(part, call, stored.computeIfAbsent(part, _ -> new ArrayList<>())));

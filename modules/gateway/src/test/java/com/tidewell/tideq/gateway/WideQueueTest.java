@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +68,36 @@ class WideQueueTest {
 
       assertThat(node.shards.deliveredFrom(part)).isEqualTo(1);
     }
+  }
+
+  @Test
+  void idleLongPollsShareOneWatchOnEachPartUntilTheirClientsLeave() {
+    for (int i = 0; i < MESSAGES; i++) node.call("ReceiveMessage", "{'QueueUrl':'wide'}");
+    var poll = node.request("ReceiveMessage", "{'QueueUrl':'wide','WaitTimeSeconds':20}");
+    var sockets = List.of(node.connect().write(poll), node.connect().write(poll));
+    int calls = node.shards.calls.size();
+    node.loop.runFor(10_000);
+
+    assertThat(node.shards.calls).hasSize(calls);
+    assertThat(node.shards.callsOf(Call.Receive.class))
+        .filteredOn(Call.Receive::isWatch)
+        .hasSize(3);
+
+    sockets.forEach(socket -> socket.close());
+    node.loop.runFor(200);
+    assertThat(node.shards.watches.values()).hasSize(3).allMatch(CompletableFuture::isCancelled);
+  }
+
+  @Test
+  void aLongPollThatFindsNothingAsksEveryPartBeforeItSaysSo() {
+    for (int i = 0; i < MESSAGES; i++) node.call("ReceiveMessage", "{'QueueUrl':'wide'}");
+    var socket =
+        node.connect()
+            .write(node.request("ReceiveMessage", "{'QueueUrl':'wide','WaitTimeSeconds':2}"));
+    node.call("SendMessage", "{'QueueUrl':'wide','MessageBody':'unnoticed'}");
+    node.loop.runFor(2_000);
+
+    assertThat(socket.read().text("/Messages/0/Body")).isEqualTo("unnoticed");
   }
 
   @Test

@@ -80,6 +80,7 @@ final class Management {
               call.perSecond(),
               0,
               toMove,
+              call.inAllParts(),
               stores.loop().wallMillis());
       changeRedrives(exchange, profile -> profile.withNewRedrive(task));
     });

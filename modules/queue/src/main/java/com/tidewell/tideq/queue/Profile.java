@@ -84,6 +84,7 @@ record Profile(
             task.perSecond(),
             Math.max(0, task.moved() + newlyMoved),
             task.toMove(),
+            task.inAllParts(),
             task.startedWallMillis()));
     return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, tasks);
   }

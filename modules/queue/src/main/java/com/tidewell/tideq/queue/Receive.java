@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.MessageState.History;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ final class Receive {
   /** Returns whether it has found messages. If their claims fail, it comes back by itself. */
   boolean tryToClaim(QueueView view) {
     view.catchUpWithTime();
+    if (call.isWatch()) return tryToNotify(view);
     var delivery = new Delivery(shard, exchange, call, view, this::resume);
     if (call.replay()) findReplays(view, delivery);
     searching = false;
@@ -79,6 +81,24 @@ final class Receive {
     stopTimer();
     delivery.claim();
     return true;
+  }
+
+  boolean isWatch() {
+    return call.isWatch();
+  }
+
+  /** The answer says nothing that a client sees, so it needs no barrier. */
+  private boolean tryToNotify(QueueView view) {
+    var picked = roomInFlight(view) > 0 ? view.order().pick(1) : LongList.of();
+    if (picked.isEmpty()) return false;
+    view.order().offered(picked.getLong(0));
+    stopTimer();
+    exchange.answer(new Reply.Messages(List.of()));
+    return true;
+  }
+
+  private static long roomInFlight(QueueView view) {
+    return view.rules().maxInFlight() - view.inFlight().count() - view.reservedCount();
   }
 
   private void findReplays(QueueView view, Delivery delivery) {
@@ -97,8 +117,7 @@ final class Receive {
 
   private void pick(QueueView view, Delivery delivery) {
     for (int round = 0; round < PICKS_PER_TURN; round++) {
-      long room = view.rules().maxInFlight() - view.inFlight().count() - view.reservedCount();
-      long max = Math.min(call.max(), room);
+      long max = Math.min(call.max(), roomInFlight(view));
       if (max <= 0) return;
       var picked = view.order().pick((int) max);
       for (int i = 0; i < picked.size(); i++) consider(view, picked.getLong(i), delivery);

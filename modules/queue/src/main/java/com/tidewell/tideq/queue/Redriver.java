@@ -23,6 +23,9 @@ final class Redriver {
   private static final int BATCH_BYTES = 4 << 20;
   private static final long WAIT_MILLIS = 50;
 
+  /** How soon a cancellation is noticed during a long pause. */
+  private static final long LONGEST_NAP_MILLIS = 1_000;
+
   private final Stores stores;
   private final Views views;
   private final Mover mover;
@@ -41,18 +44,25 @@ final class Redriver {
 
   /** The barriers keep a stream that lags from passing for an empty queue. */
   private void stepAfter(long delayMillis, long subject) {
-    stores.loop().schedule(delayMillis, () -> stores.barriers(current -> step(subject, current)));
+    long napMillis = Math.min(delayMillis, LONGEST_NAP_MILLIS);
+    stores
+        .loop()
+        .schedule(
+            napMillis,
+            () -> stores.barriers(current -> step(subject, current, delayMillis - napMillis)));
   }
 
-  private void step(long subject, boolean current) {
+  private void step(long subject, boolean current, long pauseLeftMillis) {
     var view = stores.isLeader() ? views.get(subject) : null;
     var task = view == null ? null : view.profile().activeRedrive();
     if (view == null || task == null) {
       running.remove(subject);
     } else if (!current || view.departures() != null) {
-      stepAfter(WAIT_MILLIS, subject);
+      stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
     } else if (task.status() == Status.CANCELLING) {
       save(subject, task, Status.CANCELLED, 0);
+    } else if (pauseLeftMillis > 0 && task.moved() < task.toMove()) {
+      stepAfter(pauseLeftMillis, subject);
     } else {
       pickBatch(view, task);
     }
@@ -61,7 +71,8 @@ final class Redriver {
   private void pickBatch(QueueView view, Redrive task) {
     view.catchUpWithTime();
     long max =
-        Math.min(task.toMove() - task.moved(), Math.ceilDiv(perSecond(task), BATCHES_PER_SECOND));
+        Math.min(
+            task.toMove() - task.moved(), (long) Math.ceil(perSecond(task) / BATCHES_PER_SECOND));
     var picked = max <= 0 ? LongList.of() : view.order().pick((int) max);
     if (picked.isEmpty()) {
       boolean more = max > 0 && view.order().hasMoreToSearch();
@@ -108,7 +119,7 @@ final class Redriver {
   }
 
   private void save(long subject, Redrive task, @Nullable Status status, int moved) {
-    long pauseMillis = moved == 0 ? WAIT_MILLIS : moved * 1000L / perSecond(task);
+    long pauseMillis = moved == 0 ? WAIT_MILLIS : (long) (moved * 1000L / perSecond(task));
     stores.updateProfile(
         subject,
         profile -> profile.withRedriveChanged(task.id(), status, moved),
@@ -121,7 +132,10 @@ final class Redriver {
     return origin == null ? null : origin.source();
   }
 
-  private static int perSecond(Redrive task) {
-    return task.perSecond() <= 0 ? MAX_PER_SECOND : Math.min(task.perSecond(), MAX_PER_SECOND);
+  /** The parts of a wide queue share the rate by what each has to move, and so end together. */
+  private static double perSecond(Redrive task) {
+    double whole =
+        task.perSecond() <= 0 ? MAX_PER_SECOND : Math.min(task.perSecond(), MAX_PER_SECOND);
+    return task.inAllParts() > task.toMove() ? whole * task.toMove() / task.inAllParts() : whole;
   }
 }

@@ -5,8 +5,8 @@ import com.tidewell.tideq.base.Loop;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class WaitingRooms {
   private static final long SOON_MILLIS = 1;
 
+  /** About how long a notified gateway takes to come for its message. Then the next is told. */
+  private static final long NOTICE_MILLIS = 5;
+
   private static final class Room {
     final long subject;
 
-    /** The longest waiting first. Never empty. */
+    /** The longest waiting first. It and the watches are never both empty. */
     final LinkedHashSet<Receive> waiting = LinkedHashSet.newLinkedHashSet(2);
+
+    final LinkedHashSet<Receive> watches = LinkedHashSet.newLinkedHashSet(0);
 
     Loop.@Nullable Timer alarm;
     long alarmMillis = Long.MAX_VALUE;
@@ -28,6 +33,14 @@ final class WaitingRooms {
 
     Room(long subject) {
       this.subject = subject;
+    }
+
+    LinkedHashSet<Receive> lineOf(Receive receive) {
+      return receive.isWatch() ? watches : waiting;
+    }
+
+    boolean isEmpty() {
+      return waiting.isEmpty() && watches.isEmpty();
     }
   }
 
@@ -47,13 +60,13 @@ final class WaitingRooms {
 
   void enter(QueueView view, Receive receive) {
     var room = rooms.computeIfAbsent(view.subject(), Room::new);
-    room.waiting.add(receive);
+    room.lineOf(receive).add(receive);
     setAlarm(room, receive.isSearching() ? SOON_MILLIS : view.millisUntilTimed());
   }
 
   void leave(long subject, Receive receive) {
     var room = rooms.get(subject);
-    if (room != null && room.waiting.remove(receive) && room.waiting.isEmpty()) close(room);
+    if (room != null && room.lineOf(receive).remove(receive) && room.isEmpty()) close(room);
   }
 
   /** Waits for the end of the turn, so that a batch of sends goes into one reply. */
@@ -69,7 +82,8 @@ final class WaitingRooms {
   void dismiss(long subject) {
     var room = rooms.get(subject);
     if (room == null) return;
-    var receives = List.copyOf(room.waiting);
+    var receives = new ArrayList<>(room.waiting);
+    receives.addAll(room.watches);
     close(room);
     receives.forEach(Receive::stopTimer);
     loop.execute(() -> receives.forEach(Receive::resume));
@@ -83,7 +97,7 @@ final class WaitingRooms {
     for (var room = stirred.poll(); room != null; room = stirred.poll()) {
       room.stirred = false;
       var view = views.get(room.subject);
-      if (view == null || room.waiting.isEmpty()) continue;
+      if (view == null || room.isEmpty()) continue;
       if (retention.isDue(view)) dismiss(room.subject);
       else serve(room, view);
     }
@@ -99,6 +113,21 @@ final class WaitingRooms {
       }
       leave(room.subject, first);
     }
+    if (!room.watches.isEmpty()) notifyWatches(room, view);
+  }
+
+  /** One for each message, or every gateway would race for it. */
+  private void notifyWatches(Room room, QueueView view) {
+    long messages = Math.max(1, view.visible().count(view.lastSequence()) - view.reservedCount());
+    for (long told = 0; told < messages && !room.watches.isEmpty(); told++) {
+      var first = room.watches.getFirst();
+      if (!first.tryToClaim(view)) {
+        setAlarm(room, view.millisUntilTimed());
+        return;
+      }
+      leave(room.subject, first);
+    }
+    if (!room.isEmpty()) setAlarm(room, NOTICE_MILLIS);
   }
 
   private void setAlarm(Room room, long delayMillis) {
@@ -118,6 +147,7 @@ final class WaitingRooms {
   private void close(Room room) {
     rooms.remove(room.subject);
     room.waiting.clear();
+    room.watches.clear();
     if (room.alarm != null) room.alarm.cancel();
   }
 }

@@ -176,8 +176,8 @@ class MovesTest {
     deadLetter(other, numbered("b", 150));
     long startMillis = shards.simulation.nowMillis();
 
-    dead.call(new Call.StartRedrive(7, null, 50));
-    assertThat(dead.call(new Call.StartRedrive(8, null, 50)).tasks())
+    dead.call(new Call.StartRedrive(7, null, 50, 0));
+    assertThat(dead.call(new Call.StartRedrive(8, null, 50, 0)).tasks())
         .extracting(Redrive::id)
         .containsExactly(7L);
     shards.simulation.runFor(2000);
@@ -200,7 +200,7 @@ class MovesTest {
     createQueues(1, STANDARD, 1);
     deadLetter(source, numbered("m", 50));
     var destination = shards.queue(STANDARD);
-    dead.call(new Call.StartRedrive(7, destination.part, 10));
+    dead.call(new Call.StartRedrive(7, destination.part, 10, 0));
     shards.simulation.runFor(1000);
     dead.call(new Call.CancelRedrive(7));
 
@@ -215,14 +215,14 @@ class MovesTest {
     createQueues(1, STANDARD, 1);
     deadLetter(source, List.of("poison"));
     source.call(new Call.Drop());
-    dead.call(new Call.StartRedrive(7, null, 0));
+    dead.call(new Call.StartRedrive(7, null, 0, 0));
     assertThat(awaitRedrive())
         .extracting(Redrive::status, Redrive::moved)
         .containsExactly(Status.FAILED_DESTINATION_GONE, 0L);
     assertThat(dead.drain()).containsExactly("poison");
 
     dead.send("sent straight here");
-    dead.call(new Call.StartRedrive(8, null, 0));
+    dead.call(new Call.StartRedrive(8, null, 0, 0));
     assertThat(awaitRedrive().status()).isEqualTo(Status.FAILED_NO_SOURCE);
     assertThat(dead.drain()).containsExactly("sent straight here");
   }

@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.auth.Crypto;
 import com.tidewell.tideq.gateway.message.DedupKeys;
@@ -21,7 +22,7 @@ public record Context(
     DedupKeys keys,
     Vault vault,
     Admins admins,
-    EmptyQueues emptyQueues,
+    WidePolls widePolls,
     MessageDigest md5,
     MessageDigest sha256) {
   public static Context of(Backend backend, Bytes clusterSecret, @Nullable String publicUrl) {
@@ -33,7 +34,7 @@ public record Context(
         new DedupKeys(clusterSecret),
         new Vault(clusterSecret),
         new Admins(backend.tenants().adminKeys(), clusterSecret),
-        new EmptyQueues(),
+        new WidePolls(backend.loop(), backend.queues()),
         Crypto.md5(),
         Crypto.sha256());
   }

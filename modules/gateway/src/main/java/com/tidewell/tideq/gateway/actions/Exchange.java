@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.message.Invocation;
@@ -186,6 +187,14 @@ public final class Exchange implements Queues {
             .queues()
             .forwardsTo(called.parts().getFirst())
             .filter(url -> url.length() <= MAX_ENDPOINT_CHARS && VISIBLE.matchesAllOf(url));
+  }
+
+  /** Waits for a turn at some part of a wide queue, for no longer than the client does. */
+  CompletableFuture<Optional<WidePolls.Turn>> awaitTurn(Queue queue, int waitMillis) {
+    if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
+    var turn = context.widePolls().await(queue, waitMillis);
+    http.onAbandon(() -> turn.cancel(false));
+    return turn;
   }
 
   /** Gives an answer that was made from the route alone, once a quorum has confirmed the route. */

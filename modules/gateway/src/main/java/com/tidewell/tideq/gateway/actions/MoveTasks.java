@@ -1,21 +1,19 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
-import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideRedrives;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Tasks that drain a dead-letter queue. They run on its first part, where dead letters arrive. */
+/** Tasks that drain a dead-letter queue. */
 final class MoveTasks {
   private static final int MAX_PER_SECOND = 500;
   private static final int MAX_LISTED = 10;
@@ -49,14 +47,10 @@ final class MoveTasks {
         named(exchange.params(), "SourceArn"),
         "SourceArn",
         queue ->
-            exchange
-                .call(queue, queue.parts().getFirst(), new Call.ListRedrives())
-                .thenApply(reply -> {
+            WideRedrives.list(exchange, queue)
+                .thenApply(all -> {
                   var tasks =
-                      reply.tasks().stream()
-                          .limit(max)
-                          .map(task -> describe(exchange, queue, task))
-                          .toList();
+                      all.stream().limit(max).map(task -> describe(exchange, queue, task)).toList();
                   return out -> out.structures("Results", "ListMessageMoveTasksResultEntry", tasks);
                 }));
   }
@@ -76,15 +70,10 @@ final class MoveTasks {
         source,
         "TaskHandle",
         queue -> {
-          var part = Routes.partOf(queue, subject);
-          if (part == null) throw notFound("TaskHandle");
-          return exchange
-              .call(queue, part, new Call.CancelRedrive(id))
-              .thenApply(reply -> {
-                var task =
-                    find(reply, id)
-                        .filter(MoveTasks::wasCancelled)
-                        .orElseThrow(() -> notFound("TaskHandle"));
+          if (Routes.partOf(queue, subject) == null) throw notFound("TaskHandle");
+          return WideRedrives.cancel(exchange, queue, id)
+              .thenApply(cancelled -> {
+                var task = cancelled.orElseThrow(() -> notFound("TaskHandle"));
                 return out -> out.number("ApproximateNumberOfMessagesMoved", task.moved());
               });
         });
@@ -105,13 +94,9 @@ final class MoveTasks {
                     throw Params.invalid(
                         "SourceArn", "The queue must be the dead-letter queue of another.");
                   long id = exchange.context().keys().moveTask(queue, exchange.invocation());
-                  return exchange
-                      .call(
-                          queue,
-                          queue.parts().getFirst(),
-                          new Call.StartRedrive(id, destination, perSecond))
-                      .thenApply(reply -> {
-                        if (find(reply, id).isEmpty())
+                  return WideRedrives.start(exchange, queue, id, destination, perSecond)
+                      .thenApply(started -> {
+                        if (!started)
                           throw Params.invalid(
                               "SourceArn", "The queue has an active move task already.");
                         return out -> out.text("TaskHandle", handle(exchange, queue, id));
@@ -161,14 +146,6 @@ final class MoveTasks {
         .seal(
             Handles.Kind.MOVE_TASK,
             out -> out.number(queue.account()).text(queue.name()).number(subject).fixed64(id));
-  }
-
-  private static Optional<Redrive> find(Reply.Redrives reply, long id) {
-    return reply.tasks().stream().filter(task -> task.id() == id).findFirst();
-  }
-
-  private static boolean wasCancelled(Redrive task) {
-    return task.status() == Redrive.Status.CANCELLING || task.status() == Redrive.Status.CANCELLED;
   }
 
   private static QueueName named(Params params, String parameter) {

@@ -6,7 +6,9 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Result;
 import java.util.ArrayList;
@@ -18,10 +20,8 @@ import java.util.stream.IntStream;
 final class Receiving {
   private static final int QUEUES_OWN = -1;
 
-  /** A wide queue's receive waits at one part for twice as long each time, within these bounds. */
-  private static final int FIRST_WIDE_WAIT_MILLIS = 8;
-
-  private static final int MOST_WIDE_WAIT_MILLIS = 200;
+  /** A long poll stays this long at a part of a wide queue. On a busy one, that is all it takes. */
+  private static final int STAY_MILLIS = 5;
 
   private final Exchange exchange;
   private final int max;
@@ -30,7 +30,11 @@ final class Receiving {
   private final String attemptId;
   private final MessageView view;
   private boolean triedBefore;
-  private int wideWaitMillis = FIRST_WIDE_WAIT_MILLIS;
+
+  /** These two are set anew for each route. */
+  private long attempt;
+
+  private boolean replay;
 
   Receiving(Exchange exchange) {
     this.exchange = exchange;
@@ -46,29 +50,26 @@ final class Receiving {
   CompletableFuture<Result> run(Queue queue) {
     var keys = exchange.context().keys();
     boolean named = !attemptId.isEmpty() && queue.settings().rules().fifo();
-    long attempt =
+    attempt =
         named
             ? keys.namedReceive(queue, exchange.account(), attemptId)
             : keys.unnamedReceive(queue, exchange.invocation());
     // A false match would hand a message to two workers, so an invocation ID counts only in a
     // retry.
-    boolean replay = named || exchange.invocation().isRetry() || triedBefore;
+    replay = named || exchange.invocation().isRetry() || triedBefore;
     triedBefore = true;
     int width = queue.parts().size();
     if (width == 1) {
       var part = queue.parts().getFirst();
       return exchange
-          .call(queue, part, call(queue, waitLeftMillis(queue), attempt, replay))
+          .call(queue, part, call(queue, waitLeftMillis(queue)))
           .thenApply(reply -> answer(queue, part, reply.messages()));
     }
-    if (replay) return askWhereClaimed(queue, attempt);
-    boolean waitsFirst =
-        waitLeftMillis(queue) > 0 && exchange.context().emptyQueues().includes(queue, nowMillis());
-    return ask(queue, attempt, false, waitsFirst ? -1 : 0);
+    return replay ? askWhereClaimed(queue) : ask(queue, 0);
   }
 
   /** Another part may have messages by now, and then the earlier claim would stay hidden. */
-  private CompletableFuture<Result> askWhereClaimed(Queue queue, long attempt) {
+  private CompletableFuture<Result> askWhereClaimed(Queue queue) {
     int width = queue.parts().size();
     return WideCalls.onEveryPart(exchange, queue, new Call.FindClaim(attempt))
         .thenCompose(found -> {
@@ -77,36 +78,51 @@ final class Receiving {
                   .filter(asked -> found.get(Math.floorMod(attempt + asked, width)).has(0))
                   .findFirst()
                   .orElse(0);
-          return ask(queue, attempt, true, first);
+          return ask(queue, first);
         });
   }
 
-  /**
-   * Asks the parts in rounds, from one that the attempt picks, so that none of them starves.
-   * Between rounds it waits a little at one part, each time the next. Only an empty round ends it.
-   *
-   * @param asked -1 to begin with such a wait
-   */
-  private CompletableFuture<Result> ask(Queue queue, long attempt, boolean replay, int asked) {
-    int width = queue.parts().size();
-    int step = Math.floorMod(asked, width + 1);
-    var part = queue.parts().get(Math.floorMod(attempt + asked, width));
-    int waitMillis = step == width ? Math.min(waitLeftMillis(queue), wideWaitMillis) : 0;
-    if (step == width) wideWaitMillis = Math.min(2 * wideWaitMillis, MOST_WIDE_WAIT_MILLIS);
+  /** The attempt picks the part that is asked first, so that none of them starves. */
+  private CompletableFuture<Result> ask(Queue queue, int first) {
+    if (waitLeftMillis(queue) == 0) return askInTurn(queue, first, 0);
+    var part = partAt(queue, attempt + first);
+    return stayAt(queue, part).thenCompose(reply -> answerOrWait(queue, part, reply));
+  }
+
+  private CompletableFuture<Result> answerOrWait(Queue queue, Part asked, Reply.Messages reply) {
+    if (!reply.messages().isEmpty()) return completedFuture(answer(queue, asked, reply.messages()));
+    if (waitLeftMillis(queue) == 0) return askInTurn(queue, 0, 0);
     return exchange
-        .call(queue, part, call(queue, waitMillis, attempt, replay))
-        .thenCompose(reply -> {
-          boolean allEmpty = reply.messages().isEmpty() && step == width - 1;
-          if (allEmpty) exchange.context().emptyQueues().note(queue, nowMillis());
-          boolean finished =
-              !reply.messages().isEmpty() || (allEmpty && waitLeftMillis(queue) == 0);
-          return finished
-              ? completedFuture(answer(queue, part, reply.messages()))
-              : ask(queue, attempt, replay, asked + 1);
-        });
+        .awaitTurn(queue, waitLeftMillis(queue))
+        .thenCompose(turn -> turn.isEmpty() ? askInTurn(queue, 0, 0) : take(queue, turn.get()));
   }
 
-  private Call.Receive call(Queue queue, int waitMillis, long attempt, boolean replay) {
+  private CompletableFuture<Result> take(Queue queue, WidePolls.Turn turn) {
+    return stayAt(queue, turn.part())
+        .whenComplete((reply, _) -> turn.end(reply != null && reply.messages().isEmpty()))
+        .thenCompose(reply -> answerOrWait(queue, turn.part(), reply));
+  }
+
+  private CompletableFuture<Reply.Messages> stayAt(Queue queue, Part part) {
+    return exchange.call(queue, part, call(queue, STAY_MILLIS));
+  }
+
+  /** A receive is empty only after every part was. */
+  private CompletableFuture<Result> askInTurn(Queue queue, int first, int asked) {
+    var part = partAt(queue, attempt + first + asked);
+    return exchange
+        .call(queue, part, call(queue, 0))
+        .thenCompose(reply ->
+            reply.messages().isEmpty() && asked + 1 < queue.parts().size()
+                ? askInTurn(queue, first, asked + 1)
+                : completedFuture(answer(queue, part, reply.messages())));
+  }
+
+  private static Part partAt(Queue queue, long position) {
+    return queue.parts().get(Math.floorMod(position, queue.parts().size()));
+  }
+
+  private Call.Receive call(Queue queue, int waitMillis) {
     int hideSeconds =
         visibilitySeconds == QUEUES_OWN ? queue.settings().visibilitySeconds() : visibilitySeconds;
     return new Call.Receive(max, hideSeconds, waitMillis, attempt, replay);
@@ -115,10 +131,6 @@ final class Receiving {
   private int waitLeftMillis(Queue queue) {
     int seconds = waitSeconds == QUEUES_OWN ? queue.settings().waitSeconds() : waitSeconds;
     return (int) Math.max(0, 1000L * seconds - exchange.elapsedMillis());
-  }
-
-  private long nowMillis() {
-    return exchange.context().backend().loop().nowMillis();
   }
 
   private Result answer(Queue queue, Part part, List<Message> messages) {

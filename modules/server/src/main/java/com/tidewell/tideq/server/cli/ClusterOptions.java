@@ -17,6 +17,7 @@ final class ClusterOptions {
   private static final int DEFAULT_NODES = 3;
   private static final int SHARDS_PER_NODE = 4;
   private static final int MIN_DEFAULT_SHARDS = 32;
+  private static final int MOST_PLANNED_NODES = 4_096;
 
   @Option(
       names = "--dir",
@@ -31,9 +32,15 @@ final class ClusterOptions {
   private @Nullable Integer nodes;
 
   @Option(
+      names = "--planned-nodes",
+      paramLabel = "N",
+      description = "How many nodes the cluster may grow to, which sets its number of shards.")
+  private @Nullable Integer plannedNodes;
+
+  @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "How many shards, for ever (default: 4 a node, at least 32).")
+      description = "How many shards, for ever (default: 4 a planned node, at least 32).")
   private @Nullable Integer shards;
 
   @Option(
@@ -79,12 +86,7 @@ final class ClusterOptions {
     UserException.require(
         !Files.exists(clusterFile()), dir + " already holds a cluster. Choose another --dir.");
     int count = hosts.nodes().size();
-    int shardCount =
-        shards != null
-            ? shards
-            : Objects.requireNonNullElse(
-                hosts.shards(), Math.max(MIN_DEFAULT_SHARDS, SHARDS_PER_NODE * count));
-    var founding = Founding.of(hosts, shardCount, tls);
+    var founding = Founding.of(hosts, shardCount(hosts), tls);
     // Every node's settings are checked before anything is written.
     for (var host : hosts.nodes()) {
       var _ = founding.config(1, host);
@@ -108,6 +110,35 @@ final class ClusterOptions {
     return cluster;
   }
 
+  /** The options override the hosts file. */
+  private int shardCount(Hosts hosts) {
+    int count = hosts.nodes().size();
+    UserException.require(
+        shards == null || plannedNodes == null, "give --shards or --planned-nodes, not both");
+    if (shards != null) return shards;
+    if (plannedNodes == null && hosts.shards() != null) return hosts.shards();
+    int planned =
+        plannedNodes != null
+            ? plannedNodes
+            : Objects.requireNonNullElse(hosts.plannedNodes(), count);
+    UserException.require(
+        planned >= count && planned <= MOST_PLANNED_NODES,
+        "the planned number of nodes must be from %d to %d, not %d"
+            .formatted(count, MOST_PLANNED_NODES, planned));
+    return shardsFor(planned);
+  }
+
+  private static int shardsFor(int nodes) {
+    return Math.max(MIN_DEFAULT_SHARDS, SHARDS_PER_NODE * nodes);
+  }
+
+  /** Tells how far the cluster can grow, while that can still be changed. */
+  String growthAdvice() throws IOException {
+    int count = Founding.readBeside(clusterFile()).shards();
+    return "It has %d shards for ever, which spread evenly over up to %d nodes. For more, create it with --planned-nodes."
+        .formatted(count, Math.max(1, count / SHARDS_PER_NODE));
+  }
+
   /** Reads the cluster in the directory, and refuses options that contradict it. */
   ClusterFile reopen() throws IOException {
     var cluster = ClusterFile.read(clusterFile());
@@ -116,6 +147,11 @@ final class ClusterOptions {
     requireSame("--port", port, first.endpoint().getPort());
     var config = NodeConfig.read(dirOf(first));
     requireSame("--shards", shards, config.shards());
+    UserException.require(
+        plannedNodes == null || shardsFor(plannedNodes) == config.shards(),
+        "the cluster in "
+            + dir
+            + " was planned for another size. Leave --planned-nodes out, or choose another --dir.");
     UserException.require(
         !tls || config.tlsOnLoopback(),
         "the cluster in "

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The contents of a hosts file: where a new cluster's nodes are to run. */
 record Hosts(
+    @Nullable Integer plannedNodes,
     @Nullable Integer shards,
     @Nullable String publicUrl,
     boolean behindTlsProxy,
@@ -81,6 +82,8 @@ record Hosts(
 
   Hosts {
     UserException.require(nodes != null && !nodes.isEmpty(), "a cluster needs at least one node");
+    UserException.require(
+        shards == null || plannedNodes == null, "give shards or plannedNodes, not both");
     var taken = new HashSet<String>();
     for (var node : nodes) {
       for (var address : List.of(node.address(node.clientPort()), node.address(node.linkPort()))) {
@@ -94,6 +97,6 @@ record Hosts(
     var nodes =
         IntStream.range(0, count)
             .mapToObj(i -> new Host(LOOPBACK, firstPort + i, null, null, null, null, null, null));
-    return new Hosts(null, null, false, nodes.toList());
+    return new Hosts(null, null, null, false, nodes.toList());
   }
 }

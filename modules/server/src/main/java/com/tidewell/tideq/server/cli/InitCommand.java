@@ -28,6 +28,7 @@ final class InitCommand implements Callable<Integer> {
       System.out.println(
           "  tideq node --dir " + node.dir() + "    # on " + node.endpoint().getHost());
     }
+    System.out.println(options.growthAdvice());
     return 0;
   }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitCommandTest {
   private static final String HOSTS =
@@ -92,6 +93,21 @@ class InitCommandTest {
 
     assertThat(errors.toString()).contains("already holds a cluster");
     assertThat(dir.resolve("out/founding.yaml")).hasContent(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 32", "'plannedNodes: 27', 108", "'shards: 7', 7"})
+  void shardsAreCountedForThePlannedSize(String line, int shards) throws IOException {
+    assertThat(init(line + "\n" + HOSTS.replaceAll("shards: .*", ""))).isZero();
+    assertThat(NodeConfig.read(dir.resolve("out/node1")).shards()).isEqualTo(shards);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"plannedNodes: 2", "plannedNodes: 999999999", "plannedNodes: 9\nshards: 9"})
+  void aPlanThatMakesNoSenseIsRefused(String lines) throws IOException {
+    assertThat(init(lines + "\n" + HOSTS.replaceAll("shards: .*", ""))).isEqualTo(1);
+    assertThat(dir.resolve("out")).doesNotExist();
   }
 
   private int init(String hosts) throws IOException {

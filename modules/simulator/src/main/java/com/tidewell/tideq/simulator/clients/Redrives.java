@@ -80,7 +80,7 @@ final class Redrives {
         .wire()
         .call(
             DEAD,
-            new Call.StartRedrive(id, null, dice.anyScale(100)),
+            new Call.StartRedrive(id, null, dice.anyScale(100), 0),
             _ -> {
               if (dice.oneIn(3))
                 client.within(
