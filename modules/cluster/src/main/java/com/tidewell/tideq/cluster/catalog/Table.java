@@ -77,6 +77,10 @@ public final class Table<K extends Comparable<K>, V> {
     return new Edit(encode(key), Bytes.EMPTY);
   }
 
+  int number() {
+    return number;
+  }
+
   boolean holds(Entry entry) {
     return new Decoder(entry.key()).u8() == number;
   }

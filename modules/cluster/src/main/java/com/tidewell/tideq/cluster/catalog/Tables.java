@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Table.Codec;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weight;
@@ -53,7 +54,7 @@ public final class Tables {
 
   /** The shards that have ever weighed other than the average. */
   public final Table<Integer, Weight> weights =
-      new Table<>(9, ID, new Codec<>(Encoder::value, Weight::decode));
+      new Table<>(10, ID, new Codec<>(Encoder::value, Weight::decode));
 
   public final Table<String, TenantKey> adminKeys =
       new Table<>(9, TEXT, new Codec<>(Encoder::value, TenantKey::decode));
@@ -70,6 +71,12 @@ public final class Tables {
           salvages,
           adminKeys,
           weights);
+
+  Tables() {
+    Invariant.check(
+        all.stream().map(Table::number).distinct().count() == all.size(),
+        "two tables share a number");
+  }
 
   /** The account's queues whose names sort after that one. */
   public NavigableMap<QueueName, QueueEntry> queuesOf(long account, String afterName) {
