@@ -34,6 +34,10 @@ public final class WidePolls {
 
   private record Route(Part firstPart, long version) {}
 
+  private static final class Poll {
+    final CompletableFuture<Optional<Turn>> turn = new CompletableFuture<>();
+  }
+
   private final Loop loop;
   private final Queues via;
   private final Map<Route, Room> rooms = new HashMap<>();
@@ -55,7 +59,7 @@ public final class WidePolls {
     private final List<Lookout> lookouts;
 
     /** The longest waiting first. */
-    private final LinkedHashSet<CompletableFuture<Optional<Turn>>> polls = new LinkedHashSet<>();
+    private final LinkedHashSet<Poll> polls = new LinkedHashSet<>();
 
     private Loop.Timer closing = () -> {};
 
@@ -66,20 +70,20 @@ public final class WidePolls {
     }
 
     CompletableFuture<Optional<Turn>> enter(long waitMillis) {
-      var poll = new CompletableFuture<Optional<Turn>>();
-      var timer = loop.schedule(waitMillis, () -> poll.complete(Optional.empty()));
+      var poll = new Poll();
+      var timer = loop.schedule(waitMillis, () -> poll.turn.complete(Optional.empty()));
       var _ =
-          poll.whenComplete((_, _) -> {
+          poll.turn.whenComplete((_, _) -> {
             timer.cancel();
             leave(poll);
           });
       closing.cancel();
       polls.add(poll);
       lookouts.forEach(Lookout::watch);
-      return poll;
+      return poll.turn;
     }
 
-    private void leave(CompletableFuture<Optional<Turn>> poll) {
+    private void leave(Poll poll) {
       if (!polls.remove(poll) || !polls.isEmpty()) return;
       closing =
           loop.schedule(
@@ -128,7 +132,7 @@ public final class WidePolls {
         } else {
           var poll = room.polls.getFirst();
           room.leave(poll);
-          poll.complete(Optional.of(new Turn(part, this::endTurn)));
+          poll.turn.complete(Optional.of(new Turn(part, this::endTurn)));
         }
       });
     }
