@@ -5,8 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Searches text eight bytes at a time. A word's first byte is its lowest. Of the bytes that a
- * method marks only the first is certain, which is all that a search needs.
+ * Searches text eight bytes at a time. A word's first byte is its lowest. A mark is the highest bit
+ * of a byte.
  */
 public final class Words {
   private static final VarHandle LONGS =
@@ -24,8 +24,9 @@ public final class Words {
     LONGS.set(array, at, word);
   }
 
+  /** The limit is at most 128. */
   public static long markBelow(long word, int limit) {
-    return (word - limit * EACH_BYTE) & ~word & HIGH_BITS;
+    return ~(((word | HIGH_BITS) - limit * EACH_BYTE) | word) & HIGH_BITS;
   }
 
   public static long markEqual(long word, char c) {
@@ -34,6 +35,11 @@ public final class Words {
 
   public static long markNonAscii(long word) {
     return word & HIGH_BITS;
+  }
+
+  /** Sets every bit of each marked byte. */
+  public static long wholeBytes(long marks) {
+    return marks | (marks - (marks >>> 7));
   }
 
   /** The index of the first marked byte, or 8 if there is none. */

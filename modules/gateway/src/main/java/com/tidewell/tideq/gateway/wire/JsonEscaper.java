@@ -1,19 +1,21 @@
 package com.tidewell.tideq.gateway.wire;
 
 import com.tidewell.tideq.base.Bytes;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import com.tidewell.tideq.gateway.http.Words;
 import java.util.Arrays;
 import tools.jackson.core.JsonGenerator;
 
 /**
  * Writes UTF-8 as a JSON string. A body that is itself JSON has a quote every few bytes, at places
- * that no branch predictor can guess, so from the first of them on this takes no branches.
+ * that no branch predictor can guess, so no branch depends on those.
  */
 final class JsonEscaper {
-  private static final VarHandle PAIRS =
-      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final Scratch ESCAPED = new Scratch();
+
+  /** In a word of four pairs of bytes, the second of each pair, and a backslash as the first. */
+  private static final long SECONDS = 0xFF00FF00FF00FF00L;
+
+  private static final long BACKSLASHES = 0x005C005C005C005CL;
 
   /** For each byte, the one or two that stand for it, and above them how many they are. */
   private static final int[] ESCAPES = new int[256];
@@ -35,13 +37,35 @@ final class JsonEscaper {
     int end = text.offset() + text.length();
     int from = JsonStrings.skipPlainWords(array, text.offset(), end);
     int to = from - text.offset();
-    byte[] escaped = Scratch.STRING.atLeast(to + 2 * (end - from) + 1);
-    System.arraycopy(array, text.offset(), escaped, 0, to);
+    byte[] out = ESCAPED.atLeast(to + 2 * (end - from) + Long.BYTES);
+    System.arraycopy(array, text.offset(), out, 0, to);
+    for (; from + Long.BYTES <= end; from += Long.BYTES) {
+      long word = Words.get(array, from);
+      if (Words.markBelow(word, ' ') == 0) {
+        long marks = Words.markEqual(word, '"') | Words.markEqual(word, '\\');
+        to = putFour(out, to, word, marks);
+        to = putFour(out, to, word >>> Integer.SIZE, marks >>> Integer.SIZE);
+      } else {
+        to = putEach(out, to, array, from, from + Long.BYTES);
+      }
+    }
+    json.writeRawUTF8String(out, 0, putEach(out, to, array, from, end));
+  }
+
+  /** Puts a backslash before each of a word's low four bytes, and keeps it if that is marked. */
+  private static int putFour(byte[] out, int to, long word, long marks) {
+    long wanted = Long.expand(marks, SECONDS) >>> Byte.SIZE;
+    long pairs = Long.expand(word, SECONDS) | BACKSLASHES;
+    Words.set(out, to, Long.compress(pairs, SECONDS | Words.wholeBytes(wanted)));
+    return to + Integer.BYTES + Long.bitCount(wanted);
+  }
+
+  private static int putEach(byte[] out, int to, byte[] array, int from, int end) {
     for (; from < end; from++) {
       int escape = ESCAPES[array[from] & 0xFF];
-      PAIRS.set(escaped, to, (short) escape);
+      Words.set(out, to, escape);
       to += escape >>> 16;
     }
-    json.writeRawUTF8String(escaped, 0, to);
+    return to;
   }
 }

@@ -28,24 +28,25 @@ final class JsonReader {
           .build();
 
   private final JsonParser parser;
-  private final Bytes body;
+
   private final JsonStrings strings;
   private int count;
 
-  private JsonReader(JsonParser parser, Bytes body) {
+  private JsonReader(JsonParser parser, JsonStrings strings) {
     this.parser = parser;
-    this.body = body;
-    strings = new JsonStrings(body);
+    this.strings = strings;
   }
 
   /** Overwrites the body. */
   static Params read(Bytes body) {
     if (body.length() == 0) return new Params(Map.of());
+    var strings = new JsonStrings(body);
+    var skeleton = strings.skeleton();
     try (var parser =
         FACTORY.createParser(
-            ObjectReadContext.empty(), body.array(), body.offset(), body.length())) {
+            ObjectReadContext.empty(), skeleton.array(), skeleton.offset(), skeleton.length())) {
       if (parser.nextToken() != JsonToken.START_OBJECT) throw malformed();
-      var params = new JsonReader(parser, body).object(0);
+      var params = new JsonReader(parser, strings).object(0);
       if (parser.currentToken() != null) throw malformed();
       return params;
     } catch (JacksonException _) {
@@ -89,8 +90,8 @@ final class JsonReader {
   }
 
   private Bytes string() {
-    int quote = body.offset() + (int) parser.currentTokenLocation().getByteOffset();
-    return strings.read(quote + 1, parser::nextToken);
+    parser.nextToken();
+    return strings.nextValue();
   }
 
   private @Nullable Bytes literal() {

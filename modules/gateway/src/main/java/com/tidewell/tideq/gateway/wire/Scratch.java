@@ -6,9 +6,6 @@ package com.tidewell.tideq.gateway.wire;
 public final class Scratch {
   private static final int BYTES = 64 << 10;
 
-  /** For a JSON string on its way in or out. */
-  static final Scratch STRING = new Scratch();
-
   @SuppressWarnings("ThreadLocalUsage") // Every instance is a constant.
   private final ThreadLocal<byte[]> array = ThreadLocal.withInitial(() -> new byte[BYTES]);
 

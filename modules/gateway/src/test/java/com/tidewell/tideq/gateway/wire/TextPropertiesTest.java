@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
@@ -19,7 +20,9 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import net.jqwik.api.Tuple;
 import org.junit.jupiter.api.Test;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,10 +35,16 @@ class TextPropertiesTest {
             Arbitraries.of("\"\\/<>&%+=\t\r\n u".codePoints().boxed().toList()),
             Arbitraries.integers().between(0x20, 0x7F),
             Arbitraries.integers().between(0x20, 0x10FFFF).filter(Characters::isAllowed));
-    return codePoint
+    var mixed =
+        codePoint
+            .list()
+            .ofMaxSize(60)
+            .map(points -> points.stream().map(Character::toString).collect(Collectors.joining()));
+    var quoted = Arbitraries.strings().withChars("abcdefg#!é\"\"\"\"\"").ofMaxLength(40);
+    return Arbitraries.oneOf(mixed, quoted)
         .list()
-        .ofMaxSize(60)
-        .map(points -> points.stream().map(Character::toString).collect(Collectors.joining()));
+        .ofMaxSize(3)
+        .map(parts -> String.join("", parts));
   }
 
   @Provide
@@ -71,6 +80,33 @@ class TextPropertiesTest {
 
     assertThat(params.optionalText("a")).isEqualTo(first);
     assertThat(params.texts("b")).containsExactly(second, first);
+  }
+
+  @Property(tries = 20_000)
+  void aJsonStringIsRefusedExactlyIfJacksonRefusesIt(@ForAll("nearlyEscaped") String inner) {
+    String json = "{\"a\":\"" + inner + "\"}";
+    String expected;
+    try {
+      expected = JsonMapper.shared().readTree(json).get("a").asString();
+    } catch (JacksonException _) {
+      assertThatThrownBy(() -> JsonReader.read(Bytes.utf8(json))).isInstanceOf(SqsException.class);
+      return;
+    }
+    assertThat(JsonReader.read(Bytes.utf8(json)).bytesOrEmpty("a").asUtf8()).isEqualTo(expected);
+  }
+
+  @Provide
+  Arbitrary<String> nearlyEscaped() {
+    return Arbitraries.frequency(
+            Tuple.of(20, "n"),
+            Tuple.of(20, "\\\""),
+            Tuple.of(5, "#]"),
+            Tuple.of(3, "\\"),
+            Tuple.of(1, "\""),
+            Tuple.of(1, "\n"))
+        .list()
+        .ofMaxSize(30)
+        .map(parts -> String.join("", parts));
   }
 
   @Property
