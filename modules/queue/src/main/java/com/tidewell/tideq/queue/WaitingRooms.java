@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class WaitingRooms {
       this.subject = subject;
     }
 
-    LinkedHashSet<Receive> lineOf(Receive receive) {
+    Set<Receive> lineOf(Receive receive) {
       return receive.isWatch() ? watches : waiting;
     }
 
