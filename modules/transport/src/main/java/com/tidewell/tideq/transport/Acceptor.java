@@ -22,7 +22,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
   private static final int BACKLOG = 16_384;
 
-  /** A dead node's clients all come at once, just when turns are long. Netty would take 16. */
+  /**
+   * A dead node's clients all come at once, just when turns are long. Over epoll Netty would take
+   * one a turn, unless it is told not to guess whether more are waiting.
+   */
   private static final int ACCEPTS_PER_TURN = 1_024;
 
   private static final long BREATHER_MILLIS = 250;
@@ -45,7 +48,9 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     listener
         .config()
         .setRecvByteBufAllocator(
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(ACCEPTS_PER_TURN));
     listener.pipeline().addLast(new Acceptor(loops, server));
     loops.getLast().events().register(listener).syncUninterruptibly();
     var failure = listener.bind(address).awaitUninterruptibly().cause();

@@ -1,0 +1,52 @@
+package com.tidewell.tideq.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class AcceptorTest {
+  private static final int CLIENTS = 100;
+
+  @Test
+  void connectionsThatCameDuringALongTurnAreAllTakenInTheNext() throws Exception {
+    var firstTurn = new CompletableFuture<Integer>();
+    var loop = new NettyLoop("acceptor", firstTurn::completeExceptionally);
+    var served = new AtomicInteger();
+    var sockets = new ArrayList<Socket>();
+    var listener =
+        Acceptor.listen(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            List.of(loop),
+            (_, _) -> {
+              served.incrementAndGet();
+              loop.atEndOfTurn(() -> firstTurn.complete(served.get()));
+            });
+    try {
+      loop.execute(() -> connectAll((InetSocketAddress) listener.localAddress(), sockets));
+
+      assertThat(firstTurn.get(30, TimeUnit.SECONDS)).isEqualTo(CLIENTS);
+    } finally {
+      loop.close();
+      for (var socket : sockets) socket.close();
+    }
+  }
+
+  private static void connectAll(InetSocketAddress address, List<Socket> sockets) {
+    try {
+      while (sockets.size() < CLIENTS)
+        sockets.add(new Socket(address.getAddress(), address.getPort()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
