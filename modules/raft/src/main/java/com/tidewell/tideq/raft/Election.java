@@ -54,16 +54,15 @@ final class Election {
 
   void tick() {
     if (++silentTicks < patienceTicks) return;
-    core.dropLeader();
-    canvass();
+    if (core.leader() != 0) replaceLeader(group.settings.heartbeatMillis());
+    else canvass();
   }
 
   void heardFromLeader() {
-    if (core.leader() == 0) {
-      leaderlessTerms = 0;
-      hurriedTries = 0;
-      drawPatience();
-    }
+    leaderlessTerms = 0;
+    hurriedTries = 0;
+    // The first tick of a silence comes at once, so it does not count.
+    patienceTicks = group.electionTicks() + 1;
     silentTicks = 0;
     phase = Phase.IDLE;
   }
@@ -81,6 +80,16 @@ final class Election {
 
   /** The leader's process is probably gone, so there is no point in waiting out the timeout. */
   void leaderLinkLost() {
+    replaceLeader(0);
+  }
+
+  /**
+   * The followers take turns in a fixed order, and so need no random wait.
+   *
+   * @param spreadMillis how far apart they may notice that the leader is gone
+   */
+  private void replaceLeader(long spreadMillis) {
+    silentTicks = 0;
     var others = new ArrayList<>(log.membership().voters());
     others.remove(Integer.valueOf(core.leader()));
     core.dropLeader();
@@ -91,7 +100,7 @@ final class Election {
     long term = core.term();
     hurriedTries = HURRIED_TRIES;
     group.after(
-        GRACE_MILLIS + (long) rank * STAGGER_MILLIS,
+        GRACE_MILLIS + rank * (STAGGER_MILLIS + spreadMillis),
         () -> {
           if (core.term() == term) canvassIfIdle();
         });

@@ -3,7 +3,8 @@ package com.tidewell.tideq.raft;
 /**
  * The timing and the bounds of every group on a node.
  *
- * @param electionMillis the shortest silence that starts an election; the longest is 5/3 of it
+ * @param electionMillis the silence of a leader that starts an election. One that fails is repeated
+ *     after a random wait of up to 5/3 of it.
  * @param requestMillis how long a barrier or a proposal may wait for its outcome
  * @param stallMillis how long a leader's disk may stall before it hands over
  * @param windowEntries how many applied entries a group remembers for lagging peers, at 24 bytes of

@@ -21,6 +21,18 @@ class ElectionTest {
   }
 
   @Story
+  void silentLeaderIsReplacedSoonAfterTheTimeout(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int old = trio.leader();
+
+    trio.nodes.isolate(old);
+    trio.simulation.runFor(850);
+
+    assertThat(Trio.FOUNDERS).anyMatch(node -> node != old && trio.replica(node).isLeader());
+  }
+
+  @Story
   void followerThatWasCutOffDoesNotDeposeTheLeader(long seed) {
     var trio = new Trio(seed);
     int leader = trio.leader();
