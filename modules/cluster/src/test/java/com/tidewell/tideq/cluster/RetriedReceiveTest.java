@@ -38,7 +38,7 @@ class RetriedReceiveTest {
   }
 
   static IntStream seeds() {
-    return IntStream.rangeClosed(1, 30);
+    return IntStream.rangeClosed(1, 100);
   }
 
   @ParameterizedTest

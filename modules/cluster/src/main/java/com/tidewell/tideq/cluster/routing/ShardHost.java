@@ -10,6 +10,7 @@ import com.tidewell.tideq.raft.Replica;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -19,6 +20,8 @@ public final class ShardHost {
   static final long WATCH_MILLIS = 10_000;
 
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
+
+  private static final int MOST_RETRIED = 1_024;
 
   private record CallId(int node, long id) {}
 
@@ -48,6 +51,9 @@ public final class ShardHost {
 
   /** The receives among them, by {@link #attemptKey}. */
   private final Long2ObjectMap<Waiting> receives = new Long2ObjectOpenHashMap<>();
+
+  /** The receives that clients have retried lately, by {@link #attemptKey}, the oldest first. */
+  private final LongLinkedOpenHashSet retried = new LongLinkedOpenHashSet();
 
   /** When each router last probed, the oldest first. */
   private final LinkedHashMap<Caller, Long> watchers = new LinkedHashMap<>();
@@ -140,9 +146,9 @@ public final class ShardHost {
       if (ask.attempt() > earlier.latest.attempt()) earlier.latest = ask;
       return;
     }
-    if (ask.request().call() instanceof Call.Receive receive) {
-      var twin = receives.put(attemptKey(ask, receive), waiting);
-      if (twin != null && receive.replay()) dismiss(twin.latest, UNAVAILABLE);
+    if (ask.request().call() instanceof Call.Receive receive && !admit(waiting, receive)) {
+      dismiss(ask, UNAVAILABLE);
+      return;
     }
     waiting.cancel =
         engine.handle(
@@ -151,6 +157,22 @@ public final class ShardHost {
               forget(id, waiting);
               answer(waiting.latest, reply);
             });
+  }
+
+  /**
+   * A client's retry through another gateway ends its first attempt, whichever comes first. That
+   * one could otherwise claim messages that nobody gets.
+   */
+  private boolean admit(Waiting waiting, Call.Receive receive) {
+    long key = attemptKey(waiting.latest, receive);
+    if (!receive.replay() && retried.contains(key)) return false;
+    var twin = receives.put(key, waiting);
+    if (receive.replay()) {
+      if (twin != null) dismiss(twin.latest, UNAVAILABLE);
+      boolean byClient = waiting.latest.attempt() == 1;
+      if (byClient && retried.add(key) && retried.size() > MOST_RETRIED) retried.removeFirstLong();
+    }
+    return true;
   }
 
   private void cancel(CallId id) {
@@ -171,10 +193,7 @@ public final class ShardHost {
       receives.remove(attemptKey(waiting.latest, receive), waiting);
   }
 
-  /**
-   * The same for a receive and for its client's retry through another gateway. The retry ends the
-   * first, whose client has gone, or that could go on to claim messages that nobody gets.
-   */
+  /** The same for a receive and for its client's retries. */
   private static long attemptKey(ToShard.Ask ask, Call.Receive receive) {
     return receive.attempt() ^ HashCommon.mix(ask.request().subject());
   }
