@@ -1,17 +1,26 @@
 #!/usr/bin/env bash
-# Kills or pauses a node under load on a fresh cluster. Read "longest stall" in the result.
-# usage: benchmarks/stall.sh kill|pause|restart --rate N [bench options]
+# Kills, pauses or cuts off a node under load on a fresh cluster. Read "longest stall" in the result.
+# usage: benchmarks/stall.sh kill|pause|cut|restart --rate N [bench options]
 #
 # The fault hits node $VICTIM (1) when measuring has run for $FAULT_AT (5) seconds. A killed node stays
 # dead. A paused one wakes after $PAUSE_FOR (5) seconds and catches up. It gets no calls from the
 # generator, as they would measure only the client's timeout. A restarted one is killed, and started
 # again after $PAUSE_FOR seconds. Its lag is then printed until no group's is above $CAUGHT_UP (2000).
+#
+# "cut" is like "pause", but the node runs on and its packets are dropped. That needs root, and takes
+# place in a network namespace of its own.
+#
+# With BYSTANDER=RATE, a second generator uses one queue that the victim does not lead, and its lines
+# are printed too. The first generator cannot show that: calls for stalled shards take all its connections.
 set -euo pipefail
+if [[ ${1:-} == cut && -z ${TIDEQ_OWN_NETWORK:-} ]]; then
+  TIDEQ_OWN_NETWORK=1 exec unshare --net "$0" "$@"
+fi
 source "$(dirname "$0")/lib/cluster.sh"
 
 fault=${1:-}
-[[ $fault == kill || $fault == pause || $fault == restart ]] ||
-  die "usage: $0 kill|pause|restart --rate N [bench options]"
+[[ $fault =~ ^(kill|pause|cut|restart)$ ]] ||
+  die "usage: $0 kill|pause|cut|restart --rate N [bench options]"
 shift
 victim=${VICTIM:-1}
 
@@ -31,24 +40,43 @@ watch_catch_up() {
   echo "node $victim did not catch up under load" >&2
 }
 
+# Rules for loopback take effect only if they come before the look-up of local addresses.
+set_up_network() {
+  ip link set lo up
+  ip rule add pref 10 lookup local
+  ip rule del pref 0
+}
+
+# usage: cut_rules add|del
+cut_rules() {
+  local port
+  for port in "${victim_ports[@]}"; do
+    echo "rule $1 pref 1 ipproto tcp sport $port blackhole"
+    echo "rule $1 pref 1 ipproto tcp dport $port blackhole"
+  done | ip -batch -
+}
+
 bring_back() {
   sleep "${PAUSE_FOR:-5}"
   echo "node $victim returns" >&2
-  if [[ $fault == pause ]]; then
-    kill -CONT "$victim_pid"
-  else
-    restart_node "$victim"
-  fi
+  case $fault in
+    pause) kill -CONT "$victim_pid" ;;
+    cut) cut_rules del ;;
+    *) restart_node "$victim" ;;
+  esac
   watch_catch_up
 }
 
 inject() {
   echo "$fault node $victim" >&2
-  if [[ $fault == pause ]]; then
-    kill -STOP "$victim_pid"
-  else
-    kill -KILL "$victim_pid"
-  fi
+  case $fault in
+    pause) kill -STOP "$victim_pid" ;;
+    cut)
+      mapfile -t victim_ports < <(ss -Htnp | awk "/pid=$victim_pid,/"' { sub(/.*:/, "", $4); print $4 }' | sort -u)
+      cut_rules add
+      ;;
+    *) kill -KILL "$victim_pid" ;;
+  esac
   [[ $fault == kill ]] || bring_back &
 }
 
@@ -66,9 +94,26 @@ inject_on_cue() {
   ((seconds >= ${FAULT_AT:-5})) || die "the run ended before the fault."
 }
 
+# Tries one name after another, until the tenant's queue lands on a shard that another node leads.
+start_bystander() {
+  local tries=0 tenant shard leader=$victim options
+  while ((leader == victim)); do
+    options=(--name "bystander$((++tries))" --queues 1 --tenants 1 --threads 1 --rate "$BYSTANDER" --via "$others")
+    bench "${options[@]}" --warmup 0s --duration 1s >/dev/null 2>&1
+    tenant=$(tideq tenant list --json | jq -r ".tenants[].name | select(startswith(\"bystander$tries-\"))")
+    shard=$(tideq queue info "$tenant/queue-0" --json | jq '.shards[0]')
+    leader=$(tideq status --json | jq ".shards[] | select(.shard == $shard).state.leader")
+  done
+  "$root/bin/tideq" --cluster "$cluster_dir/cluster.json" bench --keys-dir "$cluster_dir/keys" "${options[@]}" \
+    --warmup 0s --duration 3600s 2> >(sed -u 's/^run /bystander/' >&2) &
+  bystander_pid=$!
+  trap 'kill "$bystander_pid"; stop_cluster' EXIT
+}
+
+[[ $fault != cut ]] || set_up_network
 start_cluster
 victim_pid=$(node_field "$victim" pid) || die "there is no node $victim."
-if [[ $fault == pause ]]; then
-  set -- --via "$(jq -r "[.nodes[].id | select(. != $victim)] | join(\",\")" "$cluster_dir/cluster.json")" "$@"
-fi
+others=$(jq -r "[.nodes[].id | select(. != $victim)] | join(\",\")" "$cluster_dir/cluster.json")
+[[ $fault == kill || $fault == restart ]] || set -- --via "$others" "$@"
+[[ -z ${BYSTANDER:-} ]] || start_bystander
 { bench "${main_job[@]}" "$@" 2>&1 >&3 | inject_on_cue; } 3>&1

@@ -5,5 +5,7 @@
     </encoder>
   </appender>
   <logger name="audit" level="INFO"/>
+  <!-- With only a loopback interface it warns, which would land in the output of commands. -->
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="${TIDEQ_LOG_LEVEL:-INFO}"><appender-ref ref="out"/></root>
 </configuration>
