@@ -121,6 +121,15 @@ public final class Node {
   }
 
   /**
+   * Runs {@code done}, on the first loop, once the replicas here are loaded and have caught up or
+   * found no leader; after 10 s at the latest. Until then a turn can take seconds, and a client is
+   * better off refused, so that it tries another node.
+   */
+  public void afterFirstRush(Runnable done) {
+    hosting.afterFirstRush(done);
+  }
+
+  /**
    * Prepares for a stop: the node turns unready and passes its leads on, for a few seconds at most.
    * It goes on serving calls. {@code done} runs on the first loop.
    */

@@ -111,6 +111,9 @@ public final class NodeProcess {
             + config.totalMemoryMb()
             + "' on a line of its own, in UTF-8.");
     var process = new NodeProcess(config, nodeDir);
+    var calm = new CompletableFuture<Boolean>();
+    process.node.afterFirstRush(() -> calm.complete(true));
+    calm.join();
     process.serveClients();
     return process;
   }

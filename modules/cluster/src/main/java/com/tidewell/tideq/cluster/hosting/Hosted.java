@@ -14,6 +14,9 @@ final class Hosted {
   /** How long a group may lack a leader before it no longer keeps the node from being ready. */
   private static final long LEADERLESS_MILLIS = 10_000;
 
+  /** A restarted node hears from a working leader within these. */
+  private static final int GREETING_TICKS = 10;
+
   /** By group. */
   final SortedMap<Integer, Replica<?>> replicas;
 
@@ -26,6 +29,7 @@ final class Hosted {
   private final Set<Integer> confirmed = new HashSet<>();
   private int openBarriers;
   private long ledMillis;
+  private volatile int leaderlessTicks;
   private volatile boolean caughtUp;
   private volatile boolean leaderless;
 
@@ -49,6 +53,13 @@ final class Hosted {
   /** Whether each replica has passed a barrier since it started. Safe for any thread. */
   boolean hasCaughtUp() {
     return caughtUp;
+  }
+
+  /**
+   * Whether it is behind leaders that it hears from, or may hear from soon. Safe for any thread.
+   */
+  boolean isCatchingUp() {
+    return !caughtUp && leaderlessTicks < GREETING_TICKS;
   }
 
   /** Safe for any thread. */
@@ -77,7 +88,9 @@ final class Hosted {
   }
 
   private void catchUp(long now) {
-    if (replicas.values().stream().allMatch(replica -> replica.leader() != 0)) ledMillis = now;
+    boolean led = replicas.values().stream().allMatch(replica -> replica.leader() != 0);
+    if (led) ledMillis = now;
+    leaderlessTicks = led ? 0 : leaderlessTicks + 1;
     leaderless = now - ledMillis > LEADERLESS_MILLIS;
     if (openBarriers > 0) return;
     replicas.forEach((group, replica) -> {

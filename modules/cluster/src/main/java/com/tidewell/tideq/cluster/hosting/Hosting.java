@@ -31,6 +31,7 @@ public final class Hosting {
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
   private static final long POLL_MILLIS = 50;
   private static final long HAND_OVER_MILLIS = 3_000;
+  private static final long LONGEST_RUSH_MILLIS = 10_000;
 
   private final int self;
   private final Loop home;
@@ -107,6 +108,22 @@ public final class Hosting {
             work.accept(replica, answer);
           }
         });
+  }
+
+  /** See {@code Node#afterFirstRush}. Safe for any thread. */
+  public void afterFirstRush(Runnable done) {
+    home.execute(() -> awaitCalm(home.nowMillis() + LONGEST_RUSH_MILLIS, done));
+  }
+
+  private void awaitCalm(long deadlineMillis, Runnable done) {
+    var hosted = hosted();
+    boolean rushes =
+        hosted.size() < running.size() || hosted.stream().anyMatch(Hosted::isCatchingUp);
+    if (rushes && home.nowMillis() < deadlineMillis) {
+      home.schedule(POLL_MILLIS, () -> awaitCalm(deadlineMillis, done));
+    } else {
+      done.run();
+    }
   }
 
   /** Passes this node's leads on. It gives up after a few seconds. Safe for any thread. */
