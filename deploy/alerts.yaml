@@ -23,6 +23,14 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader for its {{ $labels.store }}"
           runbook: docs/operations.md#tideqshardhasnoleader
+      # A shard whose nodes are all down has no series, so the rule above cannot see it.
+      - alert: TideqShardsAreMissing
+        expr: count(count by (shard) (tideq_group_leading)) < max(tideq_shards) + 1 or absent(tideq_group_leading)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Some shards have no running replica"
+          runbook: docs/operations.md#tideqshardsaremissing
       - alert: TideqShardLacksAReplica
         expr: max by (shard) (tideq_group_missing_replicas) > 0
         for: 20m

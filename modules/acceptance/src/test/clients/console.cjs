@@ -72,8 +72,15 @@ const stories = {
 
   async redrive(page) {
     await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "jobs" }).click();
+    await sees(page, "they go to failed");
+    assert.equal(await button(page, "Redrive…").count(), 0);
     await page.getByRole("link", { name: "failed" }).click();
-    await sees(page, "load 7");
+    await sees(page, "Takes dead letters from jobs.");
+    await page.getByLabel("Message ID").fill(await page.locator("tbody button").textContent());
+    await button(page, "Find").click();
+    assert.equal(await page.locator("dialog pre").textContent(), "load 7");
+    await button(page, "Close").click();
     await button(page, "Redrive…").click();
     await confirm(page, "Redrive", "failed");
     await sees(page, "completed, 1 of 1 moved");
@@ -115,7 +122,7 @@ async function main(story) {
       if (!request.url().startsWith(`${ENDPOINT}/`) || sent.includes(SECRET_KEY))
         problems.push(`leak to ${request.url()}`);
     });
-    const response = await page.goto(`${ENDPOINT}/console`);
+    const response = await page.goto(`${ENDPOINT}/`);
     assert.match(response.headers()["content-security-policy"], /^default-src 'none'/);
     await stories[story](page).catch(async (error) => {
       await picture(page, `failed-${story}`);

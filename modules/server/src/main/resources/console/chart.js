@@ -32,7 +32,8 @@ export function chart(samples, series) {
     const points = samples
       .filter((sample) => sample[key] !== null)
       .map((sample) => `${x(sample.millis)},${y(sample[key])}`);
-    return svg("polyline", { class: `series-${i}`, points: points.join(" ") });
+    // The last point stands twice, so that a lone one shows as a dot.
+    return svg("polyline", { class: `series-${i}`, points: [...points, ...points.slice(-1)].join(" ") });
   });
   const legend = keys.map((key, i) => {
     const now = samples.at(-1)?.[key] ?? null;

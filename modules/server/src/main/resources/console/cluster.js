@@ -67,6 +67,7 @@ function render(status, roster, samples) {
       card("Send latency, ms", chart(samples, { p50: "Median", p99: "99th percentile" })),
     ),
     card("Nodes", nodeTable(status.nodes, roster, shards)),
+    ...(status.busyQueues.length ? [card("Queues to widen", busyTable(status.busyQueues))] : []),
     card("Shards", shardTable(shards, down)),
   ];
 }
@@ -125,6 +126,13 @@ function disk({ diskUsedBytes: used, diskRoomBytes: room }) {
     "aria-label": "Disk used",
   });
   return [meter, `${bytes(used)} used, ${bytes(room)} free`];
+}
+
+function busyTable(queues) {
+  const rows = queues.map(({ tenant, name, sendsPerSecond, width, advisedWidth }) =>
+    row(`${tenant}/${name}`, count(sendsPerSecond), width, advisedWidth),
+  );
+  return table(["Queue", "Sends a second", "Width", "Advised width"], rows);
 }
 
 function shardTable(shards, down) {

@@ -37,7 +37,7 @@ export function sendDialog(queue, sent) {
 }
 
 export function messageDialog(message) {
-  if (!message) throw new Error("That message has left the queue.");
+  if (!message) throw new Error("That message is not in this queue. A dead letter keeps its ID.");
   const facts = Object.entries(message.Attributes).map(([name, value]) =>
     row(name, name.endsWith("Timestamp") ? new Date(Number(value)).toISOString() : value),
   );

@@ -20,6 +20,8 @@ export const card = (title, ...children) => h("section", { class: "card" }, h("h
 export const tile = (label, value, tone = "") =>
   h("div", { class: "card" }, h("span", { class: "quiet" }, label), h("strong", { class: tone }, value));
 
+export const queueLink = (name) => h("a", { href: `#/queues/${name}` }, name);
+
 export const field = (label, input) => h("label", {}, label, input);
 
 export const row = (...cells) =>

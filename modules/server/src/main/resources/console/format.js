@@ -8,9 +8,10 @@ export function bytes(value) {
 
 export function age(seconds) {
   const whole = (unit, per = Infinity) => Math.floor(Math.max(seconds, 0) / unit) % per;
-  if (seconds >= 86_400) return `${whole(86_400)}d ${whole(3_600, 24)}h`;
-  if (seconds >= 3_600) return `${whole(3_600)}h ${whole(60, 60)}m`;
-  return seconds >= 60 ? `${whole(60)}m ${whole(1, 60)}s` : `${whole(1)}s`;
+  const pair = (large, small) => (small.startsWith("0") ? large : `${large} ${small}`);
+  if (seconds >= 86_400) return pair(`${whole(86_400)}d`, `${whole(3_600, 24)}h`);
+  if (seconds >= 3_600) return pair(`${whole(3_600)}h`, `${whole(60, 60)}m`);
+  return seconds >= 60 ? pair(`${whole(60)}m`, `${whole(1, 60)}s`) : `${whole(1)}s`;
 }
 
 export const DEPTH_LABELS = ["Visible", "In flight", "Delayed", "Oldest"];

@@ -1,12 +1,12 @@
 // One queue: its counts, its messages without receiving them, and what its owner can do to it.
 
-import { confirmDialog, messageDialog, sendDialog } from "./dialogs.js";
-import { alertBox, h, pager, poll, row, table, tile } from "./dom.js";
-import { DEPTH_LABELS, age, bytes, count, depth } from "./format.js";
+import { confirmDialog, sendDialog } from "./dialogs.js";
+import { alertBox, h, poll, queueLink, tile } from "./dom.js";
+import { DEPTH_LABELS, age, count, depth } from "./format.js";
+import { messageList } from "./messages.js";
 
-const PAGE_SIZE = 20;
 const POLL_MILLIS = 3_000;
-const PREVIEW_CHARACTERS = 200;
+const SOURCES_SHOWN = 10;
 
 export function queueView(session, signal, name) {
   const errors = alertBox();
@@ -23,6 +23,7 @@ function sections(queue, signal) {
   const errors = alertBox();
   const tiles = h("div", { class: "tiles" });
   const settings = h("p", { class: "quiet" });
+  const sources = h("p", { class: "quiet", hidden: "" });
   const notice = h("p", { role: "status", class: "good" });
   const progress = h("p", { role: "status" });
   const messages = messageList(queue);
@@ -32,7 +33,7 @@ function sections(queue, signal) {
     const { Attributes } = await queue.call("GetQueueAttributes", { AttributeNames: ["All"] });
     arn = Attributes.QueueArn;
     tiles.replaceChildren(...depth(Attributes).map((value, i) => tile(DEPTH_LABELS[i], value)));
-    settings.textContent = describe(Attributes);
+    settings.replaceChildren(...describe(Attributes));
     // A key without the right to manage cannot see redrives, and needs no error about that.
     const { Results = [] } = await queue.call("ListMessageMoveTasks", { SourceArn: arn }).catch(() => ({}));
     progress.textContent = Results.map(describeRedrive).join("");
@@ -59,16 +60,28 @@ function sections(queue, signal) {
         changed("");
       },
     );
+  const redriveButton = h("button", { onclick: redrive, hidden: "" }, "Redrive…");
+
+  /** Only a queue that others send their dead letters to can be redriven. */
+  async function findSources() {
+    const { queueUrls } = await queue.call("ListDeadLetterSourceQueues", { MaxResults: SOURCES_SHOWN });
+    const links = queueUrls.flatMap((url) => [", ", queueLink(url.split("/").at(-1))]).slice(1);
+    sources.replaceChildren("Takes dead letters from ", ...links, ".");
+    sources.hidden = redriveButton.hidden = links.length === 0;
+  }
+
   const buttons = [
     h("button", { class: "primary", onclick: send }, "Send…"),
-    h("button", { onclick: redrive }, "Redrive…"),
+    redriveButton,
     h("button", { class: "bad", onclick: purge }, "Purge…"),
   ];
 
+  errors.watch(findSources);
   poll(signal, POLL_MILLIS, () => errors.watch(measure));
   return [
     h("div", { class: "row" }, h("h1", {}, queue.name), buttons),
     settings,
+    sources,
     errors.element,
     notice,
     progress,
@@ -79,65 +92,13 @@ function sections(queue, signal) {
 
 function describe({ VisibilityTimeout, MessageRetentionPeriod, RedrivePolicy }) {
   const text = `A receive hides a message for ${age(Number(VisibilityTimeout))}. Messages are kept for ${age(Number(MessageRetentionPeriod))}.`;
-  if (!RedrivePolicy) return text;
+  if (!RedrivePolicy) return [text];
   const { maxReceiveCount, deadLetterTargetArn } = JSON.parse(RedrivePolicy);
-  return `${text} After delivery ${maxReceiveCount} they go to ${deadLetterTargetArn.split(":").at(-1)}.`;
+  const target = queueLink(deadLetterTargetArn.split(":").at(-1));
+  return [`${text} After delivery ${maxReceiveCount} they go to `, target, "."];
 }
 
 function describeRedrive(task) {
   const moved = `${count(task.ApproximateNumberOfMessagesMoved)} of ${count(task.ApproximateNumberOfMessagesToMove)} moved`;
   return `Last redrive: ${task.Status.toLowerCase()}, ${moved}. ${task.FailureReason ?? ""}`;
-}
-
-function messageList(queue) {
-  const errors = alertBox();
-  const listing = h("div");
-
-  /** Bodies arrive one by one after the table, and are not kept: each may be a megabyte. */
-  function show({ Messages }) {
-    const rows = Messages.map(({ MessageId, State, ReceiveCount, Size }) => {
-      const read = async () => (await queue.call("GetMessage", { MessageId })).Message;
-      const open = h(
-        "button",
-        { class: "link", onclick: () => errors.watch(async () => messageDialog(await read())) },
-        MessageId,
-      );
-      const [ageCell, preview] = [h("td"), h("td", { class: "text" })];
-      read().then(
-        (message) => {
-          preview.append(message?.Body.slice(0, PREVIEW_CHARACTERS) ?? h("i", { class: "quiet" }, "gone"));
-          if (message) ageCell.append(age((Date.now() - Number(message.Attributes.SentTimestamp)) / 1000));
-        },
-        (error) => preview.append(h("i", { class: "bad" }, error.message)),
-      );
-      return row(
-        open,
-        State === "InFlight" ? "In flight" : State,
-        count(ReceiveCount),
-        ageCell,
-        bytes(Size),
-        preview,
-      );
-    });
-    const headings = ["ID", "State", "Receives", "Age", "Size", "Body"];
-    listing.replaceChildren(rows.length ? table(headings, rows) : h("p", { class: "quiet" }, "No messages."));
-  }
-
-  const pages = pager(
-    errors,
-    (NextToken) => queue.call("ListMessages", { MaxResults: PAGE_SIZE, NextToken }),
-    show,
-  );
-  const heading = h(
-    "div",
-    { class: "row" },
-    h("h2", {}, "Messages"),
-    h("button", { onclick: pages.restart }, "Refresh"),
-    pages.buttons,
-  );
-  pages.restart();
-  return {
-    element: h("section", { class: "card stack" }, heading, errors.element, listing),
-    reload: pages.restart,
-  };
 }

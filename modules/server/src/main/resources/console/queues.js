@@ -1,6 +1,6 @@
 // A tenant's queues. Only the page in view is listed and counted, so their number does not matter.
 
-import { alertBox, h, pager, poll, row, table } from "./dom.js";
+import { alertBox, h, pager, poll, queueLink, row, table } from "./dom.js";
 import { DEPTH_LABELS, depth } from "./format.js";
 
 const PAGE_SIZE = 25;
@@ -32,10 +32,7 @@ export function queuesView(session, signal) {
 
   function show({ QueueUrls = [] }) {
     shown = QueueUrls.map((url) => ({ url, cells: DEPTH_LABELS.map(() => h("td", {}, "…")) }));
-    const rows = shown.map(({ url, cells }) => {
-      const name = url.split("/").at(-1);
-      return row(h("a", { href: `#/queues/${name}` }, name), ...cells);
-    });
+    const rows = shown.map(({ url, cells }) => row(queueLink(url.split("/").at(-1)), ...cells));
     const none = prefix
       ? "No queue's name starts with that."
       : "No queues yet. Make one with: tideq queue create NAME";

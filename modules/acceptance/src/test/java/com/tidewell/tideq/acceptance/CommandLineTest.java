@@ -27,9 +27,10 @@ class CommandLineTest {
     String url = tideq("queue", "create", "jobs", "--visibility-seconds", "600").succeeds();
     String id = tideq("send", "jobs", "@load 7", "--attribute", "depot=Leeds").succeeds();
 
-    assertThat(tideq("peek", "jobs").succeeds()).containsPattern(id + " +Visible +0 .*@load 7");
+    assertThat(tideq("peek", "jobs").succeeds()).containsPattern(id + " +Visible +- +0 .*@load 7");
     assertThat(tideq("peek", "jobs", id).succeeds()).containsPattern("@depot +Leeds");
     var message = tideq("receive", "jobs", "--json").json().path("Messages").path(0);
+    assertThat(tideq("peek", "jobs").succeeds()).containsPattern("InFlight +(10|[5-9])m \\d+s +1 ");
     assertThat(tideq("queue", "list").succeeds()).containsPattern("jobs +0 +1 +0");
     tideq("ack", "jobs", message.path("ReceiptHandle").asString()).succeeds();
 

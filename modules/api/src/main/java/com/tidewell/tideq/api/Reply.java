@@ -70,12 +70,22 @@ public sealed interface Reply extends Encodable {
    */
   record Listing(List<Listed> messages, long resumeAfter) implements Reply {}
 
+  /**
+   * One message of a listing.
+   *
+   * @param hiddenMillis what is left of its lease or delay; 0 if it is visible, or is being moved
+   */
   record Listed(
       long sequence,
       Message.State state,
+      long hiddenMillis,
       int receiveCount,
       int payloadBytes,
-      Message.@Nullable Origin origin) {}
+      Message.@Nullable Origin origin) {
+    public Listed from(Message.@Nullable Origin past) {
+      return new Listed(sequence, state, hiddenMillis, receiveCount, payloadBytes, past);
+    }
+  }
 
   /** The queue's last ten tasks, the newest first. */
   record Redrives(List<Redrive> tasks) implements Reply {}

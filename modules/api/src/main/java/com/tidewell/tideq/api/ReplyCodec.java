@@ -64,7 +64,7 @@ final class ReplyCodec {
   }
 
   private static void listed(Encoder out, Reply.Listed message) {
-    out.number(message.sequence()).choice(message.state());
+    out.number(message.sequence()).choice(message.state()).number(message.hiddenMillis());
     out.number(message.receiveCount()).number(message.payloadBytes());
     var origin = message.origin();
     out.bool(origin != null);
@@ -75,6 +75,7 @@ final class ReplyCodec {
     return new Reply.Listed(
         in.number(),
         in.choice(Message.State.values()),
+        in.number(),
         in.smallNumber(),
         in.smallNumber(),
         in.bool() ? Message.Origin.decode(in) : null);

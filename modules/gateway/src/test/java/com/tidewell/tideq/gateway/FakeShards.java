@@ -96,7 +96,7 @@ final class FakeShards implements Queues {
             messages.stream()
                 .skip(list.afterSequence())
                 .limit(list.max())
-                .map(each -> new Reply.Listed(each.sequence(), each.state(), 0, 1, null))
+                .map(each -> new Reply.Listed(each.sequence(), each.state(), 0, 0, 1, null))
                 .toList();
         long end = list.afterSequence() + page.size();
         yield new Reply.Listing(page, end < messages.size() ? end : 0);

@@ -189,9 +189,22 @@ final class Inspection {
         return false;
       }
       if (state == null) return true;
-      int receives = history(state(view, sequence), tag).allReceives();
+      var record = state(view, sequence);
+      long hiddenMillis =
+          switch (state) {
+            case VISIBLE -> 0;
+            case IN_FLIGHT ->
+                record instanceof Leased lease ? lease.untilMillis() - stores.stateMillis() : 0;
+            case DELAYED -> timeMillis + Tag.delaySeconds(tag) * 1000L - stores.streamMillis();
+          };
       listed.add(
-          new Reply.Listed(sequence, state, receives, Envelope.payloadBytes(tag, bodyBytes), null));
+          new Reply.Listed(
+              sequence,
+              state,
+              Math.max(0, hiddenMillis),
+              history(record, tag).allReceives(),
+              Envelope.payloadBytes(tag, bodyBytes),
+              null));
       if (Tag.isDeadLetter(tag)) {
         deadLetters.add(new Stores.Entry(sequence, timeMillis, tag, bodyBytes));
         deadLetterBytes += bodyBytes;
@@ -211,13 +224,7 @@ final class Inspection {
         var entry = deadLetters.get(i);
         origins.put(entry.sequence(), Envelope.open(entry.tag(), body).origin());
       }
-      listed.replaceAll(each ->
-          new Reply.Listed(
-              each.sequence(),
-              each.state(),
-              each.receiveCount(),
-              each.payloadBytes(),
-              origins.get(each.sequence())));
+      listed.replaceAll(each -> each.from(origins.get(each.sequence())));
       exchange.answer(new Reply.Listing(listed, resumeAfter));
     }
   }

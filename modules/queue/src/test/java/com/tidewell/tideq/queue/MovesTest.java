@@ -71,7 +71,8 @@ class MovesTest {
     assertThat(source.delete(second)).isEqualTo(Verdict.STALE_RECEIPT);
     assertThat(source.tally()).isEqualTo(Tally.EMPTY);
     assertThat(dead.list())
-        .containsExactly(new Reply.Listed(1, Message.State.VISIBLE, 2, "poison".length(), origin));
+        .containsExactly(
+            new Reply.Listed(1, Message.State.VISIBLE, 0, 2, "poison".length(), origin));
     var letter = dead.receiveOne(30);
     assertThat(letter.payload().asUtf8()).isEqualTo("poison");
     assertThat(letter.receiveCount()).isEqualTo(3);

@@ -148,6 +148,10 @@ class StandardQueueTest {
             Message.State.DELAYED,
             Message.State.DELAYED,
             Message.State.VISIBLE);
+    assertThat(queue.list())
+        .as("the tens of seconds for which each is still hidden")
+        .extracting(listed -> Math.ceilDiv(listed.hiddenMillis(), 10_000))
+        .containsExactly(60L, 10L, 1L, 0L);
     assertThat(queue.drain()).containsExactly("at once");
     simulation.runFor(11_000);
     assertThat(queue.drain()).containsExactly("in 10 s");

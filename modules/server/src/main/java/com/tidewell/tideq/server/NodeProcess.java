@@ -84,7 +84,10 @@ public final class NodeProcess {
     node = Node.start(spec, storage, raft, lanes);
     monitor =
         new Monitor(
-            node, storage, new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()));
+            node,
+            config.shards(),
+            storage,
+            new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()));
     addresses.learnFrom(node);
     mesh.listen(socketAddress("peerListen", config.peerListen()));
   }

@@ -5,12 +5,20 @@ import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Health;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Works out from one survey after another which nodes are down, and which are dead. */
 final class Watch {
+  private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
+
   private final long deadAfterMillis;
   private final Map<Integer, Long> downSinceMillis = new HashMap<>();
+
+  private Set<Integer> loggedAsDown = Set.of();
 
   Watch(long deadAfterMillis) {
     this.deadAfterMillis = deadAfterMillis;
@@ -35,6 +43,7 @@ final class Watch {
             .map(Member::id)
             .filter(node -> !survey.isUp(node))
             .collect(Collectors.toSet());
+    logChanges(down);
     downSinceMillis.keySet().removeIf(node -> !down.contains(node) || heard.contains(node));
     var dead =
         down.stream()
@@ -45,5 +54,12 @@ final class Watch {
             .filter(shard -> !survey.isLed(shard))
             .collect(Collectors.toSet());
     return new Health(survey.up(), dead, leaderless);
+  }
+
+  private void logChanges(Set<Integer> down) {
+    if (down.equals(loggedAsDown)) return;
+    loggedAsDown = down;
+    if (down.isEmpty()) LOG.info("Every node answers again");
+    else LOG.warn("Nodes {} do not answer", new TreeSet<>(down));
   }
 }

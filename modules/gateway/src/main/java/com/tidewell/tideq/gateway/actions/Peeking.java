@@ -102,6 +102,7 @@ final class Peeking {
     return out -> {
       out.text("MessageId", exchange.context().ids().of(part, listed.sequence(), listed.origin()));
       out.text("State", name(listed.state()));
+      out.number("VisibleInSeconds", Math.ceilDiv(listed.hiddenMillis(), 1000));
       out.number("ReceiveCount", listed.receiveCount());
       out.number("Size", listed.payloadBytes());
     };

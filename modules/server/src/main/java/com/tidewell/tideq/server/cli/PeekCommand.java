@@ -41,12 +41,14 @@ final class PeekCommand extends Subcommand implements Runnable {
   public void run() {
     try (var session = new TenantSession(tideq())) {
       if (messageId == null) {
-        output.print(list(session), PeekCommand::table);
+        output.print(
+            list(session),
+            answer -> answer.path("Messages").isEmpty() ? "The queue is empty." : table(answer));
       } else {
         var message = get(session, session.on(queue), messageId);
         UserException.require(
             message.isObject(),
-            "that message is not in the queue. It was deleted, purged or moved, or has expired.");
+            "that message is not in the queue. It was deleted or purged, has expired, or is in the dead-letter queue under the same ID.");
         output.print(message, MessageText::of);
       }
     }
@@ -72,13 +74,18 @@ final class PeekCommand extends Subcommand implements Runnable {
     return session.call("GetMessage", onQueue).path("Message");
   }
 
+  private static String visibleIn(long seconds) {
+    return seconds == 0 ? "-" : Terminal.age(seconds);
+  }
+
   private static Table table(JsonNode answer) {
-    var table = new Table("ID", "STATE", "RECEIVES", "AGE", "BODY");
+    var table = new Table("ID", "STATE", "VISIBLE IN", "RECEIVES", "AGE", "BODY");
     for (var message : answer.path("Messages")) {
       var sent = Instant.ofEpochMilli(message.path("Attributes").path("SentTimestamp").asLong());
       table.row(
           message.path("MessageId").asString(),
           message.path("State").asString(),
+          visibleIn(message.path("VisibleInSeconds").asLong()),
           message.path("ReceiveCount"),
           Terminal.age(Math.max(0, sent.until(Instant.now()).toSeconds())),
           Ascii.truncate(message.path("Body").asString(), PREVIEW_CHARACTERS, "..."));

@@ -55,14 +55,15 @@ public final class Monitor implements Pages {
           new ArrayBlockingQueue<>(MAX_WAITING_SCRAPES),
           Thread.ofPlatform().name("metrics").daemon().factory());
 
-  public Monitor(Node node, NodeStorage storage, Admins admins) {
+  public Monitor(Node node, int shardCount, NodeStorage storage, Admins admins) {
     this.node = node;
     this.admins = admins;
     shards = Suppliers.memoizeWithExpiration(() -> ShardReading.takeAll(node), FRESH);
     // A node that nobody scrapes never loads the library.
     var metrics =
-        Suppliers.memoize(
-            () -> new NodeMetrics(node.backend(0).admin(), storage, node.dedupBudget(), traffic));
+        Suppliers.memoize(() ->
+            new NodeMetrics(
+                node.backend(0).admin(), shardCount, storage, node.dedupBudget(), traffic));
     nodeText =
         Suppliers.memoizeWithExpiration(
             () -> metrics.get().render(shards.get(), catalog()), Duration.ofSeconds(1));

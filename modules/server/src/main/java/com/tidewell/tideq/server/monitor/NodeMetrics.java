@@ -27,14 +27,17 @@ import org.jspecify.annotations.Nullable;
 /** The text of {@code /metrics}. Its series grow with the node's shards, and with nothing else. */
 final class NodeMetrics {
   private final Admin admin;
+  private final int shardCount;
   private final NodeStorage storage;
   private final DedupBudget dedup;
   private final List<Traffic> traffic;
   private final PrometheusRegistry jvm = new PrometheusRegistry();
 
-  NodeMetrics(Admin admin, NodeStorage storage, DedupBudget dedup, List<Traffic> traffic) {
+  NodeMetrics(
+      Admin admin, int shardCount, NodeStorage storage, DedupBudget dedup, List<Traffic> traffic) {
     this.dedup = dedup;
     this.admin = admin;
+    this.shardCount = shardCount;
     this.storage = storage;
     this.traffic = traffic;
     JvmMemoryMetrics.builder().register(jvm);
@@ -46,6 +49,7 @@ final class NodeMetrics {
     var out = new Families();
     out.gauge(
         "tideq_ready", "1 if the node has its catalog and has caught up.", admin.isReady() ? 1 : 0);
+    out.gauge("tideq_shards", "How many the cluster has.", shardCount);
     latencies(out);
     errors(out);
     groups(out, shards, catalog);
