@@ -62,7 +62,8 @@ class CodecTest {
                 new Message(1, BODY, Message.State.DELAYED, 0, 0, 0, null, 0))),
         new Reply.Verdicts(List.of(Reply.Verdict.values())),
         new Reply.Counts(1, 2, 3, 4, 5),
-        new Reply.Listing(List.of(new Reply.Listed(1, Message.State.DELAYED, 900, 2, 3, origin)), 4),
+        new Reply.Listing(
+            List.of(new Reply.Listed(1, Message.State.DELAYED, 900, 2, 3, origin)), 4),
         new Reply.Redrives(
             List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 9, 5))),
         new Reply.Admitted(3),

@@ -3,16 +3,11 @@ package com.tidewell.tideq.bench;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** The options of {@code tideq bench}. Nothing changes them once they are parsed. */
@@ -31,7 +26,7 @@ final class Options {
   @Option(
       names = "--mode",
       paramLabel = "MODE",
-      converter = ModeName.class,
+      converter = Converters.ModeName.class,
       description = {
         "run: send, receive and delete (the default).",
         "fill: only send --messages.",
@@ -51,14 +46,14 @@ final class Options {
   @Option(
       names = "--duration",
       paramLabel = "TIME",
-      converter = Time.class,
+      converter = Converters.Time.class,
       description = "How long to measure, such as 30s or 10m (20s).")
   Duration duration = Duration.ofSeconds(20);
 
   @Option(
       names = "--warmup",
       paramLabel = "TIME",
-      converter = Time.class,
+      converter = Converters.Time.class,
       description = "Load before measuring starts; --rate is reached half-way (10s).")
   Duration warmup = Duration.ofSeconds(10);
 
@@ -96,7 +91,7 @@ final class Options {
   @Option(
       names = "--body",
       paramLabel = "KIND",
-      converter = KindName.class,
+      converter = Converters.KindName.class,
       description = "json (the default) or random, which is incompressible.")
   Bodies.Kind body = Bodies.Kind.JSON;
 
@@ -175,7 +170,7 @@ final class Options {
   @Option(
       names = "--timeout",
       paramLabel = "TIME",
-      converter = Time.class,
+      converter = Converters.Time.class,
       description = "When to give an attempt up and try another node (15s).")
   Duration timeout = Duration.ofSeconds(15);
 
@@ -206,7 +201,7 @@ final class Options {
   @Option(
       names = "--part",
       paramLabel = "I/N",
-      converter = PartName.class,
+      converter = Converters.PartName.class,
       description =
           "Drive only this share of the tenants; run 1/N to N/N at once. With --queues 1 they share the queue.")
   Part part = Part.WHOLE;
@@ -301,59 +296,6 @@ final class Options {
   private static void require(boolean condition, String message) {
     if (!condition) {
       throw new IllegalArgumentException(message);
-    }
-  }
-
-  private static <E extends Enum<E>> E constant(E[] values, String text) {
-    return Arrays.stream(values)
-        .filter(value -> value.name().equalsIgnoreCase(text))
-        .findFirst()
-        .orElseThrow(() ->
-            new CommandLine.TypeConversionException(
-                "expected one of " + Arrays.toString(values).toLowerCase(Locale.ROOT)));
-  }
-
-  static final class Time implements ITypeConverter<Duration> {
-    private static final Pattern FORMAT = Pattern.compile("(\\d{1,6})(ms|s|m|h|)");
-
-    @Override
-    public Duration convert(String text) {
-      var parts = FORMAT.matcher(text);
-      if (!parts.matches()) {
-        throw new CommandLine.TypeConversionException("expected a time such as 500ms, 30s or 10m");
-      }
-      long amount = Long.parseLong(parts.group(1));
-      return switch (parts.group(2)) {
-        case "ms" -> Duration.ofMillis(amount);
-        case "m" -> Duration.ofMinutes(amount);
-        case "h" -> Duration.ofHours(amount);
-        default -> Duration.ofSeconds(amount);
-      };
-    }
-  }
-
-  static final class ModeName implements ITypeConverter<Mode> {
-    @Override
-    public Mode convert(String text) {
-      return constant(Mode.values(), text);
-    }
-  }
-
-  static final class KindName implements ITypeConverter<Bodies.Kind> {
-    @Override
-    public Bodies.Kind convert(String text) {
-      return constant(Bodies.Kind.values(), text);
-    }
-  }
-
-  static final class PartName implements ITypeConverter<Part> {
-    @Override
-    public Part convert(String text) {
-      try {
-        return Part.parse(text);
-      } catch (IllegalArgumentException e) {
-        throw new CommandLine.TypeConversionException(e.getMessage());
-      }
     }
   }
 }

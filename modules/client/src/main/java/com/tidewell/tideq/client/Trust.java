@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,7 +35,7 @@ public final class Trust {
       var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init((KeyStore) null);
       if (authority == null) return factory;
-      var trusted = new ArrayList<java.security.cert.Certificate>();
+      var trusted = new ArrayList<Certificate>();
       Collections.addAll(
           trusted, ((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers());
       trusted.addAll(

@@ -23,10 +23,6 @@ public final class QueueEngine implements Engine {
   private final Inspection inspection;
   private final Management management;
 
-  public QueueEngine(int shard, Loop loop, Stream stream, StateStore state, Courier courier) {
-    this(shard, loop, stream, state, courier, EngineLimits.DEFAULT);
-  }
-
   public QueueEngine(
       int shard, Loop loop, Stream stream, StateStore state, Courier courier, EngineLimits limits) {
     stores = new Stores(loop, stream, state);

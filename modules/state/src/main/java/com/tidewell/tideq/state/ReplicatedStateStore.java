@@ -83,12 +83,6 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
-  public boolean isRetired(long space, long key) {
-    var known = records().space(space);
-    return known != null && known.isClosedToCreate(key) && records().get(known, key) == null;
-  }
-
-  @Override
   public long retiredAfter(long space, long afterKey) {
     var known = records().space(space);
     long key = known == null ? Runs.NONE : known.retired.ceiling(afterKey + 1);

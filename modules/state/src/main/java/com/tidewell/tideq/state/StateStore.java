@@ -57,9 +57,6 @@ public interface StateStore {
 
   Floor floor(long space);
 
-  /** Whether the key has no record and can never get one. */
-  boolean isRetired(long space, long key);
-
   /** The first retired key after that one and above the floor, or {@link Long#MAX_VALUE}. */
   long retiredAfter(long space, long afterKey);
 

@@ -35,12 +35,10 @@ public final class Inspector {
   /**
    * One write to the log.
    *
-   * @param records those before the first that fails its checksum
-   * @param sound whether none does, and no batch is missing between this and the one before
+   * @param sound whether its records pass their checksums, and no batch is missing between it and
+   *     the one before
    */
-  public record BatchInfo(long address, int bytes, List<RecordInfo> records, boolean sound) {}
-
-  public record RecordInfo(int group, long address, int headBytes, int bodyBytes) {}
+  public record BatchInfo(long address, boolean sound) {}
 
   private final Disk disk;
   private final @Nullable Identity identity;
@@ -77,10 +75,10 @@ public final class Inspector {
       for (var header = reader.nextHeader(expected);
           header != null;
           header = reader.nextHeader(expected)) {
-        var records = new ArrayList<RecordInfo>();
-        boolean whole = reader.visitRecords(header, found -> records.add(describe(found)));
+
+        boolean whole = reader.visitRecords(header, _ -> {});
         boolean sound = whole && header.address() == expected;
-        batches.add(new BatchInfo(header.address(), header.paddedBytes(), records, sound));
+        batches.add(new BatchInfo(header.address(), sound));
         expected = header.end();
       }
     }
@@ -132,14 +130,5 @@ public final class Inspector {
               number, file, Segments.size(disk, file), liveBytes.getOrDefault(number, 0L)));
     }
     return segments;
-  }
-
-  private static RecordInfo describe(SegmentReader.Found found) {
-    var record = found.frame().record();
-    return new RecordInfo(
-        found.frame().group(),
-        found.location().address(),
-        record.head().length(),
-        record.body().length());
   }
 }

@@ -3,8 +3,6 @@ package com.tidewell.tideq.stream;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.Stream.Range;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,21 +155,6 @@ final class MessageIndex {
       if (page.timeMillis(slot) >= timeMillis) return page.id().sequenceOf(slot) - 1;
     }
     return subject.last;
-  }
-
-  void subjectsHoldingMessages(LongConsumer visitor) {
-    subjects.writeBack();
-    // Collected first: a visitor that reads the stream may cause a write-back to the table.
-    var ids = new LongArrayList();
-    table.scan(
-        RowKind.SUBJECT.key(),
-        RowKind.SUBJECT.end(),
-        (key, row) -> {
-          long id = RowKind.pageOf(key).subject();
-          if (Subject.decode(id, row).holdsMessages()) ids.add(id);
-          return true;
-        });
-    for (int i = 0; i < ids.size(); i++) visitor.accept(ids.getLong(i));
   }
 
   void save() {

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of a stream. Make, use and close it on its group's loop. */
@@ -155,11 +154,6 @@ public final class ReplicatedStream implements Stream {
   }
 
   @Override
-  public long fencedVersion(long subject) {
-    return context.index().subject(subject).fencedVersion;
-  }
-
-  @Override
   public long heldBytes(long subject) {
     return context.index().subject(subject).heldBytes;
   }
@@ -172,11 +166,6 @@ public final class ReplicatedStream implements Stream {
   @Override
   public void scan(long subject, long afterSequence, Visitor visitor) {
     context.index().scan(subject, afterSequence, visitor);
-  }
-
-  @Override
-  public void subjects(LongConsumer visitor) {
-    context.index().subjectsHoldingMessages(visitor);
   }
 
   @Override
@@ -287,8 +276,7 @@ public final class ReplicatedStream implements Stream {
   }
 
   private void tick() {
-    // Time that is not in the log can be lost in a restart, and every key would live that much
-    // longer.
+    // A restart can lose time that is not in the log, and every key would live that much longer.
     if (replica.isLeader()
         && !context.state().dedup().isEmpty()
         && replica.timeMillis() - replica.appliedTimeMillis() >= TICK_MILLIS) {

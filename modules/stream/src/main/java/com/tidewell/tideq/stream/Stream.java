@@ -4,7 +4,6 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.raft.Replica;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,9 +102,6 @@ public interface Stream {
 
   boolean isSealed(long subject);
 
-  /** The highest version that the subject has been fenced with, or 0. */
-  long fencedVersion(long subject);
-
   /** The size of the subject's unreleased bodies. */
   long heldBytes(long subject);
 
@@ -114,9 +110,6 @@ public interface Stream {
 
   /** Visits the unreleased messages after that sequence number, in order. */
   void scan(long subject, long afterSequence, Visitor visitor);
-
-  /** Visits each subject that holds unreleased messages. */
-  void subjects(LongConsumer visitor);
 
   /**
    * Reads a body, from a peer if this node's copy is damaged. The callback runs inside this call if

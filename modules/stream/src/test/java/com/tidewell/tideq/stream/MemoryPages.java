@@ -13,12 +13,6 @@ final class MemoryPages implements Pages {
   long writes;
   long reads;
 
-  MemoryPages copy() {
-    var copy = new MemoryPages();
-    copy.rows.putAll(rows);
-    return copy;
-  }
-
   @Override
   public @Nullable Bytes get(Bytes key) {
     reads++;

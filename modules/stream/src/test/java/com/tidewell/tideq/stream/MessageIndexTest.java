@@ -93,19 +93,6 @@ class MessageIndexTest {
     assertThat(table.reads).isLessThan(10);
   }
 
-  @Test
-  void listsOnlySubjectsThatHoldMessages() {
-    var index = new MessageIndex(new MemoryPages(), 1);
-    for (long subject = 1; subject <= 3; subject++) append(index, subject, new Message(1, 0, 0, 0));
-    release(index, new Range(2, 1, 1));
-    index.seal(index.subject(4));
-
-    var listed = new ArrayList<Long>();
-    index.subjectsHoldingMessages(listed::add);
-
-    assertThat(listed).containsExactly(1L, 3L);
-  }
-
   private static void check(
       MessageIndex index, long subject, Model model, long nowMillis, RandomGenerator random) {
     var held = model.held;

@@ -171,8 +171,7 @@ final class QueueChanges {
               && now.phase() != QueueEntry.Phase.DELETING
               && now.queue().version() != queue.version()
               && now.queue().settings().equals(queue.settings())) {
-            // A write whose answer was lost conflicts with itself. The change must not be made
-            // twice.
+            // A write whose answer was lost conflicts with itself, and must not be made twice.
             finish(job, now, () -> job.succeed(now.queue()));
           } else {
             ifRaced.run();

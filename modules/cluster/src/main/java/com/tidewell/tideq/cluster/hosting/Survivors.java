@@ -56,8 +56,7 @@ final class Survivors {
   void copy(Job<?> job, Queue queue, long from, long to, Runnable done) {
     var configure = new Call.Configure(queue.settings().rules());
     var place = progress.computeIfAbsent(to, _ -> new Progress());
-    // The loss may have taken the old subject's own configuration, without which it cannot be
-    // listed.
+    // The loss may have taken the old subject's configuration, which a listing needs.
     call(
         job,
         from,

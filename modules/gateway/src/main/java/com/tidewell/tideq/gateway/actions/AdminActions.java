@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -13,7 +12,8 @@ final class AdminActions {
   private AdminActions() {}
 
   static CompletableFuture<Result> status(Exchange exchange) {
-    return admin(exchange)
+    return exchange
+        .admin()
         .status()
         .thenApply(status ->
             out -> {
@@ -30,7 +30,8 @@ final class AdminActions {
   }
 
   static CompletableFuture<Result> queueInfo(Exchange exchange) {
-    return admin(exchange)
+    return exchange
+        .admin()
         .queue(exchange.params().text("tenant"), exchange.params().text("name"))
         .thenApply(queue ->
             out ->
@@ -38,11 +39,7 @@ final class AdminActions {
   }
 
   static CompletableFuture<Result> nodeInfo(Exchange exchange) {
-    return completedFuture(node(admin(exchange).self()));
-  }
-
-  private static Admin admin(Exchange exchange) {
-    return exchange.context().backend().admin();
+    return completedFuture(node(exchange.admin().self()));
   }
 
   private static Result node(ClusterStatus.NodeStatus node) {

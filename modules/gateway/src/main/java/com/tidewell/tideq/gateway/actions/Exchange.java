@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.CharMatcher;
+import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Part;
@@ -62,6 +63,10 @@ public final class Exchange implements Queues {
 
   Directory directory() {
     return context.backend().directory();
+  }
+
+  Admin admin() {
+    return context.backend().admin();
   }
 
   String action() {

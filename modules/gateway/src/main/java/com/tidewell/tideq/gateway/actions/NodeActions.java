@@ -18,7 +18,7 @@ final class NodeActions {
   private NodeActions() {}
 
   static CompletableFuture<Result> list(Exchange exchange) {
-    var nodes = admin(exchange).nodes().stream().map(NodeActions::load).toList();
+    var nodes = exchange.admin().nodes().stream().map(NodeActions::load).toList();
     return completedFuture(out -> out.structures("nodes", "node", nodes));
   }
 
@@ -34,23 +34,24 @@ final class NodeActions {
             Objects.requireNonNullElse(params.optionalText("zone"), ""),
             Objects.requireNonNullElse(params.optionalText("machine"), ""),
             Member.Role.ACTIVE);
-    return admin(exchange).addNode(node).thenApply(NodeActions::member);
+    return exchange.admin().addNode(node).thenApply(NodeActions::member);
   }
 
   static CompletableFuture<Result> drain(Exchange exchange) {
-    return admin(exchange).setDraining(id(exchange), true).thenApply(NodeActions::member);
+    return exchange.admin().setDraining(id(exchange), true).thenApply(NodeActions::member);
   }
 
   static CompletableFuture<Result> undrain(Exchange exchange) {
-    return admin(exchange).setDraining(id(exchange), false).thenApply(NodeActions::member);
+    return exchange.admin().setDraining(id(exchange), false).thenApply(NodeActions::member);
   }
 
   static CompletableFuture<Result> remove(Exchange exchange) {
-    return admin(exchange).removeNode(id(exchange)).thenApply(NodeActions::member);
+    return exchange.admin().removeNode(id(exchange)).thenApply(NodeActions::member);
   }
 
   static CompletableFuture<Result> canStop(Exchange exchange) {
-    return admin(exchange)
+    return exchange
+        .admin()
         .obstaclesToStop(id(exchange))
         .thenApply(obstacles ->
             out -> {
@@ -61,7 +62,8 @@ final class NodeActions {
 
   static CompletableFuture<Result> verify(Exchange exchange) {
     exchange.extendDeadline(Admin.VERIFY_MILLIS);
-    return admin(exchange)
+    return exchange
+        .admin()
         .verify(shard(exchange))
         .thenApply(groups ->
             out ->
@@ -76,13 +78,10 @@ final class NodeActions {
       if (id == null) throw Params.invalid("goneNodes", "It must list the IDs of nodes.");
       gone.add(id);
     }
-    return admin(exchange)
+    return exchange
+        .admin()
         .acceptLoss(shard(exchange), gone)
         .thenApply(kept -> out -> out.numbers("keptNodes", "node", kept));
-  }
-
-  private static Admin admin(Exchange exchange) {
-    return exchange.context().backend().admin();
   }
 
   private static int id(Exchange exchange) {

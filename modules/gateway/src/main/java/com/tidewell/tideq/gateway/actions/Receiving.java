@@ -54,8 +54,7 @@ final class Receiving {
         named
             ? keys.namedReceive(queue, exchange.account(), attemptId)
             : keys.unnamedReceive(queue, exchange.invocation());
-    // A false match would hand a message to two workers, so an invocation ID counts only in a
-    // retry.
+    // A false match would give a message to two workers, so only a retry's invocation ID counts.
     replay = named || exchange.invocation().isRetry() || triedBefore;
     triedBefore = true;
     int width = queue.parts().size();
