@@ -117,7 +117,7 @@ public final class LinkSecurity {
         .asBytes();
   }
 
-  private static boolean isLoopback(SocketAddress address) {
+  static boolean isLoopback(@Nullable SocketAddress address) {
     return address instanceof InetSocketAddress socket
         && !socket.isUnresolved()
         && socket.getAddress().isLoopbackAddress();

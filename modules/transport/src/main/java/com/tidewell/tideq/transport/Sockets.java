@@ -44,6 +44,8 @@ final class Sockets {
 
   /** The kernel's estimate, or 0 if it gives none. Later, delayed acknowledgements inflate it. */
   static long roundTripNanos(Channel justConnected) {
+    // There a reading over 0 would only say that this machine was busy.
+    if (LinkSecurity.isLoopback(justConnected.remoteAddress())) return 0;
     try {
       return justConnected instanceof EpollSocketChannel socket ? socket.tcpInfo().rtt() * 1000 : 0;
     } catch (ChannelException _) {
