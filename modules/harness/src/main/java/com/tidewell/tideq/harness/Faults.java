@@ -1,9 +1,12 @@
 package com.tidewell.tideq.harness;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.harness.check.Checker;
+import com.tidewell.tideq.harness.check.Isolation;
 import com.tidewell.tideq.harness.check.Verdict;
 import com.tidewell.tideq.harness.load.Recording;
 import com.tidewell.tideq.harness.scenario.Options;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,6 +68,7 @@ public final class Faults implements Callable<Integer> {
 
   public static void main(String[] args) {
     var command = new CommandLine(new Faults());
+    command.registerConverter(Isolation.class, Isolation::parse);
     command.setExecutionExceptionHandler((e, _, _) -> {
       System.err.println("faults: " + e);
       return 1;
@@ -134,12 +139,20 @@ public final class Faults implements Callable<Integer> {
       }
       recording.drain();
     }
-    return check(historyFile) | (report.failures().isEmpty() ? 0 : 1);
+    return check(historyFile, List.of()) | (report.failures().isEmpty() ? 0 : 1);
   }
 
   @Command(description = "Checks a history that was recorded earlier.")
-  int check(@Parameters(paramLabel = "FILE") Path historyFile) throws IOException {
-    Verdict verdict = Checker.check(historyFile);
+  int check(
+      @Parameters(paramLabel = "FILE") Path historyFile,
+      @Option(
+              names = "--isolated",
+              paramLabel = "NODE:FROM-TO",
+              description =
+                  "This node, and no other, was cut off from the nodes or paused throughout these seconds of the recording. It must not have answered, and the others must have. May be repeated.")
+          @Nullable List<Isolation> isolations)
+      throws IOException {
+    Verdict verdict = Checker.check(historyFile, requireNonNullElse(isolations, List.of()));
     IO.println(verdict);
     return verdict.passed() ? 0 : 1;
   }

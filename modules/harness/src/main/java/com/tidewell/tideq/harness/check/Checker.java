@@ -4,6 +4,7 @@ import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.HistoryReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,11 @@ public final class Checker {
   }
 
   public static Verdict check(Path historyFile) throws IOException {
+    return check(historyFile, List.of());
+  }
+
+  /** Checks a file with what the tester knows of faults that its recorder did not see. */
+  public static Verdict check(Path historyFile, List<Isolation> isolations) throws IOException {
     var verdict = new Verdict();
     try (var reader = new HistoryReader(historyFile)) {
       List<Integer> parts = reader.parts();
@@ -32,11 +38,17 @@ public final class Checker {
           .parallel()
           .forEach(thread -> {
             for (int i = thread; i < parts.size(); i += THREADS) {
-              check(reader.events(parts.get(i)), verdict);
+              check(with(isolations, reader.events(parts.get(i))), verdict);
             }
           });
     }
     return verdict;
+  }
+
+  private static List<Event> with(List<Isolation> isolations, List<Event> events) {
+    List<Event> all = new ArrayList<>(events);
+    isolations.forEach(isolation -> all.addAll(isolation.statementsOn(events)));
+    return all;
   }
 
   private static void check(Collection<? extends Event> history, Verdict verdict) {
@@ -47,24 +59,29 @@ public final class Checker {
     for (QueueHistory queue : queues.values()) {
       queue.gatherMessages();
     }
-    for (QueueHistory source : queues.values()) {
-      QueueHistory target = queues.get(source.settings().deadLetterQueue());
-      if (source.settings().hasDeadLetterQueue()) {
-        DeadLetterCheck.link(source, target);
+    // Dead letters first, since a move task takes them further.
+    for (boolean deadLetters : new boolean[] {true, false}) {
+      for (QueueHistory source : queues.values()) {
+        Event.Queue settings = source.settings();
+        if (settings.movesTo() != Event.Queue.NONE
+            && settings.hasDeadLetterQueue() == deadLetters) {
+          MoveCheck.link(source, queues.get(settings.movesTo()));
+        }
       }
     }
     for (QueueHistory queue : queues.values()) {
       queue.gatherSightings();
-      var purges = new Purges(queue.all(Event.Purge.class));
+      var purges = new Purges(queue);
       for (Message message : queue.messages()) {
         message.deduceLifetime(purges);
-        if (!message.outlivedDedupWindow()) {
+        if (!message.mayHaveCopies()) {
           MessageCheck.check(queue, message);
           ReceiptCheck.check(queue, message);
         }
       }
       CensusCheck.check(queue);
       FifoCheck.check(queue);
+      ChangeCheck.check(queue);
       AvailabilityCheck.check(queue);
       queue.tallyEvidence();
     }

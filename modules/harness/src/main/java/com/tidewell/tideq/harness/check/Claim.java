@@ -5,6 +5,7 @@ import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One delivery of a message, and every use of its receipt. */
@@ -29,6 +30,12 @@ final class Claim {
 
   int receiveCount() {
     return delivery.receiveCount();
+  }
+
+  LongStream keysBeforeItInReply() {
+    return receive.deliveries().stream()
+        .mapToLong(Event.Delivery::key)
+        .takeWhile(key -> key != delivery.key());
   }
 
   List<Call> deletes() {

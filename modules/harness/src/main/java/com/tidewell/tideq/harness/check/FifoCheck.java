@@ -1,7 +1,9 @@
 package com.tidewell.tideq.harness.check;
 
+import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +16,9 @@ import java.util.TreeMap;
 final class FifoCheck {
   /** A delivery, and how many messages ahead of it the same reply accounts for. */
   private record Turn(Message message, Event.Receive receive, int aheadInReply) {}
+
+  /** The messages of one group in one batch. */
+  private record Lane(Call batch, int group) {}
 
   private static final class Group {
     final Intervals present = new Intervals();
@@ -41,6 +46,28 @@ final class FifoCheck {
       }
     }
     groups.values().forEach(group -> check(queue, group));
+    checkBatches(queue);
+  }
+
+  /** The entries of a batch share a call, and are recorded in their order. */
+  private static void checkBatches(QueueHistory queue) {
+    Map<Lane, Message> latest = new HashMap<>();
+    for (Event.Send send : queue.all(Event.Send.class)) {
+      Message message = queue.message(send.key());
+      // With several attempts, the entries may have been stored by different ones.
+      if (send.call().ok() && message.sends().size() == 1) {
+        Message ahead = latest.put(new Lane(send.call(), send.group()), message);
+        if (ahead != null && overtakes(message, ahead)) {
+          queue.report(Promise.FIFO_ORDER, message, "overtook its batch's " + ahead);
+        }
+      }
+    }
+  }
+
+  private static boolean overtakes(Message message, Message ahead) {
+    return message.claims().stream()
+        .filter(claim -> claim.call().endNanos() < ahead.lifetime().mayBeGoneFrom())
+        .anyMatch(claim -> claim.keysBeforeItInReply().noneMatch(key -> key == ahead.key()));
   }
 
   private static int countAhead(List<Message> others, Message message, Event.Receive receive) {

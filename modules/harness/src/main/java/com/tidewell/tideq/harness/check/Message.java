@@ -27,6 +27,8 @@ final class Message {
   private long firstSeenByNanos = NEVER;
   private @Nullable Call lastSeen;
   private long mayBeMovedFrom = NEVER;
+  private int recreationsStraddled;
+  private boolean surelyArrived;
   private @Nullable Lifetime lifetime;
 
   Message(long key) {
@@ -108,6 +110,24 @@ final class Message {
     mayBeMovedFrom = nanos;
   }
 
+  /** Says that it has left another queue, and has nowhere to be but here or further on. */
+  void surelyArrived() {
+    surelyArrived = true;
+  }
+
+  /** Whether it was certainly here at some time, and no delete or purge can have taken it. */
+  boolean isOwed() {
+    return lifetime().neverEnds() || (surelyArrived && lifetime().mayBeGoneFrom() == NEVER);
+  }
+
+  /** A send that is under way or repeated across a re-creation can reach both queues. */
+  void met(Event.Recreation recreation) {
+    if (firstSentNanos() < recreation.delete().endNanos()
+        && recreation.create().startNanos() < lastSentNanos()) {
+      recreationsStraddled++;
+    }
+  }
+
   @Nullable Claim claimWith(long receipt) {
     for (Claim claim : claims.reversed()) {
       if (claim.delivery().receipt() == receipt) {
@@ -123,6 +143,16 @@ final class Message {
       first = Math.min(first, send.call().startNanos());
     }
     return first;
+  }
+
+  /** After this no node takes an attempt to a queue that it has not reached yet. */
+  private long lastSentNanos() {
+    long last = Long.MIN_VALUE;
+    for (Event.Send send : sends) {
+      boolean unknown = send.call().outcome() == Outcome.UNKNOWN;
+      last = Math.max(last, send.call().endNanos() + (unknown ? Timeouts.HOLDING_NANOS : 0));
+    }
+    return last;
   }
 
   long acknowledgedNanos() {
@@ -141,8 +171,12 @@ final class Message {
     return first;
   }
 
-  /** A resend after the window may be a second message, so nothing can be said of either. */
-  boolean outlivedDedupWindow() {
+  /** Whether its sends may have made several messages, so that nothing can be said of any. */
+  boolean mayHaveCopies() {
+    return recreationsStraddled > 0 || outlivedDedupWindow();
+  }
+
+  private boolean outlivedDedupWindow() {
     long first = firstSentNanos();
     return sends.size() > 1
         && sends.stream().anyMatch(s -> s.call().endNanos() - first > Timeouts.MEMORY_NANOS);
@@ -150,7 +184,8 @@ final class Message {
 
   /** How many messages the sends may have made. */
   int mostCopies() {
-    return outlivedDedupWindow() ? sends.size() : Math.min(1, sends.size());
+    return recreationsStraddled
+        + (outlivedDedupWindow() ? sends.size() : Math.min(1, sends.size()));
   }
 
   /** How many of those may have an ID that no client has learned. */
@@ -160,8 +195,9 @@ final class Message {
 
   void deduceLifetime(Purges purges) {
     long sent = firstSentNanos();
-    if (outlivedDedupWindow()) {
-      lifetime = new Lifetime(sent, NEVER, sent, NEVER, sent, NEVER);
+    if (mayHaveCopies()) {
+      long goneBy = outlivedDedupWindow() ? NEVER : purges.takenBy(lastSentNanos());
+      lifetime = new Lifetime(sent, NEVER, sent, goneBy, sent, NEVER);
       return;
     }
     long existsBy = Math.min(acknowledgedNanos(), firstSeenByNanos);

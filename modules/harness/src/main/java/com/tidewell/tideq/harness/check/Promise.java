@@ -30,6 +30,10 @@ public enum Promise {
   FIFO_ORDER,
   /** A message moves to the dead-letter queue after its allowed deliveries, and only then. */
   DEAD_LETTERED_ONCE,
+  /** A move task takes each message to its destination once, or leaves it. */
+  REDRIVEN_ONCE,
+  /** An acknowledged change to a queue, a grant or a key holds for later calls on every node. */
+  CHANGES_HOLD,
   /** A shard without a majority answers nothing. */
   NO_ANSWER_WITHOUT_MAJORITY,
   /** A shard with a sound majority answers, whatever has become of the others. */

@@ -3,13 +3,15 @@ package com.tidewell.tideq.harness.check;
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.Outcome;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Says which of a queue's purges can, and which must, have taken a message. */
+/**
+ * Says which of a queue's purges can, and which must, have taken a message. Deleting the queue is
+ * one.
+ */
 final class Purges {
   /** For each end, the earliest start of any purge that settled then or later. */
   private final NavigableMap<Long, Long> startBySettled = new TreeMap<>();
@@ -17,18 +19,20 @@ final class Purges {
   /** For each start, the earliest end of any acknowledged purge that started then or later. */
   private final NavigableMap<Long, Long> endByStart = new TreeMap<>();
 
-  Purges(List<Event.Purge> purges) {
-    for (Event.Purge purge : purges) {
-      Call call = purge.call();
-      if (call.outcome() != Outcome.REFUSED) {
-        startBySettled.merge(call.settledNanos(), call.startNanos(), Math::min);
-      }
-      if (call.ok()) {
-        endByStart.merge(call.startNanos(), call.endNanos(), Math::min);
-      }
-    }
+  Purges(QueueHistory queue) {
+    queue.all(Event.Purge.class).forEach(purge -> add(purge.call()));
+    queue.all(Event.Recreation.class).forEach(recreation -> add(recreation.delete()));
     keepLeastOfLater(startBySettled);
     keepLeastOfLater(endByStart);
+  }
+
+  private void add(Call call) {
+    if (call.outcome() != Outcome.REFUSED) {
+      startBySettled.merge(call.settledNanos(), call.startNanos(), Math::min);
+    }
+    if (call.ok()) {
+      endByStart.merge(call.startNanos(), call.endNanos(), Math::min);
+    }
   }
 
   private static void keepLeastOfLater(NavigableMap<Long, Long> map) {

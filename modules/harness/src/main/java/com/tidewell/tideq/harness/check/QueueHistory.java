@@ -54,6 +54,7 @@ final class QueueHistory {
     return switch (event) {
       case Event.Request request -> Stream.of(request.call());
       case Event.Listing listing -> listing.pages().stream().map(Event.Page::call);
+      case Event.Recreation recreation -> Stream.of(recreation.delete());
       case Event.Queue _, Event.NoMajority _, Event.Healthy _, Event.Drained _ -> Stream.empty();
     };
   }
@@ -93,6 +94,9 @@ final class QueueHistory {
         message(delivery.key()).delivered(new Claim(receive, delivery));
         identify(message(delivery.key()), delivery.messageId());
       }
+    }
+    for (Event.Recreation recreation : all(Event.Recreation.class)) {
+      messages().forEach(message -> message.met(recreation));
     }
     all(Event.Delete.class).forEach(this::gatherUse);
     all(Event.ChangeVisibility.class).forEach(this::gatherUse);
@@ -161,7 +165,11 @@ final class QueueHistory {
             .forEach((outcome, n) -> verdict.weighed(kind.getSimpleName() + " " + outcome, n)));
     verdict.weighed("deliveries", messages().stream().mapToLong(m -> m.claims().size()).sum());
     verdict.weighed(
-        "messages skipped, as resent too late",
-        messages().stream().filter(Message::outlivedDedupWindow).count());
+        "messages skipped, as resent too late or to a new queue",
+        messages().stream().filter(Message::mayHaveCopies).count());
+  }
+
+  void tally(String what) {
+    verdict.weighed(what, 1);
   }
 }

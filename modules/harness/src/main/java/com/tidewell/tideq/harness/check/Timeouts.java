@@ -7,6 +7,9 @@ final class Timeouts {
   /** How long a dedup ID is honoured, and the delete that won is remembered. */
   static final long MEMORY_NANOS = Duration.ofMinutes(5).toNanos();
 
+  /** How long a node may go on with a call whose client has stopped waiting: a pause and a hold. */
+  static final long HOLDING_NANOS = Duration.ofSeconds(20).toNanos();
+
   /** Timers count whole milliseconds, from a reading that can be a moment old. */
   private static final long SLACK_NANOS = Duration.ofMillis(20).toNanos();
 

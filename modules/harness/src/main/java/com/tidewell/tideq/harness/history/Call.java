@@ -16,7 +16,12 @@ public record Call(int queue, int node, long startNanos, long endNanos, Outcome 
 
   /** The latest moment at which the call can take effect. */
   public long settledNanos() {
-    return outcome == Outcome.UNKNOWN ? NEVER : endNanos;
+    return outcome == Outcome.UNKNOWN || outcome == Outcome.ABSENT ? NEVER : endNanos;
+  }
+
+  /** This call and the earlier attempts since the one given, as one. */
+  public Call since(Call first) {
+    return new Call(queue, node, first.startNanos, endNanos, outcome);
   }
 
   public Call with(Outcome other) {

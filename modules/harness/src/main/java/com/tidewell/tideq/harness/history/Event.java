@@ -30,10 +30,15 @@ public sealed interface Event {
     long receipt();
   }
 
-  /** Declares a queue. An undeclared one is a standard queue with no dead-letter queue. */
-  record Queue(int queue, String name, boolean fifo, int deadLetterQueue, int maxReceiveCount)
+  /**
+   * Declares a queue. An undeclared one is a standard queue that no message leaves for another.
+   *
+   * @param movesTo its dead-letter queue, or else the destination of its move tasks
+   * @param maxReceiveCount 0 unless it has a dead-letter queue
+   */
+  record Queue(int queue, String name, boolean fifo, int movesTo, int maxReceiveCount)
       implements Event {
-    /** The value of {@code deadLetterQueue} when there is none. */
+    /** The value of {@code movesTo} when nothing moves. */
     public static final int NONE = -1;
 
     public static Queue standard(int queue, String name) {
@@ -41,12 +46,7 @@ public sealed interface Event {
     }
 
     public boolean hasDeadLetterQueue() {
-      return deadLetterQueue != NONE;
-    }
-
-    /** The same number for all queues between which messages can move. */
-    public int family() {
-      return hasDeadLetterQueue() ? deadLetterQueue : queue;
+      return maxReceiveCount > 0;
     }
   }
 
@@ -64,6 +64,23 @@ public sealed interface Event {
       implements ReceiptUse {}
 
   record Purge(Call call) implements Request {}
+
+  /** The queue was deleted, and then created under the same name. Both were acknowledged. */
+  record Recreation(Call delete, Call create) implements Event {
+    @Override
+    public int queue() {
+      return delete.queue();
+    }
+  }
+
+  /**
+   * One attempt to make a fact hold or to end it, such as "this key works". A fact is made once,
+   * and then ended once at most.
+   */
+  record Change(Call call, String fact, boolean holds) implements Request {}
+
+  /** A call whose answer shows whether the fact holds. */
+  record Look(Call call, String fact, boolean holds) implements Request {}
 
   record Count(Call call, long visible, long inFlight, long delayed) implements Request {
     public long total() {

@@ -36,6 +36,9 @@ final class EventDecoder {
       case NO_MAJORITY -> new Event.NoMajority(small(), small(), number(), number());
       case HEALTHY -> new Event.Healthy(small(), small(), number(), number());
       case DRAINED -> new Event.Drained(small());
+      case RECREATION -> new Event.Recreation(call(), call());
+      case CHANGE -> new Event.Change(call(), text(), flag());
+      case LOOK -> new Event.Look(call(), text(), flag());
     };
   }
 

@@ -17,7 +17,10 @@ final class EventEncoder {
     LISTING,
     NO_MAJORITY,
     HEALTHY,
-    DRAINED
+    DRAINED,
+    RECREATION,
+    CHANGE,
+    LOOK
   }
 
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -36,9 +39,9 @@ final class EventEncoder {
   void write(Event event) {
     switch (event) {
       case Event.Queue e -> {
-        put(Tag.QUEUE, e.queue(), e.name().length());
-        e.name().chars().forEach(this::put);
-        put(e.fifo() ? 1 : 0, e.deadLetterQueue(), e.maxReceiveCount());
+        put(Tag.QUEUE, e.queue());
+        put(e.name());
+        put(e.fifo() ? 1 : 0, e.movesTo(), e.maxReceiveCount());
       }
       case Event.Send e ->
           put(Tag.SEND, e.call(), e.key(), e.body(), e.group(), e.delayMillis(), e.messageId());
@@ -67,7 +70,24 @@ final class EventEncoder {
           put(Tag.NO_MAJORITY, e.queue(), e.node(), e.fromNanos(), e.toNanos());
       case Event.Healthy e -> put(Tag.HEALTHY, e.queue(), e.node(), e.fromNanos(), e.toNanos());
       case Event.Drained e -> put(Tag.DRAINED, e.queue());
+      case Event.Recreation e -> {
+        put(Tag.RECREATION, e.delete());
+        put(e.create());
+      }
+      case Event.Change e -> put(Tag.CHANGE, e.call(), e.fact(), e.holds());
+      case Event.Look e -> put(Tag.LOOK, e.call(), e.fact(), e.holds());
     }
+  }
+
+  private void put(Tag tag, Call call, String fact, boolean holds) {
+    put(tag, call);
+    put(fact);
+    put(holds ? 1 : 0);
+  }
+
+  private void put(String text) {
+    put(text.length());
+    text.chars().forEach(this::put);
   }
 
   private void put(Tag tag, Call call, long... values) {

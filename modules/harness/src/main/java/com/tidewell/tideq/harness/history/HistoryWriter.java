@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  *
  * <p>The file is a magic number and then blocks: part number, length, events. All events of a queue
  * go to one part, so a reader can check a part at a time and never holds the whole history. Declare
- * a queue that has a dead-letter queue before its other events, so that the two share a part.
+ * a queue before its other events, and after the one that its messages move to, so that they share
+ * a part.
  */
 public final class HistoryWriter implements AutoCloseable {
   /** "TQHIST" and the format's version. */
@@ -35,10 +36,10 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   public void add(Event event) {
-    if (event instanceof Event.Queue queue) {
-      families.put(queue.queue(), queue.family());
+    if (event instanceof Event.Queue queue && queue.movesTo() != Event.Queue.NONE) {
+      families.put(queue.queue(), familyOf(queue.movesTo()));
     }
-    int part = families.getOrDefault(event.queue(), event.queue()) % PARTS;
+    int part = familyOf(event.queue()) % PARTS;
     EventEncoder encoder = parts.get(part);
     synchronized (encoder) {
       encoder.write(event);
@@ -46,6 +47,11 @@ public final class HistoryWriter implements AutoCloseable {
         writeBlock(part, encoder.take());
       }
     }
+  }
+
+  /** The same number for all queues between which messages can move. */
+  private int familyOf(int queue) {
+    return families.getOrDefault(queue, queue);
   }
 
   private synchronized void writeBlock(int part, byte[] block) {

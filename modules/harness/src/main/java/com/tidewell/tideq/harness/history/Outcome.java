@@ -11,5 +11,7 @@ public enum Outcome {
    */
   REFUSED,
   /** A timeout, a broken connection or "try again". It may take effect at any later time. */
-  UNKNOWN
+  UNKNOWN,
+  /** The queue was said not to exist. An earlier try may have reached it before its deletion. */
+  ABSENT
 }

@@ -17,7 +17,7 @@ public final class Admin {
       JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
 
   /** The owner of some test queues. */
-  public record Tenant(String name, Credentials key) {}
+  public record Tenant(String name, String accountId, Credentials key) {}
 
   private final Wire wire;
   private final Credentials key;
@@ -35,8 +35,39 @@ public final class Admin {
   private Optional<Tenant> tryCreateTenant() {
     String name = "faults-" + UUID.randomUUID();
     return call(wire.anyNode(), "CreateTenant", Map.of("name", name))
-        .map(j -> new Credentials(j.path("accessKey").asString(), j.path("secretKey").asString()))
-        .map(tenantKey -> new Tenant(name, tenantKey));
+        .map(json -> new Tenant(name, json.path("accountId").asString(), keyIn(json)));
+  }
+
+  Credentials createKey(Tenant tenant) {
+    return keyIn(
+        Wait.toGet(
+            "a new key", () -> call(wire.anyNode(), "CreateKey", Map.of("tenant", tenant.name()))));
+  }
+
+  private static Credentials keyIn(JsonNode json) {
+    return new Credentials(json.path("accessKey").asString(), json.path("secretKey").asString());
+  }
+
+  void revoke(Credentials tenantKey) {
+    change("RevokeKey", Map.of("accessKey", tenantKey.accessKey()));
+  }
+
+  public void drain(int node) {
+    change("DrainNode", Map.of("id", node));
+  }
+
+  public void undrain(int node) {
+    change("UndrainNode", Map.of("id", node));
+  }
+
+  /** Once a try has gone unanswered, the next may be refused because that one took effect. */
+  private void change(String action, Object request) {
+    if (call(wire.anyNode(), action, request).isEmpty()) {
+      Wait.until(
+          action,
+          () ->
+              !wire.call(wire.anyNode(), key, Actions.admin(action), request, null).isRetryable());
+    }
   }
 
   public int shardOf(TestQueue queue) {

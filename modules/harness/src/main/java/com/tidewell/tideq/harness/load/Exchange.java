@@ -21,6 +21,8 @@ import tools.jackson.databind.node.MissingNode;
  * Makes SQS calls, and says what each answer proves. An answer that fits no promise fails the run.
  */
 final class Exchange {
+  static final Set<String> NO_SUCH_QUEUE =
+      Set.of("QueueDoesNotExist", "AWS.SimpleQueueService.NonExistentQueue");
   private static final Set<String> RECEIPT_ACTIONS =
       Set.of("DeleteMessage", "ChangeMessageVisibility");
   private static final Set<String> RECEIPT_REFUSALS =
@@ -82,8 +84,8 @@ final class Exchange {
       numbered.add(withId);
     }
     Result batch = call(queue, node, action + "Batch", Map.of("Entries", numbered), invocation);
-    var unknown =
-        new Result(batch.call().with(Outcome.UNKNOWN), batch.sent(), MissingNode.getInstance());
+    Call unanswered = batch.call().ok() ? batch.call().with(Outcome.UNKNOWN) : batch.call();
+    var unknown = new Result(unanswered, batch.sent(), MissingNode.getInstance());
     List<Result> results = new ArrayList<>(Collections.nCopies(entries.size(), unknown));
     for (JsonNode entry : batch.body().path("Successful")) {
       results.set(entry.path("Id").asInt(), new Result(batch.call(), true, entry));
@@ -101,6 +103,9 @@ final class Exchange {
   private Outcome refusal(String action, String code, Object details) {
     if (RECEIPT_ACTIONS.contains(action) && RECEIPT_REFUSALS.contains(code)) {
       return Outcome.REFUSED;
+    }
+    if (NO_SUCH_QUEUE.contains(code)) {
+      return Outcome.ABSENT;
     }
     report.fail("%s was answered with %s: %s".formatted(action, code, details));
     return Outcome.UNKNOWN;

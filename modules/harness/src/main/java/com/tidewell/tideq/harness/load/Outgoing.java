@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
  * @param hasDedupId without one, only attempts under the same invocation ID are the same message
  */
 public record Outgoing(long key, int bodyChars, boolean hasDedupId, int delaySeconds) {
+  static final String ATTRIBUTE = "sender";
+
   /** The key of a body that no client of ours wrote. */
   private static final long STRANGER = -1;
 
@@ -30,8 +32,14 @@ public record Outgoing(long key, int bodyChars, boolean hasDedupId, int delaySec
     return new Outgoing(key, bodyChars, false, delaySeconds);
   }
 
+  /** Neighbours share a group, so that a batch has an order to keep. */
   int group() {
-    return (int) (key % FIFO_GROUPS);
+    return (int) (key / 3 % FIFO_GROUPS);
+  }
+
+  /** Half of the bodies of random length come with an attribute. The others' is empty. */
+  String attribute() {
+    return bodyChars % 2 == 1 ? "app-" + key : "";
   }
 
   String body() {
@@ -52,6 +60,11 @@ public record Outgoing(long key, int bodyChars, boolean hasDedupId, int delaySec
     request.put("MessageBody", body());
     if (hasDedupId) {
       request.put("MessageDeduplicationId", "key-" + key);
+    }
+    if (!attribute().isEmpty()) {
+      request.put(
+          "MessageAttributes",
+          Map.of(ATTRIBUTE, Map.of("DataType", "String", "StringValue", attribute())));
     }
     if (delaySeconds > 0) {
       request.put("DelaySeconds", delaySeconds);

@@ -1,12 +1,12 @@
 package com.tidewell.tideq.harness.load;
 
-import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.HistoryWriter;
-import com.tidewell.tideq.harness.support.Wait;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
@@ -40,9 +40,7 @@ public final class Queues {
   }
 
   public TestQueue create(Admin.Tenant owner, String name) {
-    boolean fifo = name.endsWith(".fifo");
-    var declared = new Event.Queue(nextId.getAndIncrement(), name, fifo, Event.Queue.NONE, 0);
-    return create(owner, declared, fifo ? Map.of("FifoQueue", "true") : Map.of());
+    return create(owner, declare(name, Event.Queue.NONE, 0), Map.of());
   }
 
   /** Creates queues named by the prefix and a number. */
@@ -52,18 +50,45 @@ public final class Queues {
     return created.stream().sorted(Comparator.comparing(TestQueue::name)).toList();
   }
 
-  public TestQueue createWithDeadLetters(String name, TestQueue target, int maxReceiveCount) {
-    var request = Map.of("QueueUrl", target.url(), "AttributeNames", List.of("QueueArn"));
-    String arn = call(tenant, "GetQueueAttributes", request).at("/Attributes/QueueArn").asString();
-    var policy = Map.of("deadLetterTargetArn", arn, "maxReceiveCount", maxReceiveCount);
-    var declared =
-        new Event.Queue(nextId.getAndIncrement(), name, false, target.id(), maxReceiveCount);
+  TestQueue createWithDeadLetters(String name, TestQueue target, int maxReceiveCount) {
+    var policy = Map.of("deadLetterTargetArn", target.arn(), "maxReceiveCount", maxReceiveCount);
     return create(
-        tenant, declared, Map.of("RedrivePolicy", JsonMapper.shared().writeValueAsString(policy)));
+        tenant,
+        declare(name, target.id(), maxReceiveCount),
+        Map.of("RedrivePolicy", JsonMapper.shared().writeValueAsString(policy)));
+  }
+
+  /** Creates a queue whose move tasks will all have this destination. */
+  TestQueue createRedrivenTo(String name, TestQueue destination) {
+    return create(tenant, declare(name, destination.id(), 0), Map.of());
+  }
+
+  /** A number for the events that concern no test queue. */
+  int declareOther(String name) {
+    Event.Queue declared = declare(name, Event.Queue.NONE, 0);
+    history.add(declared);
+    return declared.queue();
+  }
+
+  void widen(TestQueue queue, int width) {
+    var settings = Map.of("Width", Integer.toString(width));
+    call(
+        queue.tenant(),
+        "SetQueueAttributes",
+        Map.of("QueueUrl", queue.url(), "Attributes", settings));
+  }
+
+  private Event.Queue declare(String name, int movesTo, int maxReceiveCount) {
+    return new Event.Queue(
+        nextId.getAndIncrement(), name, name.endsWith(".fifo"), movesTo, maxReceiveCount);
   }
 
   private TestQueue create(Admin.Tenant owner, Event.Queue declared, Map<String, String> settings) {
-    var request = Map.of("QueueName", declared.name(), "Attributes", settings);
+    Map<String, String> attributes = new HashMap<>(settings);
+    if (declared.fifo()) {
+      attributes.put("FifoQueue", "true");
+    }
+    var request = Map.of("QueueName", declared.name(), "Attributes", attributes);
     var queue =
         new TestQueue(
             declared, owner, call(owner, "CreateQueue", request).path("QueueUrl").asString());
@@ -73,11 +98,6 @@ public final class Queues {
   }
 
   private JsonNode call(Admin.Tenant caller, String action, Object request) {
-    return Wait.toGet(
-        action,
-        () ->
-            Wire.resultOf(
-                action,
-                wire.call(wire.anyNode(), caller.key(), Actions.sqs(action), request, null)));
+    return wire.insist(caller.key(), action, request, Set.of());
   }
 }

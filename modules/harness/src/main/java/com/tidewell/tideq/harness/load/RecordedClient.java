@@ -50,7 +50,7 @@ public final class RecordedClient {
     for (int i = 0; i < messages.size(); i++) {
       Outgoing message = messages.get(i);
       Result result = results.get(i);
-      long body = Fingerprint.of(message.body());
+      long body = Fingerprint.of(message.body() + message.attribute());
       long id = fingerprint(result.body(), "MessageId");
       int delayMillis = message.delaySeconds() * 1000;
       record(
@@ -71,6 +71,7 @@ public final class RecordedClient {
             "MaxNumberOfMessages", most,
             "VisibilityTimeout", visibilitySeconds,
             "WaitTimeSeconds", waitSeconds,
+            "MessageAttributeNames", List.of("All"),
             "MessageSystemAttributeNames", List.of("ApproximateReceiveCount"));
     var invocation = Invocation.first();
     Result result = exchange.call(queue, node, "ReceiveMessage", request, invocation);
@@ -78,7 +79,7 @@ public final class RecordedClient {
     if (result.sent() && !call.ok()) {
       record(result, new Event.Receive(call, visibilitySeconds * 1000, List.of()));
       result = exchange.call(queue, wire.anyNode(), "ReceiveMessage", request, invocation.next());
-      call = since(call, result.call());
+      call = result.call().since(call);
     }
     List<Held> held = new ArrayList<>();
     List<Event.Delivery> deliveries = new ArrayList<>();
@@ -91,7 +92,7 @@ public final class RecordedClient {
       held.add(new Held(queue, key, id, receipt));
       deliveries.add(
           new Event.Delivery(
-              key, Fingerprint.of(body), Fingerprint.of(id), Fingerprint.of(receipt), count));
+              key, contentOf(message), Fingerprint.of(id), Fingerprint.of(receipt), count));
     }
     record(result, new Event.Receive(call, visibilitySeconds * 1000, deliveries));
     return held;
@@ -138,9 +139,10 @@ public final class RecordedClient {
         Wait.millis(100);
         invocation = invocation.next();
         call =
-            since(
-                call,
-                exchange.call(queue, wire.anyNode(), "PurgeQueue", Map.of(), invocation).call());
+            exchange
+                .call(queue, wire.anyNode(), "PurgeQueue", Map.of(), invocation)
+                .call()
+                .since(call);
       }
     } finally {
       history.add(new Event.Purge(call));
@@ -163,7 +165,8 @@ public final class RecordedClient {
   public void read(int node, Held message) {
     var request = Map.of("MessageId", message.messageId());
     Result result = exchange.call(message.queue(), node, "GetMessage", request, null);
-    long body = fingerprint(result.body().path("Message"), "Body");
+    long body =
+        result.body().has("Message") ? contentOf(result.body().path("Message")) : Fingerprint.NONE;
     record(result, new Event.Read(result.call(), Fingerprint.of(message.messageId()), body));
   }
 
@@ -201,8 +204,10 @@ public final class RecordedClient {
     history.add(new Event.Listing(queue.id(), pages, complete));
   }
 
-  private static Call since(Call first, Call last) {
-    return new Call(last.queue(), last.node(), first.startNanos(), last.endNanos(), last.outcome());
+  private static long contentOf(JsonNode message) {
+    String attribute =
+        message.at("/MessageAttributes/" + Outgoing.ATTRIBUTE + "/StringValue").asString("");
+    return Fingerprint.of(message.path("Body").asString() + attribute);
   }
 
   private static long fingerprint(JsonNode object, String member) {

@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A new tenant on a running cluster, its queues, the traffic on them, and the history of it all.
  */
 public final class Recording implements Closeable {
   private static final int WORKERS = 64;
+  private static final int MOST_WIDTH = 3;
 
   private final Report report;
   private final HistoryWriter history;
@@ -25,6 +27,8 @@ public final class Recording implements Closeable {
   private final Traffic traffic;
   private final Jobs jobs;
   private final Queues queues;
+  private final Chores chores;
+  private final Facts facts;
 
   /** Waits for the cluster to be healthy. */
   public Recording(ClusterFile cluster, Path historyFile, Report report) throws IOException {
@@ -37,6 +41,8 @@ public final class Recording implements Closeable {
     traffic = new Traffic(wire.nodes(), report);
     jobs = new Jobs(client, wire, traffic);
     queues = new Queues(wire, history, traffic, admin.createTenant());
+    chores = new Chores(wire, history, report, queues);
+    facts = new Facts(wire, admin, history, report, traffic);
   }
 
   public Admin admin() {
@@ -79,6 +85,48 @@ public final class Recording implements Closeable {
     traffic.start(5, List.of(deadLetters), jobs::consumeUnruly);
     traffic.start(5, List.of(deadLetters), jobs::observe);
     traffic.start(1, purged, client::purge);
+    int width = Math.min(MOST_WIDTH, admin.status().shards().size());
+    startMoves(sendsPerSecond / 10, "", width);
+    startMoves(sendsPerSecond / 10, ".fifo", 1);
+    startChangingQueues(sendsPerSecond / 10, width);
+    facts.start(queues.declareOther("of changes"));
+  }
+
+  /** Many messages fail once, and become dead letters. Workers and move tasks compete for those. */
+  private void startMoves(int sendsPerSecond, String suffix, int width) {
+    TestQueue redriven = queues.create("redriven" + suffix);
+    TestQueue parked = queues.createRedrivenTo("parked" + suffix, redriven);
+    TestQueue poisoned = queues.createWithDeadLetters("poisoned" + suffix, parked, 1);
+    if (width > 1) {
+      queues.widen(poisoned, width);
+    }
+    startUnrulyTraffic(sendsPerSecond, List.of(poisoned));
+    traffic.start(
+        sendsPerSecond, List.of(poisoned), (queue, node) -> client.receive(queue, node, 1, 0));
+    traffic.start(0.5, List.of(parked), jobs::consumeUnruly);
+    traffic.start(sendsPerSecond, List.of(redriven), jobs::consumeUnruly);
+    traffic.start(5, List.of(parked, redriven), jobs::observe);
+    traffic.loop(() -> chores.redrive(parked, redriven));
+  }
+
+  /** Queues that are widened, purged in all their parts, or deleted and created again. */
+  private void startChangingQueues(int sendsPerSecond, int width) {
+    TestQueue wide = queues.create("wide");
+    List<TestQueue> purged = List.of(queues.create("wide-purged"), queues.create("purged.fifo"));
+    startUnrulyTraffic(sendsPerSecond * 3, List.of(wide, purged.getFirst(), purged.getLast()));
+    traffic.start(0.5, purged, client::purge);
+    traffic.execute(() -> chores.widenInSteps(wide, width));
+    traffic.execute(() -> chores.widenInSteps(purged.getFirst(), width));
+    List<TestQueue> recreated = List.of(queues.create("recreated"));
+    traffic.start(sendsPerSecond, recreated, jobs::produceUnruly);
+    traffic.start(sendsPerSecond, recreated, jobs::consumeUnruly);
+    traffic.start(sendsPerSecond / 2.0, recreated, client::count);
+    // One page only, as a page token dies with its queue.
+    traffic.start(2, recreated, (queue, node) -> client.list(queue, node, 1000, 1));
+    traffic.loop(() -> {
+      chores.widenInSteps(recreated.getFirst(), width);
+      chores.recreate(recreated.getFirst());
+    });
   }
 
   /** Starts every kind of call but purges, through every node. */
@@ -120,10 +168,13 @@ public final class Recording implements Closeable {
     long since = report.nowNanos();
     List<TestQueue> all = queues.all();
     // Sources first, because draining them can still move messages.
-    for (boolean sources : new boolean[] {true, false}) {
-      var now = all.stream().filter(q -> q.declared().hasDeadLetterQueue() == sources).toList();
+    for (List<TestQueue> left = all; !left.isEmpty(); ) {
+      var targets = left.stream().map(q -> q.declared().movesTo()).collect(Collectors.toSet());
+      var now = left.stream().filter(q -> !targets.contains(q.id())).toList();
       traffic.repeat(now.size(), WORKERS, i -> drain(now.get((int) i), now.size()));
+      left = left.stream().filter(q -> targets.contains(q.id())).toList();
     }
+    facts.lookAtRevokedKeys();
     wasHealthy(all, 0, since);
   }
 

@@ -31,7 +31,7 @@ public final class StormClients {
     }
 
     TestQueue queue() {
-      var tenant = new Admin.Tenant("", new Credentials(accessKey, secretKey));
+      var tenant = new Admin.Tenant("", "", new Credentials(accessKey, secretKey));
       return new TestQueue(Event.Queue.standard(id, url), tenant, url);
     }
   }

@@ -8,6 +8,10 @@ public record TestQueue(Event.Queue declared, Admin.Tenant tenant, String url) {
     return declared.queue();
   }
 
+  String arn() {
+    return "arn:aws:sqs:us-east-1:%s:%s".formatted(tenant.accountId(), name());
+  }
+
   public String name() {
     return declared.name();
   }

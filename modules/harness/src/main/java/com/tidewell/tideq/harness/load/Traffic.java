@@ -85,6 +85,17 @@ public final class Traffic implements Executor {
     return flow;
   }
 
+  /** Starts a flow of one job at a time, each as soon as the last has ended. */
+  void loop(Runnable job) {
+    var flow = new Flow();
+    flows.add(flow);
+    execute(() -> {
+      while (!flow.stopped) {
+        job.run();
+      }
+    });
+  }
+
   /** Does the task for each number below {@code times}, so many at once, and waits for them all. */
   public void repeat(long times, int atOnce, LongConsumer task) {
     var next = new AtomicLong();

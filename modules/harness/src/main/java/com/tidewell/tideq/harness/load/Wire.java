@@ -13,6 +13,7 @@ import com.tidewell.tideq.client.Connection;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
+import com.tidewell.tideq.harness.support.Wait;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -23,10 +24,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -119,6 +122,29 @@ public final class Wire implements AutoCloseable {
       failures.add(outcome.equals(TIMED_OUT) ? "timed out" : outcome.label());
     }
     return outcome;
+  }
+
+  /**
+   * Repeats an SQS call through any node, as an SDK would, until it succeeds or gets one of the
+   * errors named.
+   */
+  JsonNode insist(Credentials key, String action, Object request, Set<String> harmlessErrors) {
+    var invocation = new AtomicReference<>(Invocation.first());
+    return Wait.toGet(
+        action,
+        () -> {
+          Outcome outcome =
+              call(
+                  anyNode(),
+                  key,
+                  Actions.sqs(action),
+                  request,
+                  invocation.getAndUpdate(Invocation::next));
+          return outcome instanceof Outcome.Answered answer
+                  && harmlessErrors.contains(answer.errorCode())
+              ? Optional.of(answer.json())
+              : resultOf(action, outcome);
+        });
   }
 
   /** The answer to a call that must not be refused, or nothing if it is worth another try. */

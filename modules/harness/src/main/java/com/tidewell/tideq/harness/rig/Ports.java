@@ -3,6 +3,7 @@ package com.tidewell.tideq.harness.rig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +28,9 @@ final class Ports implements AutoCloseable {
   }
 
   static Ports reserve() throws IOException {
-    for (int thousand : new int[] {24_000, 26_000}) {
+    String chosen = System.getenv("TIDEQ_FAULTS_PORT");
+    var thousands = chosen == null ? List.of(24_000, 26_000) : List.of(Integer.parseInt(chosen));
+    for (int thousand : thousands) {
       for (int base = thousand; base < thousand + PEER_OFFSET; base += BLOCK) {
         try {
           var ports = new Ports(base, listen(base + BLOCK - 1));
@@ -40,7 +43,7 @@ final class Ports implements AutoCloseable {
         }
       }
     }
-    throw new IOException("no block of ports is free between 24000 and 28000");
+    throw new IOException("no block of ports is free in the 2,000 from any of " + thousands);
   }
 
   static ServerSocket listen(int port) throws IOException {

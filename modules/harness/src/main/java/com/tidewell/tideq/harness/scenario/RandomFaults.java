@@ -18,6 +18,7 @@ final class RandomFaults {
   /** Longer than a node holds a call, and than the pause after which it drops its calls. */
   private static final int LONG_FAULT_SECONDS = 12;
 
+  private static final int REPLICAS = 3;
   private static final int BULK_BODY = 64 * 1024;
 
   private interface Step {
@@ -33,6 +34,9 @@ final class RandomFaults {
   private final LocalCluster cluster;
   private final Network network;
   private final Recording recording;
+
+  /** The node that is being emptied, or 0. */
+  private int draining;
 
   private RandomFaults(Run run) throws IOException {
     this.run = run;
@@ -80,10 +84,26 @@ final class RandomFaults {
     while (run.report().secondsSince(start) < run.options().seconds()) {
       Wait.millis(random.nextInt(2000));
       NodeProcess node = cluster.node(random.nextInt(cluster.nodes().size()) + 1);
+      if (cluster.nodes().size() > REPLICAS && random.nextInt(4) == 0) {
+        drainOrUndrain();
+      }
       faults.get(random.nextInt(faults.size())).strike(node);
       if (random.nextBoolean()) {
         recording.admin().awaitHealth();
       }
+    }
+  }
+
+  /** Sets replicas moving, so that the next fault meets them on their way. */
+  private void drainOrUndrain() {
+    if (draining == 0) {
+      draining = random.nextInt(cluster.nodes().size()) + 1;
+      run.report().say("drain node %d", draining);
+      recording.admin().drain(draining);
+    } else {
+      run.report().say("undrain node %d", draining);
+      recording.admin().undrain(draining);
+      draining = 0;
     }
   }
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.harness.scenario;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.harness.check.Isolation;
 import com.tidewell.tideq.harness.load.Recording;
 import com.tidewell.tideq.harness.load.Status;
 import com.tidewell.tideq.harness.rig.ClusterSpec;
@@ -20,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a script works with: one cluster, and one recording of the calls made to it. */
 final class Run implements Closeable {
-  /** A majority has this long to notice a failure and elect leaders, before it must serve. */
-  static final int FAILOVER_SECONDS = 5;
+  static final int FAILOVER_SECONDS = Isolation.FAILOVER_SECONDS;
 
   private final Options options;
   private final Report report;

@@ -62,4 +62,19 @@ class FifoCheckTest {
 
     assertThat(story.broken()).isEmpty();
   }
+
+  @Test
+  void entriesOfOneBatchKeepTheirOrder() {
+    assertThat(batchOf1And2().receive(ok(2, 3), delivery(1, 1), delivery(2, 1)).broken()).isEmpty();
+    assertThat(batchOf1And2().receive(ok(2, 3), delivery(2, 1), delivery(1, 1)).broken())
+        .containsOnly(Promise.FIFO_ORDER);
+    assertThat(batchOf1And2().receive(ok(2, 3), 2, 1).broken()).containsOnly(Promise.FIFO_ORDER);
+  }
+
+  private static Story batchOf1And2() {
+    return new Story()
+        .with(new Event.Queue(0, "jobs.fifo", true, Event.Queue.NONE, 0))
+        .send(ok(0, 1), 1)
+        .send(ok(0, 1), 2);
+  }
 }

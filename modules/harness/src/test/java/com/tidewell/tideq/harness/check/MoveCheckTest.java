@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.harness.history.Event;
 import org.junit.jupiter.api.Test;
 
-class DeadLetterCheckTest {
+class MoveCheckTest {
   private final Story story =
       new Story()
           .with(new Event.Queue(0, "jobs", false, 1, 1))
@@ -60,5 +60,45 @@ class DeadLetterCheckTest {
         .count(inQueue(1, ok(24, 25)), 1, 0);
 
     assertThat(story.broken()).containsOnly(Promise.EXACT_COUNTS);
+  }
+
+  @Test
+  void deadLetterThatNobodySawIsRedrivenUnderANewId() {
+    redrivenToQueue2()
+        .receive(inQueue(2, ok(20, 21)), redriven(7))
+        .delete(inQueue(2, ok(22, 23)), 1, 1);
+
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void messageInNoneOfThreeQueuesIsLost() {
+    assertThat(redrivenToQueue2().broken()).containsOnly(Promise.NOTHING_LOST);
+  }
+
+  @Test
+  void deletedDeadLetterMayNotBeRedriven() {
+    redrivenToQueue2()
+        .receive(inQueue(1, ok(16, 17)), 1, 2)
+        .delete(inQueue(1, ok(18, 19)), 1, 2)
+        .receive(inQueue(2, ok(20, 21)), redriven(7))
+        .delete(inQueue(2, ok(22, 23)), 1, 1);
+
+    assertThat(story.broken()).containsOnly(Promise.REDRIVEN_ONCE);
+  }
+
+  @Test
+  void secondRedriveIsCaught() {
+    redrivenToQueue2().receive(inQueue(2, ok(20, 21)), redriven(7), redriven(8));
+
+    assertThat(story.broken()).contains(Promise.ONE_ID_PER_SEND);
+  }
+
+  private Story redrivenToQueue2() {
+    return story.with(new Event.Queue(1, "parked", false, 2, 0)).with(new Event.Drained(2));
+  }
+
+  private static Event.Delivery redriven(long newId) {
+    return new Event.Delivery(1, 1, newId, 101, 1);
   }
 }
