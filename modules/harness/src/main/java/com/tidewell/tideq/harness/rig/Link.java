@@ -13,16 +13,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/**
- * A TCP proxy for what one node sends to another.
- *
- * <p>A cut is silent, as on a real network: connections stay open and their bytes wait, to arrive
- * late when it is mended unless the link is reset first.
- */
+/** A TCP proxy for the connections that one node dials to another. */
 final class Link implements Closeable {
   private static final int CHUNK_BYTES = 64 * 1024;
   private static final int CHUNKS_IN_TRANSIT = 4096;
-  private static final int CUT_POLL_MILLIS = 5;
 
   /** No bytes stand for the end of the stream. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -35,26 +29,15 @@ final class Link implements Closeable {
   private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
   private final ServerSocket listener;
   private final int targetPort;
-  private volatile boolean cut;
-  private volatile int delayMillis;
+  private final Direction there;
+  private final Direction back;
 
-  Link(int port, int targetPort) throws IOException {
+  Link(int port, int targetPort, Direction there, Direction back) throws IOException {
     this.targetPort = targetPort;
+    this.there = there;
+    this.back = back;
     listener = Ports.listen(port);
     Thread.ofPlatform().daemon().start(this::accept);
-  }
-
-  void cut() {
-    cut = true;
-  }
-
-  void delay(int millis) {
-    delayMillis = millis;
-  }
-
-  void mend() {
-    cut = false;
-    delayMillis = 0;
   }
 
   /** Breaks the connections, losing whatever is in transit. */
@@ -79,7 +62,6 @@ final class Link implements Closeable {
   }
 
   private final class Relay {
-    private final BlockingQueue<Chunk> inTransit = new ArrayBlockingQueue<>(CHUNKS_IN_TRANSIT);
     private final Set<Thread> pumps = ConcurrentHashMap.newKeySet();
     private final Socket sender;
     private final Socket target = new Socket();
@@ -90,8 +72,7 @@ final class Link implements Closeable {
 
     void start() {
       relays.add(this);
-      pump(this::read);
-      pump(this::write);
+      pump(this::connect);
     }
 
     /** On platform threads, which a workload of many thousand virtual ones cannot starve. */
@@ -109,42 +90,40 @@ final class Link implements Closeable {
       }
     }
 
-    private void read() throws IOException, InterruptedException {
-      byte[] buffer = new byte[CHUNK_BYTES];
-      for (int count = 1; count > 0; ) {
-        count = Math.max(0, sender.getInputStream().read(buffer));
-        long dueNanos = System.nanoTime() + delayMillis * 1_000_000L;
-        inTransit.put(new Chunk(Arrays.copyOf(buffer, count), dueNanos));
-      }
-    }
-
-    private void write() throws IOException, InterruptedException {
-      awaitMend();
+    private void connect() throws IOException, InterruptedException {
+      there.awaitMend();
       sender.setTcpNoDelay(true);
       target.setTcpNoDelay(true);
       target.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
-      pump(this::passAnswers);
+      carry(sender, target, there);
+      carry(target, sender, back);
+    }
+
+    private void carry(Socket from, Socket to, Direction direction) {
+      BlockingQueue<Chunk> inTransit = new ArrayBlockingQueue<>(CHUNKS_IN_TRANSIT);
+      pump(() -> read(from, direction, inTransit));
+      pump(() -> write(inTransit, direction, to));
+    }
+
+    private static void read(Socket from, Direction direction, BlockingQueue<Chunk> inTransit)
+        throws IOException, InterruptedException {
+      byte[] buffer = new byte[CHUNK_BYTES];
+      for (int count = 1; count > 0; ) {
+        count = Math.max(0, from.getInputStream().read(buffer));
+        inTransit.put(new Chunk(Arrays.copyOf(buffer, count), direction.dueNanos()));
+      }
+    }
+
+    private void write(BlockingQueue<Chunk> inTransit, Direction direction, Socket to)
+        throws IOException, InterruptedException {
       for (Chunk chunk = inTransit.take(); ; chunk = inTransit.take()) {
         TimeUnit.NANOSECONDS.sleep(chunk.dueNanos() - System.nanoTime());
-        awaitMend();
+        direction.awaitMend();
         if (chunk.bytes().length == 0) {
           close();
           return;
         }
-        target.getOutputStream().write(chunk.bytes());
-      }
-    }
-
-    /** Only a handshake flows this way, so it is neither delayed nor cut. */
-    private void passAnswers() throws IOException, InterruptedException {
-      target.getInputStream().transferTo(sender.getOutputStream());
-      awaitMend();
-      close();
-    }
-
-    private void awaitMend() throws InterruptedException {
-      while (cut) {
-        Thread.sleep(CUT_POLL_MILLIS);
+        to.getOutputStream().write(chunk.bytes());
       }
     }
 
