@@ -186,6 +186,17 @@ class FailoverTest {
   }
 
   @Test
+  void aBurstThatFillsTheShardsBuffersForAMomentIsNotRefused() {
+    var bodies = IntStream.range(0, 40).mapToObj(i -> i + "x".repeat(8_000)).toList();
+
+    var sends =
+        bodies.stream().map(body -> cluster.call(GATEWAY, queue, cluster.sendOf(body))).toList();
+
+    sends.forEach(cluster::finish);
+    assertThat(cluster.drain(GATEWAY, queue)).containsExactlyInAnyOrderElementsOf(bodies);
+  }
+
+  @Test
   void everySendGetsThroughOnceInFoulWeather() {
     cluster.network.setWeather(SimNetwork.Weather.FOUL);
     var sent = IntStream.range(0, 200).mapToObj(i -> "job " + i).toList();

@@ -25,6 +25,13 @@ final class Route {
   private static final long RESEND_MILLIS = 1_000;
 
   private static final long BACK_OFF_MILLIS = 25;
+
+  /**
+   * A shard's buffers can be full for a moment far below its capacity, so a call waits that out.
+   */
+  private static final long BUSY_MILLIS = 2_000;
+
+  private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
 
   private final int shard;
@@ -144,15 +151,16 @@ final class Route {
     if (call == null) return;
     boolean latest = answer.attempt() == call.attempts;
     if (!latest && call.needsLatestAnswer()) return;
-    if (!(answer.reply() instanceof Reply.Retry)) {
+    boolean busy = answer.reply().equals(OVERLOADED) && now - call.startMillis < BUSY_MILLIS;
+    if (!busy && !(answer.reply() instanceof Reply.Retry)) {
       servedMillis = now;
       release(call);
       call.done.accept(answer.reply());
-    } else if (latest && call.attempts == 1) {
+    } else if (latest && call.attempts == 1 && !busy) {
       send(call, now);
     } else if (latest) {
       call.sentTo = 0;
-      postpone(call, now + (BACK_OFF_MILLIS << Math.min(call.attempts - 2, 3)));
+      postpone(call, now + (BACK_OFF_MILLIS << Math.clamp(call.attempts - 2, 0, 3)));
     }
   }
 
