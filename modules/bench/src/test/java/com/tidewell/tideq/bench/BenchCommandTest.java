@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -77,6 +78,28 @@ class BenchCommandTest {
 
     assertThat(result.exitCode()).isEqualTo(BenchCommand.CHECK_FAILED);
     assertThat(result.number("/checks/" + check)).isPositive();
+  }
+
+  @Test
+  void fifoRunMakesFifoQueuesAndGivesEachSendAGroupAndADedupIdOfItsOwn() {
+    assertThat(bench("--fifo 3 --window 8" + BRIEFLY).exitCode()).isZero();
+
+    assertThat(requested("/QueueName")).hasSize(20).allMatch(name -> name.endsWith(".fifo"));
+    assertThat(requested("/Attributes/FifoQueue")).hasSize(20).containsOnly("true");
+    assertThat(requested("/MessageGroupId")).containsOnly("0", "1", "2");
+    assertThat(requested("/MessageDeduplicationId"))
+        .hasSize(cluster.queues.sent.get())
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void delayedRunDelaysEverySendAndStillFindsALoss() {
+    cluster.queues.fault = Fault.LOSE;
+
+    var result = bench("--json --delay 1 --visibility 1 --rate 100" + BRIEFLY);
+
+    assertThat(requested("/DelaySeconds")).hasSize(cluster.queues.sent.get()).containsOnly("1");
+    assertThat(result.number("/checks/lost")).isEqualTo(1);
   }
 
   @Test
@@ -203,6 +226,10 @@ class BenchCommandTest {
   @ParameterizedTest
   @CsvSource({
     "--batch 1 --batch 11,2,--batch must be from 1 to 10",
+    "--fifo 2 --query,2,unbatched run of their own",
+    "--dead-letter 5 --batch 10,2,unbatched run of their own",
+    "--dead-letter 101,2,--dead-letter must be from 0 to 100",
+    "--delay 31 --visibility 30,2,--delay must be from 0 to 30",
     "--part 3/2,2,1/N to N/N",
     "--duration soon,2,such as 500ms",
     "--mode drain,3,nothing to drain",
@@ -214,6 +241,14 @@ class BenchCommandTest {
 
     assertThat(result.exitCode()).isEqualTo(exitCode);
     assertThat(result.err()).contains(explanation);
+  }
+
+  private List<String> requested(String pointer) {
+    return cluster.queues.requests.stream()
+        .map(request -> request.at(pointer))
+        .filter(value -> !value.isMissingNode())
+        .map(value -> value.asString())
+        .toList();
   }
 
   private Result bench(String options) {

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,10 +37,12 @@ final class FakeQueues {
   private final Set<String> staleReceipts = ConcurrentHashMap.newKeySet();
   final AtomicInteger sent = new AtomicInteger();
   final AtomicInteger tenants = new AtomicInteger();
+  final Queue<JsonNode> requests = new ConcurrentLinkedQueue<>();
   volatile Fault fault = Fault.NONE;
 
   /** Returns the answer's members; an error has a {@code __type}. */
   Map<String, ?> handle(String action, JsonNode request) {
+    requests.add(request);
     String url = request.path("QueueUrl").asString("");
     return switch (action) {
       case "NodeInfo" -> Map.of("cpuMillis", System.nanoTime() / 1_000_000);

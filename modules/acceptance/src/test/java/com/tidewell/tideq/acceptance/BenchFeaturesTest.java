@@ -1,0 +1,69 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The load generator's feature options, against the real rules of each feature. */
+@ExtendWith(SharedCluster.class)
+@Timeout(180)
+class BenchFeaturesTest {
+  private final DevCluster cluster;
+  @TempDir private Path keysDir;
+
+  BenchFeaturesTest(DevCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Test
+  void fifoMessagesOfFewGroupsAllComeThrough() throws Exception {
+    var counts = bench("--fifo", "2").path("counts");
+
+    assertThat(counts.path("expiredDeliveries").asLong()).isZero();
+  }
+
+  @Test
+  void noDelayedMessageIsReceivedEarly() throws Exception {
+    var report = bench("--delay", "1");
+
+    assertThat(report.at("/sendToReceiveMillis/p50").asDouble()).isGreaterThanOrEqualTo(1_000);
+  }
+
+  @Test
+  void everyMessageThatFailsIsReceivedAgainAsADeadLetter() throws Exception {
+    var counts = bench("--dead-letter", "100").path("counts");
+
+    assertThat(counts.path("receives").asLong() - counts.path("emptyReceives").asLong())
+        .isEqualTo(2 * counts.path("messages").asLong());
+  }
+
+  @Test
+  void bodiesSurviveFormsAndXml() throws Exception {
+    var report = bench("--query");
+
+    assertThat(report.at("/checks/changed").asLong(-1)).isZero();
+  }
+
+  /** The command exits with an error if a message is lost, changed, doubled or left over. */
+  private JsonNode bench(String... feature) throws Exception {
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "bench --queues 4 --tenants 2 --threads 2 --rate 100 --warmup 0 --duration 3s"
+                    .split(" ")));
+    arguments.add("--keys-dir=" + keysDir);
+    arguments.add("--name=b" + UUID.randomUUID().toString().substring(0, 8));
+    arguments.addAll(List.of(feature));
+    var report = cluster.tideq(arguments.toArray(String[]::new));
+    assertThat(report.at("/counts/messages").asLong()).isPositive();
+    return report;
+  }
+}
