@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.sun.management.UnixOperatingSystemMXBean;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.CallFailedException;
@@ -15,6 +16,7 @@ import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.harness.support.Wait;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -29,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -54,6 +57,12 @@ public final class Wire implements AutoCloseable {
   private final Map<Integer, Pool> pools = new TreeMap<>();
   private final Multiset<String> failures = ConcurrentHashMultiset.create();
   private final List<Integer> nodes;
+  private final AtomicInteger connections = new AtomicInteger();
+  private final long mostConnections =
+      ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+              .getMaxFileDescriptorCount()
+          * 9
+          / 10;
 
   public Wire(ClusterFile cluster) {
     // After each outage thousands of calls dial at once, and a TLS handshake is dear.
@@ -97,13 +106,13 @@ public final class Wire implements AutoCloseable {
   }
 
   /** Opens connections ahead of their use. A connection dials at its first call. */
-  void connect(int node, int connections, Credentials key) {
+  void connect(int node, int wanted, Credentials key) {
     Pool pool = requireNonNull(pools.get(node));
     var hello = new Call(key, Actions.sqs("ListQueues"), "{}".getBytes(StandardCharsets.UTF_8));
-    while (pool.idle().size() < connections) {
+    while (pool.idle().size() < wanted) {
       List<Connection> some =
-          Stream.generate(() -> client.connection(pool.endpoint()))
-              .limit(Math.min(DIALS_AT_ONCE, connections - pool.idle().size()))
+          Stream.generate(() -> dial(pool))
+              .limit(Math.min(DIALS_AT_ONCE, wanted - pool.idle().size()))
               .toList();
       some.stream().map(one -> one.call(hello)).toList().forEach(CompletableFuture::join);
       pool.idle().addAll(some);
@@ -115,7 +124,7 @@ public final class Wire implements AutoCloseable {
     byte[] json = JsonMapper.shared().writeValueAsBytes(request);
     Pool pool = requireNonNull(pools.get(node));
     Connection idle = pool.idle().pollFirst();
-    Connection connection = idle == null ? client.connection(pool.endpoint()) : idle;
+    Connection connection = idle == null ? dial(pool) : idle;
     Outcome outcome = connection.call(new Call(key, target, json, TIMEOUT, invocation)).join();
     pool.idle().addFirst(connection);
     if (!(outcome instanceof Outcome.Answered answer && answer.isSuccess())) {
@@ -145,6 +154,24 @@ public final class Wire implements AutoCloseable {
               ? Optional.of(answer.json())
               : resultOf(action, outcome);
         });
+  }
+
+  /**
+   * Calls pile up at one node and then at another, so the pools together can grow to several times
+   * the calls under way. Near the limit on open files, another node's idle connection makes room.
+   */
+  private Connection dial(Pool pool) {
+    if (connections.incrementAndGet() > mostConnections) {
+      for (Pool other : pools.values()) {
+        Connection spare = other.equals(pool) ? null : other.idle().pollLast();
+        if (spare != null) {
+          spare.close();
+          connections.decrementAndGet();
+          break;
+        }
+      }
+    }
+    return client.connection(pool.endpoint());
   }
 
   /** The answer to a call that must not be refused, or nothing if it is worth another try. */
