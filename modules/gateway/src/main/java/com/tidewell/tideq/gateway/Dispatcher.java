@@ -15,6 +15,7 @@ import com.tidewell.tideq.gateway.http.HttpService;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.tenancy.Applicant;
+import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Callers;
 import com.tidewell.tideq.gateway.tenancy.Gate;
 import com.tidewell.tideq.gateway.tenancy.Pass;
@@ -89,21 +90,26 @@ final class Dispatcher implements HttpService {
       var signed = new Signed(call, protocol, signature);
       var caller = callers.known(signature.keyId());
       if (caller != null) {
-        gate.arrive(caller, signed);
+        signed.arrive(caller);
         return;
       }
       callers
           .find(signature.keyId())
-          .thenAccept(found -> gate.arrive(found, signed))
+          .thenAccept(signed::arrive)
           .whenComplete((_, failure) -> {
-            if (failure != null) fail(call, protocol, failure);
+            if (failure != null) turnAway(call, protocol, failure);
           });
     } catch (RuntimeException e) {
-      fail(call, protocol, e);
+      turnAway(call, protocol, e);
     }
   }
 
-  /** A request with a signature that has yet to be checked. */
+  private void turnAway(HttpCall call, Protocol protocol, Throwable failure) {
+    call.discardBody();
+    gate.turnAway(() -> fail(call, protocol, failure));
+  }
+
+  /** A request that names a known key. */
   private final class Signed implements Applicant {
     private final HttpCall call;
     private final Protocol protocol;
@@ -116,12 +122,17 @@ final class Dispatcher implements HttpService {
       this.signature = signature;
     }
 
+    /** Checks the signature first, so that naming a tenant's key gets nobody into its line. */
+    void arrive(Caller caller) {
+      signatures.verify(call, signature, caller.secret());
+      gate.arrive(caller, this);
+    }
+
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
     public void admit(Pass pass) {
       try {
-        signatures.verify(call, signature, pass.caller().secret());
-        pass.begin();
+        pass.checkStanding();
         var request = protocol.parse(call);
         var exchange = new Exchange(context, call, request, pass, signature);
         Actions.find(request, pass.caller().isAdmin())

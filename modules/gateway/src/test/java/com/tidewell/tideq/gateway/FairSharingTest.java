@@ -76,7 +76,87 @@ class FairSharingTest {
 
     assertThat(quiet.refused).isZero();
     assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * aloneMillis);
-    assertThat(flood.done() + quiet.done()).isGreaterThan(20 * CAPACITY * 9 / 10);
+    assertThat(flood.done()).isGreaterThan(20 * CAPACITY / 4);
+  }
+
+  @Test
+  void aFloodHasTheWholeClusterOnceItsNeighbourHasGone() {
+    var quiet = model.flow(1, Kind.SEND, 200);
+    var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
+    model.runFor(10_000);
+    quiet.perSecond = 0;
+    model.runFor(3_000);
+
+    model.measure(5);
+
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
+  }
+
+  @Test
+  void aFloodThatSlowsNobodyIsGivenMoreAndMore() {
+    model.flow(1, Kind.SEND, 200);
+    model.runFor(2_000);
+    var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
+    model.runFor(30_000);
+
+    model.measure(10);
+
+    assertThat(flood.done()).isGreaterThan(10 * CAPACITY * 7 / 10);
+  }
+
+  @Test
+  void aFlooderThatCutsItsConnectionsIsLetGo() {
+    model.flow(1, Kind.SEND, 200);
+    model.runFor(2_000);
+    var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
+    model.runFor(4_000);
+    flood.connections = 20;
+    model.runFor(7_000);
+
+    model.measure(2);
+
+    assertThat(flood.longestWaitMillis).isZero();
+  }
+
+  @Test
+  void aFloodOfLongPollsIsHeldLikeAnyOther() {
+    var quiet = model.flow(1, Kind.SEND, 200);
+    model.runFor(2_000);
+    model.flow(2, Kind.POLL, 10 * CAPACITY).connections = 5_000;
+    model.runFor(10_000);
+
+    model.measure(5);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+  }
+
+  @Test
+  void aLargeTenantCatchesUpAfterABurstThatLooksLikeAFlood() {
+    model.flow(1, Kind.SEND, 200);
+    var large = model.flow(2, Kind.SEND, CAPACITY / 2);
+    model.runFor(30_000);
+    large.perSecond = 3 * CAPACITY;
+    model.runFor(5_000);
+    large.perSecond = CAPACITY / 2;
+    model.runFor(15_000);
+
+    model.measure(5);
+
+    assertThat(large.refused).isZero();
+    assertThat(large.longestWaitMillis).isZero();
+  }
+
+  @Test
+  void aSecondFlooderGetsNoMoreThanTheOneThatWasHeldFirst() {
+    model.flow(1, Kind.SEND, 200);
+    var first = model.flow(2, Kind.SEND, 3 * CAPACITY);
+    model.runFor(10_000);
+    var second = model.flow(3, Kind.SEND, 3 * CAPACITY);
+    model.runFor(10_000);
+
+    model.measure(5);
+
+    assertThat(first.done()).isCloseTo(second.done(), Percentage.withPercentage(10));
   }
 
   @Test
@@ -132,18 +212,6 @@ class FairSharingTest {
     model.runFor(5_000);
     model.measure(5);
     assertThat(sends.done()).isGreaterThan(5 * CAPACITY / 20);
-  }
-
-  @Test
-  void forgeriesUnderAVictimsKeyTakeNoneOfItsShare() {
-    var victim = model.flow(1, Kind.SEND, CAPACITY / 4);
-    model.flow(1, Kind.FORGED, 5 * CAPACITY);
-    model.flow(2, Kind.SEND, 3 * CAPACITY);
-    model.runFor(5_000);
-    model.measure(5);
-
-    assertThat(victim.refused).isZero();
-    assertThat(victim.done()).isCloseTo(5 * CAPACITY / 4, Percentage.withPercentage(2));
   }
 
   @Test

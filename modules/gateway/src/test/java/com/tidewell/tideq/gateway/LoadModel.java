@@ -42,8 +42,8 @@ final class LoadModel {
   enum Kind {
     SEND,
     DELETE,
-    /** Its signature is wrong. */
-    FORGED,
+    /** A long poll that finds a message at once. */
+    POLL,
     /** A long poll that finds nothing. */
     PARKED,
     /** Its shard has no majority. */
@@ -105,7 +105,7 @@ final class LoadModel {
         for (flow.thousandths += flow.perSecond;
             flow.thousandths >= 1000;
             flow.thousandths -= 1000) {
-          if (flow.open == flow.connections) continue;
+          if (flow.open >= flow.connections) continue;
           flow.open++;
           gate.arrive(flow.caller, new Arrival(flow, loop.nowMillis()));
         }
@@ -131,11 +131,6 @@ final class LoadModel {
     public void admit(Pass pass) {
       flow.admitted++;
       flow.longestWaitMillis = Math.max(flow.longestWaitMillis, loop.nowMillis() - atMillis);
-      if (flow.kind == Kind.FORGED) {
-        pass.end(false);
-        return;
-      }
-      pass.begin();
       pass.reachesShard();
       switch (flow.kind) {
         case PARKED -> {
@@ -143,12 +138,14 @@ final class LoadModel {
           loop.schedule(20_000, () -> pass.end(true));
         }
         case STUCK -> loop.schedule(10_000, () -> pass.end(false));
-        default ->
-            queued.add(() -> {
-              flow.open--;
-              flow.latencies.add(loop.nowMillis() - atMillis);
-              pass.end(true);
-            });
+        default -> {
+          if (flow.kind == Kind.POLL) pass.parks();
+          queued.add(() -> {
+            flow.open--;
+            flow.latencies.add(loop.nowMillis() - atMillis);
+            pass.end(true);
+          });
+        }
       }
     }
 
@@ -159,7 +156,7 @@ final class LoadModel {
 
     @Override
     public boolean looksLikeSend() {
-      return flow.kind != Kind.DELETE && flow.kind != Kind.PARKED;
+      return flow.kind == Kind.SEND || flow.kind == Kind.STUCK;
     }
 
     @Override

@@ -2,7 +2,10 @@ package com.tidewell.tideq.gateway.tenancy;
 
 import com.tidewell.tideq.gateway.wire.SqsException;
 
-/** A request whose body has been neither hashed nor parsed. It is either admitted or refused. */
+/**
+ * A request with a good signature, whose body has not been parsed. It is either admitted or
+ * refused.
+ */
 public interface Applicant {
   int bodyBytes();
 
@@ -11,7 +14,7 @@ public interface Applicant {
 
   boolean isAbandoned();
 
-  /** Must check the signature before {@link Pass#begin}, and lead to {@link Pass#end}. */
+  /** Must lead to {@link Pass#end}. */
   void admit(Pass pass);
 
   /** It is going to be refused, so its memory can go. */

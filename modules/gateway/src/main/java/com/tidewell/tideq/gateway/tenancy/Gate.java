@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits one loop's calls. Below saturation it checks quotas and nothing more. Past the {@link
- * Limiter}'s limit calls wait, unhashed and unparsed, in a line for each tenant, and the lines take
- * turns. So only a tenant that asks for more than its share ever waits long enough to be refused.
+ * Limiter}'s limit calls wait, unparsed, in a line for each tenant, and the lines take turns. So
+ * only a tenant that asks for more than its share ever waits long enough to be refused.
  *
  * <p>No refusal is sent at once. A connection carries one call at a time, so holding the answer is
  * what keeps a client that retries without a pause from filling the loop with refusals.
@@ -29,15 +29,10 @@ public final class Gate {
   /** A tenant with less than this under way may pass the limit, up to twice it. */
   private static final int LIGHT_WEIGHT = 4;
 
-  /** One tenant is flooding if it is served this many times as much as all the others. */
-  private static final int FLOOD_RATIO = 3;
-
   /**
    * What a call costs a tenant whose calls are not coming back, so that they cannot fill the limit.
    */
   private static final int STUCK_TURNS = 4;
-
-  private static final double FADING = 0.95;
 
   private static final int OVERHEAD_BYTES = 1 << 10;
 
@@ -53,18 +48,14 @@ public final class Gate {
   private final Loop loop;
   private final Callers callers;
   private final Usage usage;
-  private final Limiter limiter = new Limiter();
+  private final Limiter limiter;
+  private final Shield shield;
 
-  /** Exactly the shares that have calls waiting, in the order of their turns. */
+  /** The shares that have calls waiting, in turn, but for one that the shield is holding. */
   private final ArrayDeque<Share> turns = new ArrayDeque<>();
 
   /** The longest line, as of the last time that it grew. It makes the room for the others. */
   private @Nullable Share longest;
-
-  /** Calls lately served from the longest line, and from all other tenants. Both fade. */
-  private double fromLongest;
-
-  private double fromOthers;
 
   private boolean serving;
   private boolean ticking;
@@ -73,18 +64,33 @@ public final class Gate {
     this.loop = loop;
     this.callers = callers;
     this.usage = usage;
+    limiter = new Limiter(loop);
+    shield = new Shield(usage);
   }
 
+  /** Takes a call whose signature is good. Throws if its key has stopped working. */
   public void arrive(Caller caller, Applicant applicant) {
+    checkStanding(caller);
     long now = loop.nowMillis();
-    limiter.advance(now);
+    advance(now);
     var pass = new Pass(this, caller, applicant, now);
     var share = caller.share;
     boolean isNext = share.waiting() == 0 && (turns.isEmpty() || share.busy < LIGHT_WEIGHT);
-    if (caller.isAdmin() || (isNext && hasRoomFor(share))) {
+    if (caller.isAdmin()) {
+      applicant.admit(pass);
+    } else if (isNext && hasRoomFor(share) && !shield.holds(share, now)) {
       admit(pass, now);
     } else {
       join(pass, now);
+    }
+  }
+
+  /** Runs the refusal of a call that is nobody's. It joins no line, whatever key it names. */
+  public void turnAway(Runnable refusal) {
+    if (limiter.isLimiting()) {
+      loop.schedule(MAX_WAIT_MILLIS, refusal);
+    } else {
+      refusal.run();
     }
   }
 
@@ -100,25 +106,51 @@ public final class Gate {
     var share = pass.caller.share;
     share.meter.begin(pass.sinceMillis, pass.caller.tenant.quotas().requestsPerSecond());
     share.busy += pass.weight;
-
     limiter.began(pass);
+    shield.began(share, pass.weight, pass.sinceMillis);
+  }
+
+  /**
+   * Under a limit, a long poll counts for as long as other calls take. One that finds messages is
+   * as much work as they are.
+   */
+  boolean releasesLater(Pass pass) {
+    if (!limiter.isLimiting()) return false;
+    loop.schedule(limiter.callMillis(), () -> pass.release(false));
+    return true;
   }
 
   void released(Pass pass, boolean sample) {
     pass.caller.share.busy -= pass.weight;
     limiter.released(pass);
-    if (sample) limiter.sample(pass, loop.nowMillis());
-    if (sample && ticking) {
-      if (pass.caller.share.equals(longest)) {
-        fromLongest++;
-      } else {
-        fromOthers++;
-      }
+    if (sample) {
+      long now = loop.nowMillis();
+      limiter.sample(pass, now);
+      usage.served(pass.caller.share.meter, now);
     }
-    if (!serving && !turns.isEmpty()) {
-      serving = true;
-      loop.atEndOfTurn(this::serveLines);
-    }
+    if (!turns.isEmpty()) serveAtEndOfTurn();
+  }
+
+  private void serveAtEndOfTurn() {
+    if (serving) return;
+    serving = true;
+    loop.atEndOfTurn(this::serveLines);
+  }
+
+  private void advance(long now) {
+    if (!limiter.isRoundOver(now)) return;
+    if (shield.isUp()) limiter.keepLimit(now);
+    shield.endRound(limiter, longest, now);
+    limiter.endRound(now);
+  }
+
+  /** Until saturation is certain, nothing is refused that can still be served. */
+  private boolean isSaturated() {
+    return shield.isUp() || limiter.phase() == Limiter.Phase.SATURATED;
+  }
+
+  private long maxWaitMillis() {
+    return isSaturated() ? MAX_WAIT_MILLIS : MAX_PROBING_WAIT_MILLIS;
   }
 
   private boolean hasRoomFor(Share share) {
@@ -128,57 +160,82 @@ public final class Gate {
   private void admit(Pass pass, long now) {
     var meter = pass.caller.share.meter;
     if (meter.isOverRate(now)) {
-      refuseLater(pass, overRate, QUOTA_HOLD_MILLIS);
+      throttle(pass, overRate);
     } else if (meter.calls() >= pass.caller.tenant.quotas().connections()) {
-      refuseLater(pass, overConnections, QUOTA_HOLD_MILLIS);
+      throttle(pass, overConnections);
     } else {
-      pass.sinceMillis = now;
+      pass.begin(now);
       pass.applicant.admit(pass);
     }
   }
 
   private void join(Pass pass, long now) {
     var share = pass.caller.share;
+    boolean first = share.waiting() == 0;
     pass.isSend = pass.applicant.looksLikeSend();
-    limiter.someoneWaits(now);
-
-    if (share.waiting() == 0) turns.add(share);
     share.add(pass);
     usage.addWaiting(bytesOf(pass));
-    setTimer();
+    if (first) takeTurn(share, now);
     if (longest == null || share.waiting() > longest.waiting()) longest = share;
-    while (!usage.hasRoomToWait() && !limiter.isProbing()) {
+    while (!usage.hasRoomToWait() && isSaturated()) {
       var evicted = longest.evict();
       if (evicted == null) return;
-      refuseLater(leaving(evicted), overloaded, MAX_WAIT_MILLIS);
+      var applicant = leaving(evicted).applicant;
+      applicant.discardBody();
+      loop.schedule(MAX_WAIT_MILLIS, () -> applicant.refuse(overloaded));
     }
   }
 
-  /** A call that fails its signature check costs its line nothing, not even the turn. */
+  /** Puts a share that has calls waiting among the turns, now or when the shield lets it. */
+  private void takeTurn(Share share, long now) {
+    if (!shield.holds(share, now)) {
+      turns.add(share);
+      limiter.someoneWaits(now);
+      setTimer();
+      return;
+    }
+    loop.schedule(
+        shield.millisToWait(now),
+        () -> {
+          turns.add(share);
+          setTimer();
+          serveAtEndOfTurn();
+        });
+  }
+
+  /**
+   * Late calls are refused as their turns come, so that refusals never pile up into a stall. They
+   * cost no turn.
+   */
   private void serveLines() {
     long now = loop.nowMillis();
     while (!turns.isEmpty() && hasRoomFor(turns.peek())) {
       var share = turns.remove();
-      if (share.debt > 0) {
+      if (shield.holds(share, now) && !share.hasLate(now - maxWaitMillis())) {
+        takeTurn(share, now);
+      } else if (share.debt > 0) {
         share.debt--;
         turns.add(share);
-        continue;
-      }
-      var pass = leaving(share.next());
-      // An answer can bring a pipelined call in, so the turns must be in order before one is given.
-      if (share.waiting() > 0) turns.add(share);
-      if (pass.applicant.isAbandoned() || now - pass.sinceMillis >= MAX_PROBING_WAIT_MILLIS) {
-        pass.applicant.refuse(overloaded);
       } else {
-        admit(pass, now);
-      }
-      if (pass.charged) {
-        share.debt = pass.weight * (limiter.isBeyond(share.busy) ? STUCK_TURNS : 1) - 1;
-      } else if (share.equals(turns.peekLast())) {
-        turns.addFirst(turns.removeLast());
+        serveNext(share, now);
       }
     }
+    if (!turns.isEmpty()) limiter.someoneWaits(now);
     serving = false;
+  }
+
+  private void serveNext(Share share, long now) {
+    var late = share.takeLate(now - maxWaitMillis());
+    var pass = leaving(late == null ? share.next() : late);
+    boolean refused = late != null || pass.applicant.isAbandoned();
+    // An answer can bring a pipelined call in, so the turns must be in order before one is given.
+    if (share.waiting() > 0) (refused ? turns.reversed() : turns).add(share);
+    if (refused) {
+      pass.applicant.refuse(overloaded);
+    } else {
+      share.debt = pass.weight * (limiter.isBeyond(share.busy) ? STUCK_TURNS : 1) - 1;
+      admit(pass, now);
+    }
   }
 
   private void setTimer() {
@@ -187,22 +244,21 @@ public final class Gate {
     loop.schedule(Limiter.ROUND_MILLIS, this::tick);
   }
 
+  /** Moves the lines when no call ends. */
   private void tick() {
     long now = loop.nowMillis();
     ticking = false;
     if (turns.isEmpty()) return;
     limiter.someoneWaits(now);
-    limiter.shieldBystanders(fromOthers >= 1 && fromOthers * FLOOD_RATIO < fromLongest);
-    fromLongest *= FADING;
-    fromOthers *= FADING;
-    limiter.advance(now);
+    advance(now);
     var expired = new ArrayList<Pass>();
-    long waitMillis = limiter.isProbing() ? MAX_PROBING_WAIT_MILLIS : MAX_WAIT_MILLIS;
-    turns.forEach(share -> share.expire(now - waitMillis, expired));
+    long arrivedByMillis = now - maxWaitMillis();
+    for (var share : turns) {
+      for (Pass late; (late = share.takeLate(arrivedByMillis)) != null; ) expired.add(late);
+    }
     turns.removeIf(share -> share.waiting() == 0);
     expired.forEach(pass -> leaving(pass).applicant.refuse(overloaded));
-    serving = true;
-    serveLines();
+    serveAtEndOfTurn();
     setTimer();
   }
 
@@ -211,10 +267,16 @@ public final class Gate {
     return pass;
   }
 
-  private void refuseLater(Pass pass, SqsException reason, long holdMillis) {
-    var applicant = pass.applicant;
-    applicant.discardBody();
-    loop.schedule(holdMillis, () -> applicant.refuse(reason));
+  /** Each refusal that is held makes the next wait a millisecond more, which bounds their rate. */
+  private void throttle(Pass pass, SqsException reason) {
+    var share = pass.caller.share;
+    pass.applicant.discardBody();
+    loop.schedule(
+        Math.min(QUOTA_HOLD_MILLIS + share.throttled++, MAX_WAIT_MILLIS),
+        () -> {
+          share.throttled--;
+          pass.applicant.refuse(reason);
+        });
   }
 
   private static int bytesOf(Pass pass) {

@@ -1,36 +1,47 @@
 package com.tidewell.tideq.gateway.tenancy;
 
-import java.util.Arrays;
+import com.tidewell.tideq.base.Loop;
 
 /**
  * Decides how many calls one loop may have under way, from how long they take.
  *
- * <p>There is no limit until the median call has queued for half a second on end. From then on the
- * limit is what the cluster serves within its usual delay, plus a few calls, so that queues form at
- * the {@link Gate}, where tenants take turns, and not in the loops, links and logs that all share.
- * This is FAST TCP's rule. Every loop keeps the same few calls queued, so loops that feed the same
+ * <p>There is no limit until the median call has queued for half a second. From then on the limit
+ * is what the cluster serves within its usual delay, plus a few calls, so that queues form at the
+ * {@link Gate}, where tenants take turns, and not in the loops, links and logs that all share. This
+ * is FAST TCP's rule. Every loop keeps the same few calls queued, so loops that feed the same
  * shards settle on equal shares without a word between them.
  */
 final class Limiter {
-  static final long ROUND_MILLIS = 100;
+  enum Phase {
+    /** No limit, and calls take their ordinary time. */
+    CALM,
+    /** No limit, though calls are slower. */
+    BUSY,
+    /** The limit has yet to shorten the delay. Until it has, saturation is only a guess. */
+    PROBING,
+    /** The probe has failed, so the limit doubles until it makes a queue. */
+    OPENING,
+    SATURATED
+  }
 
+  static final long ROUND_MILLIS = 100;
   private static final int UNLIMITED = Integer.MAX_VALUE / 4;
 
+  /** The calls to keep queued: enough for good batches. */
+  private static final int QUEUED = 128;
+
   /**
-   * The calls to keep queued: enough for good batches, or few enough that bystanders hardly notice.
+   * With this many under way, a loop whose own turns are long need not look further for a cause.
    */
-  private static final int QUEUED_FOR_GOODPUT = 96;
+  private static final int CROWD = 3 * QUEUED;
 
-  private static final int QUEUED_FOR_BYSTANDERS = 8;
-
-  /** A delay this far beyond twice the floor shows saturation. */
-  private static final int SATURATED_MILLIS = 25;
+  /** A limit that has opened this far without making a queue is of no use. */
+  private static final int WIDE_OPEN = 16_384;
 
   /** Longer than a pause for garbage collection. */
   private static final int SLOW_ROUNDS = 5;
 
   private static final long PROBE_MILLIS = 600;
-  private static final long TIGHTEN_MILLIS = 200;
 
   /** Fewer are kept for the next round: they could all be from the fast shards by chance. */
   private static final int LEAST_PROBE_SAMPLES = 8;
@@ -40,19 +51,13 @@ final class Limiter {
   /** So that the limit opens quickly while the delay is at the floor. */
   private static final double HEADROOM = 1.25;
 
-  /** How much of the way to a lower delay, and to a higher one, the floor goes in a round. */
-  private static final double FAST = 0.25;
-
-  private static final double SLOWLY = 0.01;
-  private static final int BACK_OFF = 6;
-  private static final double LEAST_SINKING = 0.0001;
-
-  /** A guess, for a node that starts under a flood. */
-  private static final double FIRST_FLOOR_MILLIS = 2;
-
-  private final int[] samplesByMillis = new int[1024];
-  private int samples;
+  private final Delays samples = new Delays();
+  private final Floor floor = new Floor();
+  private final Lag lag;
   private long roundEndMillis = Long.MIN_VALUE;
+
+  /** The median of the last round that had samples. */
+  private double delayMillis;
 
   /**
    * Only calls of this generation and the last count, or those held for a dead shard would fill the
@@ -66,31 +71,42 @@ final class Limiter {
   private int busyNow;
   private int busyBefore;
 
+  private Phase phase = Phase.CALM;
   private int limit = UNLIMITED;
-  private int queued = QUEUED_FOR_GOODPUT;
   private int slowRounds;
   private long limitedGeneration;
+  private boolean backlogReturning;
   private long waitedMillis;
-
-  /** The delay that is not due to queueing. */
-  private double floorMillis = FIRST_FLOOR_MILLIS;
-
-  /**
-   * How fast a raised floor sinks. Each probe that finds no queue puts the next one further off.
-   */
-  private double sinking = FAST;
-
-  private long calmRounds;
-
-  /** The same, but moving slowly: a probe does not raise it. */
-  private double usualMillis = FIRST_FLOOR_MILLIS;
+  private long keptMillis;
 
   /** Since when calls have been slow under the limit, and the least delay in that time. */
   private long probingMillis;
 
   private double probedMillis;
 
-  private boolean probing;
+  /** Until then a quick round proves nothing: the slow calls may just not be back yet. */
+  private long slowCallsDueMillis;
+
+  Limiter(Loop loop) {
+    lag = new Lag(loop);
+  }
+
+  Phase phase() {
+    return phase;
+  }
+
+  boolean isLimiting() {
+    return limit != UNLIMITED;
+  }
+
+  boolean isQuick() {
+    return floor.isQuick(delayMillis);
+  }
+
+  /** About how long a call takes just now, up to a round. */
+  long callMillis() {
+    return Math.min((long) delayMillis + 1, ROUND_MILLIS);
+  }
 
   /** Whether the calls under way weigh less than that many times the limit. */
   boolean hasRoom(int times) {
@@ -116,11 +132,10 @@ final class Limiter {
 
   /** The backlog from before the limit says nothing about the limit. */
   void sample(Pass pass, long nowMillis) {
-    if (limit != UNLIMITED && pass.generation < limitedGeneration) {
-      restartProbe(nowMillis, true);
+    if (isLimiting() && pass.generation < limitedGeneration) {
+      backlogReturning = true;
     } else {
-      samplesByMillis[Math.clamp(nowMillis - pass.sinceMillis, 0, samplesByMillis.length - 1)]++;
-      samples++;
+      samples.add(nowMillis - pass.sinceMillis);
     }
   }
 
@@ -128,36 +143,56 @@ final class Limiter {
     waitedMillis = nowMillis;
   }
 
-  /** Whether to give up some of a flooder's goodput for the latency of the tenants beside it. */
-  void shieldBystanders(boolean shield) {
-    queued = shield ? QUEUED_FOR_BYSTANDERS : QUEUED_FOR_GOODPUT;
+  /** Calls wait for another reason, and would all come at once without the limit. */
+  void keepLimit(long nowMillis) {
+    keptMillis = nowMillis;
   }
 
-  /** Whether the limit has yet to shorten the delay. Until it has, saturation is only a guess. */
-  boolean isProbing() {
-    return limit == UNLIMITED || probing;
+  boolean isRoundOver(long nowMillis) {
+    return nowMillis >= roundEndMillis;
   }
 
-  /** Ends the round if its time is up. */
-  void advance(long nowMillis) {
-    if (nowMillis < roundEndMillis) return;
+  void endRound(long nowMillis) {
+    if (isLimiting() && nowMillis - Math.max(waitedMillis, keptMillis) > CALM_MILLIS) lift();
+    boolean lively = samples.count() >= QUEUED;
+    if (backlogReturning) {
+      // Of the calls under the limit only the quick ones can be back, which would flatter it.
+      backlogReturning = false;
+      samples.clear();
+      restartProbe(nowMillis);
+    } else if (samples.count() >= (phase == Phase.PROBING ? LEAST_PROBE_SAMPLES : 1)) {
+      judgeRound(nowMillis);
+      samples.clear();
+    }
+    if (phase == Phase.OPENING) limit *= 2;
+    if (phase == Phase.OPENING && limit >= WIDE_OPEN) lift();
     if (generation == roundsGeneration) nextGeneration();
     roundsGeneration = generation;
-    if (nowMillis - waitedMillis > CALM_MILLIS) lift();
-    if (samples >= (probing ? LEAST_PROBE_SAMPLES : 1)) {
-      double delayMillis = quantileMillis(0.5);
-      double upperMillis = quantileMillis(0.75);
-      moveFloor(delayMillis, upperMillis);
-      if (limit == UNLIMITED) {
-        watch(delayMillis, nowMillis);
-      } else {
-        steer(delayMillis, nowMillis);
-        probe(upperMillis, nowMillis);
-      }
-      Arrays.fill(samplesByMillis, 0);
-      samples = 0;
-    }
     roundEndMillis = nowMillis + ROUND_MILLIS;
+    lag.measureUntil(lively ? roundEndMillis : nowMillis);
+  }
+
+  private void judgeRound(long nowMillis) {
+    delayMillis = samples.quantileMillis(0.5);
+    double upperMillis = samples.quantileMillis(0.75);
+    boolean ownQueue = lag.explains(delayMillis);
+    if (ownQueue) floor.doubt();
+    switch (phase) {
+      case CALM, BUSY -> {
+        boolean crowded = ownQueue && samples.count() * delayMillis / ROUND_MILLIS >= CROWD;
+        floor.follow(delayMillis, upperMillis, !crowded);
+        watch(crowded, nowMillis);
+      }
+      case PROBING, SATURATED -> {
+        if (nowMillis >= slowCallsDueMillis || floor.isSlow(upperMillis))
+          floor.follow(delayMillis, upperMillis, false);
+        steer();
+        probe(upperMillis, ownQueue, nowMillis);
+      }
+      case OPENING -> {
+        if (ownQueue || upperMillis >= 2 * floor.millis()) confirm(nowMillis);
+      }
+    }
   }
 
   private void nextGeneration() {
@@ -167,80 +202,61 @@ final class Limiter {
     begunNow = 0;
   }
 
-  /** Learns the usual delay, and lets a raised floor sink, which leads to another probe. */
-  private void moveFloor(double delayMillis, double upperMillis) {
-    if (upperMillis < floorMillis) floorMillis += FAST * (upperMillis - floorMillis);
-    if (delayMillis < usualMillis) {
-      usualMillis += FAST * (delayMillis - usualMillis);
-    } else if (limit == UNLIMITED && !isSlow(delayMillis, usualMillis)) {
-      // At most a doubling is believed, or the first moments of a flood would pass for usual.
-      usualMillis +=
-          Math.max(SLOWLY, 1.0 / (++calmRounds + 10))
-              * Math.min(delayMillis - usualMillis, usualMillis);
-    }
-    if (!isSlow(upperMillis, usualMillis)) sinking = FAST;
-    floorMillis = Math.max(usualMillis, floorMillis + sinking * (usualMillis - floorMillis));
-  }
-
-  private void watch(double delayMillis, long nowMillis) {
-    if (!isSlow(delayMillis, floorMillis)) {
-      slowRounds = 0;
+  private void watch(boolean crowded, long nowMillis) {
+    boolean ordinary = floor.isOrdinary(delayMillis) && !crowded;
+    phase = ordinary ? Phase.CALM : Phase.BUSY;
+    if (!crowded && !floor.isSlow(delayMillis)) {
+      slowRounds = ordinary ? 0 : Math.max(0, slowRounds - 1);
     } else if (++slowRounds == SLOW_ROUNDS) {
       slowRounds = 0;
-      queued = QUEUED_FOR_GOODPUT;
-      limit = (int) (samples * floorMillis / ROUND_MILLIS) + queued;
+      limit = (int) (samples.count() * floor.millis() / ROUND_MILLIS) + QUEUED;
+      nextGeneration();
       limitedGeneration = generation;
       waitedMillis = nowMillis;
-      restartProbe(nowMillis, true);
+      phase = Phase.PROBING;
+      restartProbe(nowMillis);
     }
   }
 
-  private void steer(double delayMillis, long nowMillis) {
-    int extra =
-        probing && nowMillis - probingMillis >= TIGHTEN_MILLIS ? QUEUED_FOR_BYSTANDERS : queued;
-    double wanted = limit * Math.min(HEADROOM * floorMillis / delayMillis, HEADROOM) + extra;
+  private void steer() {
+    double wanted = limit * Math.min(HEADROOM * floor.millis() / delayMillis, HEADROOM) + QUEUED;
     boolean binds = waitedMillis >= roundEndMillis - ROUND_MILLIS;
-    if (wanted < limit || binds) limit = (int) Math.min(wanted, UNLIMITED);
+    if (wanted < limit || binds) limit = (int) Math.min(wanted, UNLIMITED - 1);
   }
 
   /**
-   * A delay that even a small limit does not shorten is no queue, but a slow disk or a long link.
-   * It becomes the floor, and the limit goes. The upper quartile decides, because the median
-   * flickers when about half the shards are slow.
+   * A delay that the limit does not shorten is a slow disk, a long link or another loop's queue. It
+   * becomes the floor, and the limit opens. Letting the whole line in at once would fail the other
+   * loops' probes in turn. The upper quartile decides, because the median flickers when about half
+   * the shards are slow.
    */
-  private void probe(double upperMillis, long nowMillis) {
-    if (!isSlow(upperMillis, floorMillis)) {
-      restartProbe(nowMillis, false);
+  private void probe(double upperMillis, boolean ownQueue, long nowMillis) {
+    if (ownQueue || !floor.isSlow(upperMillis)) {
+      if (nowMillis >= slowCallsDueMillis) confirm(nowMillis);
       return;
     }
-    probing = true;
+    phase = Phase.PROBING;
+    slowCallsDueMillis = nowMillis + (long) upperMillis;
     probedMillis = Math.min(probedMillis, upperMillis);
     if (nowMillis - probingMillis >= PROBE_MILLIS) {
-      floorMillis = probedMillis;
-      sinking = Math.max(LEAST_SINKING, sinking / BACK_OFF);
-      lift();
+      floor.raise(probedMillis);
+      limit = (int) Math.max(limit, QUEUED * probedMillis / Floor.SATURATED_MILLIS);
+      phase = Phase.OPENING;
     }
   }
 
-  private void lift() {
-    limit = UNLIMITED;
-    probing = false;
+  private void confirm(long nowMillis) {
+    phase = Phase.SATURATED;
+    restartProbe(nowMillis);
   }
 
-  private static boolean isSlow(double delayMillis, double baseMillis) {
-    return delayMillis > 2 * baseMillis + SATURATED_MILLIS;
-  }
-
-  private void restartProbe(long nowMillis, boolean slow) {
-    probing = slow;
+  private void restartProbe(long nowMillis) {
     probingMillis = nowMillis;
     probedMillis = Double.MAX_VALUE;
   }
 
-  private double quantileMillis(double fraction) {
-    double left = samples * fraction;
-    int millis = 0;
-    while (samplesByMillis[millis] < left) left -= samplesByMillis[millis++];
-    return millis + left / samplesByMillis[millis];
+  private void lift() {
+    limit = UNLIMITED;
+    phase = Phase.BUSY;
   }
 }

@@ -17,11 +17,9 @@ public final class Pass {
   /** The limiter's generation in which it began. */
   long generation;
 
-  /** Whether its signature was good, so that the tenant has paid for it. */
-  boolean charged;
-
   private final Gate gate;
-  private boolean ended;
+  private boolean metered;
+  private boolean parked;
   private boolean busy;
   private boolean timed;
 
@@ -37,13 +35,10 @@ public final class Pass {
     return caller;
   }
 
-  /**
-   * Charges the tenant, now that the signature has been checked. Throws if the key may not call.
-   */
-  public void begin() {
-    checkStanding();
-    if (caller.isAdmin()) return;
-    charged = true;
+  /** Charges the tenant. */
+  void begin(long nowMillis) {
+    sinceMillis = nowMillis;
+    metered = true;
     busy = true;
     gate.began(this);
   }
@@ -65,17 +60,19 @@ public final class Pass {
 
   /** The call may wait for a message. That is no load, and the time that it takes says nothing. */
   public void parks() {
-    release(false);
+    if (parked) return;
+    parked = true;
+    if (!gate.releasesLater(this)) release(false);
   }
 
-  /** Safe to repeat, and to call without {@link #begin}. */
+  /** Safe to repeat. */
   public void end(boolean succeeded) {
-    release(timed && succeeded);
-    if (charged && !ended) caller.share.meter.end();
-    ended = true;
+    release(timed && succeeded && !parked);
+    if (metered) caller.share.meter.end();
+    metered = false;
   }
 
-  private void release(boolean sample) {
+  void release(boolean sample) {
     if (!busy) return;
     busy = false;
     gate.released(this, sample);

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.gateway.tenancy;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant on one loop: its calls under way, and its line of those that wait. */
@@ -12,6 +11,7 @@ final class Share {
   /** This many of each kind may wait even when there is no room, so that neither is shut out. */
   private static final int SHORT_LINE = 8;
 
+  final long account;
   final Usage.Meter meter;
 
   /** The weight of its calls under way. */
@@ -20,11 +20,15 @@ final class Share {
   /** The weight that it has been served beyond its turns. */
   int debt;
 
+  /** Its calls that are over a quota, and whose refusals are being held. */
+  int throttled;
+
   private final ArrayDeque<Pass> sends = new ArrayDeque<>(0);
   private final ArrayDeque<Pass> others = new ArrayDeque<>(0);
   private int aheadOfSend;
 
-  Share(Usage.Meter meter) {
+  Share(long account, Usage.Meter meter) {
+    this.account = account;
     this.meter = meter;
   }
 
@@ -49,11 +53,17 @@ final class Share {
     return others.size() > SHORT_LINE ? others.removeLast() : null;
   }
 
-  /** Moves the calls that arrived by then to the list. */
-  void expire(long arrivedByMillis, List<Pass> expired) {
-    for (var line : List.of(sends, others)) {
-      while (!line.isEmpty() && line.peek().sinceMillis <= arrivedByMillis)
-        expired.add(line.remove());
-    }
+  boolean hasLate(long arrivedByMillis) {
+    return startsBy(sends, arrivedByMillis) || startsBy(others, arrivedByMillis);
+  }
+
+  /** Takes a call that arrived by then, if there is one. */
+  @Nullable Pass takeLate(long arrivedByMillis) {
+    if (startsBy(sends, arrivedByMillis)) return sends.remove();
+    return startsBy(others, arrivedByMillis) ? others.remove() : null;
+  }
+
+  private static boolean startsBy(ArrayDeque<Pass> line, long millis) {
+    return !line.isEmpty() && line.peek().sinceMillis <= millis;
   }
 }
