@@ -27,6 +27,13 @@ final class ColdReads {
   private static final int MAX_GAP_BYTES = 8 << 10;
 
   private static final int MAX_RUN_BYTES = 256 << 10;
+
+  /**
+   * A run this long is worth a trip to the disk by itself. Through the page cache it would set off
+   * read-ahead of megabytes, mostly of other nodes' shards, for the log's syncs to wait behind.
+   */
+  private static final int MIN_UNCACHED_RUN_BYTES = 16 << 10;
+
   private static final int MAX_REQUESTS_PER_TASK = 128;
 
   private final Disk disk;
@@ -56,8 +63,22 @@ final class ColdReads {
 
   /** Reads on the caller's thread. The locations must be in order. */
   void readNow(int group, List<Location> locations, BiConsumer<Location, @Nullable LogRecord> out) {
+    // It is for replay, and recovery has just brought those records into the page cache.
+    readAll(group, locations, Integer.MAX_VALUE, out);
+  }
+
+  private void readAll(
+      int group,
+      List<Location> locations,
+      int minUncachedBytes,
+      BiConsumer<Location, @Nullable LogRecord> out) {
     for (int i = 0; i < locations.size(); ) {
-      try (var reader = new SegmentReader(disk, logId, segment(locations, i))) {
+      long firstRunBytes =
+          locations.get(endOfRun(locations, i) - 1).end() - locations.get(i).address();
+      try (var reader =
+          firstRunBytes >= minUncachedBytes
+              ? SegmentReader.uncached(disk, logId, segment(locations, i))
+              : new SegmentReader(disk, logId, segment(locations, i))) {
         for (int runEnd = i;
             i < locations.size() && segment(locations, i) == reader.number();
             i++) {
@@ -81,7 +102,7 @@ final class ColdReads {
   private void serve(int group, List<Request> requests, Loop loop) {
     var records = new ArrayList<@Nullable LogRecord>(requests.size());
     var locations = requests.stream().map(Request::location).toList();
-    readNow(group, locations, (_, record) -> records.add(record));
+    readAll(group, locations, MIN_UNCACHED_RUN_BYTES, (_, record) -> records.add(record));
     loop.execute(() -> {
       for (int i = 0; i < requests.size(); i++) requests.get(i).done.accept(records.get(i));
     });

@@ -20,9 +20,17 @@ final class SegmentReader implements AutoCloseable {
   private long windowStart;
 
   SegmentReader(Disk disk, long logId, long number) {
+    this(disk.openToRead(Segments.name(number)), logId, number);
+  }
+
+  static SegmentReader uncached(Disk disk, long logId, long number) {
+    return new SegmentReader(disk.openToReadUncached(Segments.name(number)), logId, number);
+  }
+
+  private SegmentReader(@Nullable DiskFile file, long logId, long number) {
     this.logId = logId;
     this.number = number;
-    this.file = disk.openToRead(Segments.name(number));
+    this.file = file;
   }
 
   long number() {

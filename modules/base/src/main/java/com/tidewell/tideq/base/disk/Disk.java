@@ -24,6 +24,11 @@ public interface Disk extends AutoCloseable {
   /** Null if there is no such file. */
   @Nullable DiskFile openToRead(String name);
 
+  /** The same, for reads that may bypass the page cache and so bring in nothing more than asked. */
+  default @Nullable DiskFile openToReadUncached(String name) {
+    return openToRead(name);
+  }
+
   /**
    * Opens a file, and creates it and its directory if they are missing.
    *

@@ -102,7 +102,7 @@ public final class LocalDisk implements Disk {
         path,
         () -> {
           try {
-            return new LocalFile(path, FileChannel.open(path, READ));
+            return new LocalFile(path, FileChannel.open(path, READ), 1);
           } catch (NoSuchFileException _) {
             return null;
           }
@@ -110,10 +110,23 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public @Nullable DiskFile openToReadUncached(String name) {
+    if (!direct) return openToRead(name);
+    var path = root.resolve(name);
+    try {
+      return new LocalFile(
+          path, FileChannel.open(path, READ, directOption()), settings.blockBytes());
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+      // The ordinary way tells a missing file from a real fault.
+      return openToRead(name);
+    }
+  }
+
+  @Override
   public DiskFile openToWrite(String name, boolean aligned) {
     var path = root.resolve(name);
     createDirectory(Objects.requireNonNull(path.getParent()));
-    return new LocalFile(path, Io.get(path, () -> openChannel(path, aligned)));
+    return new LocalFile(path, Io.get(path, () -> openChannel(path, aligned)), 1);
   }
 
   @Override

@@ -14,8 +14,11 @@ final class LocalFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+  private final int readUnitBytes;
 
-  LocalFile(Path path, FileChannel channel) {
+  /** Reads of the channel start and end at multiples of the unit, as {@code O_DIRECT} demands. */
+  LocalFile(Path path, FileChannel channel, int readUnitBytes) {
+    this.readUnitBytes = readUnitBytes;
     this.path = path;
     this.channel = channel;
   }
@@ -39,15 +42,18 @@ final class LocalFile implements DiskFile {
 
   @Override
   public Bytes read(long position, int bytes) {
-    var array = new byte[bytes];
+    int skipped = (int) (position % readUnitBytes);
+    long start = position - skipped;
+    var array = new byte[Math.ceilDiv(skipped + bytes, readUnitBytes) * readUnitBytes];
     int done = 0;
-    while (done < bytes) {
-      var piece = ByteBuffer.wrap(array, done, Math.min(bytes - done, MAX_READ_BYTES));
-      int count = Io.get(path, () -> channel.read(piece, position + piece.position()));
+    // Part of a unit means that the file has ended.
+    while (done < array.length && done % readUnitBytes == 0) {
+      var piece = ByteBuffer.wrap(array, done, Math.min(array.length - done, MAX_READ_BYTES));
+      int count = Io.get(path, () -> channel.read(piece, start + piece.position()));
       if (count < 0) break;
       done += count;
     }
-    return Bytes.wrap(array, 0, done);
+    return Bytes.wrap(array, skipped, Math.clamp(done - skipped, 0, bytes));
   }
 
   @Override

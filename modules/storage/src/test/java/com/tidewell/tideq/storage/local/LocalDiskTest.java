@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,22 @@ class LocalDiskTest {
       assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
       assertWhole(node);
       assertThat(read(node, kept)).isEqualTo(new LogRecord(KEY, KEY));
+    }
+  }
+
+  @Test
+  void anUncachedReadGivesAnyRangeAndStopsWhereTheFileEnds() throws IOException {
+    var content = new byte[600_001];
+    new Random(1).nextBytes(content);
+    try (var disk = LocalDisk.open(data(), SETTINGS, _ -> {})) {
+      Files.write(data().resolve("odd"), content);
+      assertThat(disk.openToReadUncached("missing")).isNull();
+      try (var file = Objects.requireNonNull(disk.openToReadUncached("odd"))) {
+        assertThat(file.read(4_095, 2)).isEqualTo(Bytes.wrap(content, 4_095, 2));
+        assertThat(file.read(77, 550_000)).isEqualTo(Bytes.wrap(content, 77, 550_000));
+        assertThat(file.read(599_000, 9_000)).isEqualTo(Bytes.wrap(content, 599_000, 1_001));
+        assertThat(file.read(600_005, 9)).isEqualTo(Bytes.EMPTY);
+      }
     }
   }
 
