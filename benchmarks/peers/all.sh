@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Runs every system with the same bodies, queues and durations, and prints a Markdown table.
-# usage: benchmarks/peers/all.sh WORK [driver options]     such as --queues 1 --phases saturate,half,kill
-# $ROWS is a pattern that picks rows by name. Each run's JSON is kept in WORK/results.jsonl.
+# Runs every system with the same bodies, queues and durations, and prints a Markdown table: the highest
+# rate, latency at half of it, the stall after a kill, and the highest rate of one queue.
+# usage: benchmarks/peers/all.sh WORK [driver options]     such as --warmup 10 --duration 10
+# $ROWS is a pattern that picks rows by name. Each row's JSON is kept in WORK/results.jsonl.
 set -euo pipefail
 here=$(dirname "$0")
 
@@ -11,27 +12,42 @@ shift
 common=("$@")
 results=$work/results.jsonl
 
-# row NAME SYSTEM [that system's tuning]. A run that fails is listed as such.
+# A run that fails gives an empty result, and is listed as such.
+run() {
+  "$here/run.sh" "$work" "$@" "${common[@]}" || echo '{}'
+}
+
+# usage: row NAME EXTRAS SYSTEM [that system's tuning]
+# EXTRAS may name kill, fresh-kill (on a cluster of its own) and one-queue.
 row() {
-  local name=$1 result
-  shift
+  local name=$1 extras=" $2 " phases=saturate,half main killed='{}' one=null rate
+  shift 2
   [[ $name =~ ${ROWS:-.} ]] || return 0
-  echo "== $name" >&2
-  result=$("$here/run.sh" "$work" "$@" "${common[@]}") || result='{}'
-  jq -c --arg name "$name" --arg arguments "$* ${common[*]}" '{$name, $arguments} + .' <<<"$result" >>"$results"
+  echo "== $name, after $SECONDS s" >&2
+  [[ $extras != *" kill "* ]] || phases+=,kill
+  main=$(run "$@" --phases "$phases")
+  rate=$(jq '.half.offered // 0' <<<"$main")
+  if [[ $extras == *" fresh-kill "* ]] && ((rate > 0)); then
+    killed=$(run "$@" --phases kill --rate "$rate")
+  fi
+  [[ $extras != *" one-queue "* ]] || one=$(run "$@" --phases saturate --queues 1)
+  jq -c --arg name "$name" --arg arguments "$* ${common[*]}" --argjson killed "$killed" --argjson oneQueue "$one" \
+    '{$name, $arguments, $oneQueue} + . + ($killed | if .kill then {kill} else {} end)' <<<"$main" >>"$results"
 }
 
 mkdir -p "$work"
 : >"$results"
-row "Tideq, single calls" tideq --window 2048 --senders 1024 --receivers 2048
-row "Tideq, batches of 10" tideq --batch 10 --window 8192 --senders 512 --receivers 1024
-row "NATS, fsync" nats-sync --window 1024
-row "NATS, default" nats
-row "NATS + KV, fsync" nats-sync --kv --streams 12 --window 2048
-row "NATS + KV, default" nats --kv --streams 6 --window 16384
-row "RabbitMQ quorum queues" rabbit --window 16384
-row "Kafka, fsync" kafka-sync --window 65536 --producers 12
-row "Kafka, default" kafka --window 32768
-row "ElasticMQ, single calls" elasticmq --window 2048
-row "ElasticMQ, batches of 10" elasticmq --batch 10
+row "Tideq, single calls" "kill one-queue" tideq --window 2048 --senders 1024 --receivers 2048
+row "Tideq, batches of 10" "kill one-queue" tideq --batch 10 --window 8192 --senders 512 --receivers 1024
+# Kafka deletes nothing, so one cluster would fill the disk before its kill.
+row "Kafka, default" "fresh-kill one-queue" kafka --window 65536 --producers 8 --consumers 16 --linger 20
+row "Kafka, fsync" "kill one-queue" kafka-sync --window 262144 --producers 24 --consumers 24 --linger 100
+row "RabbitMQ quorum queues" "kill one-queue" rabbit --window 16384
+row "NATS, fsync" "kill one-queue" nats-sync --window 1024
+row "NATS, default" "kill one-queue" nats --streams 60 --window 16384
+# This design's cursors are not replicated, so it does not come through a kill.
+row "NATS + KV, fsync" "" nats-sync --kv --streams 6 --window 8192
+row "NATS + KV, default" "" nats --kv --streams 6 --window 16384
+row "ElasticMQ, single calls" "" elasticmq --window 2048
+row "ElasticMQ, batches of 10" one-queue elasticmq --batch 10
 jq -rs -f "$here/table.jq" "$results"

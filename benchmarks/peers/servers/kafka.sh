@@ -1,8 +1,12 @@
 # shellcheck shell=bash disable=SC2154,SC2034 # run.sh sources this, and shares its variables
 # Three Kafka brokers that are also the controllers. kafka-sync flushes every write; by default Kafka never does.
 
-sync_setting=
-[[ $system == kafka ]] || sync_setting=log.flush.interval.messages=1
+# A thread that flushes does nothing else meanwhile, so flushing needs more of them.
+if [[ $system == kafka ]]; then
+  sync_settings=(num.io.threads=16 num.replica.fetchers=8)
+else
+  sync_settings=(num.io.threads=64 num.replica.fetchers=16 log.flush.interval.messages=1)
+fi
 for i in 0 1 2; do
   cat >"$i.conf" <<CONF
 process.roles=broker,controller
@@ -17,8 +21,6 @@ auto.create.topics.enable=false
 log.index.size.max.bytes=131072
 log.index.interval.bytes=65536
 num.network.threads=6
-num.io.threads=16
-num.replica.fetchers=4
 socket.send.buffer.bytes=-1
 socket.receive.buffer.bytes=-1
 replica.socket.receive.buffer.bytes=-1
@@ -27,7 +29,7 @@ share.coordinator.state.topic.num.partitions=12
 group.share.partition.max.record.locks=4000
 group.share.min.heartbeat.interval.ms=1000
 group.share.heartbeat.interval.ms=1000
-$sync_setting
+$(printf '%s\n' "${sync_settings[@]}")
 $more_settings
 CONF
   "$java" -cp "$work/lib/kafka/*" kafka.tools.StorageTool format -t cGVlcnMtYmVuY2gtMDAwMQ -c "$i.conf" \
@@ -39,7 +41,7 @@ for i in 0 1 2; do
     -cp "$work/lib/kafka/*" kafka.Kafka "$i.conf"
 done
 
-# Kafka keeps every message of a run. At 4 KB in three copies, stop when 70% of the free disk is used.
+# Kafka keeps every message of a run. At 4 KB in three copies, stop when 80% of the free disk is used.
 free_kb=$(df --output=avail -k "$data" | tail -n 1)
-fitting=$((free_kb * 7 / 10 / 13))
+fitting=$((free_kb * 8 / 10 / 13))
 driver_options=(--max-messages "$((fitting < 20000000 ? fitting : 20000000))")
