@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -181,6 +182,13 @@ final class DevCluster implements AutoCloseable {
     process.onExit().join();
   }
 
+  /** Sends SIGTERM, and waits for the process to be gone. */
+  void stop(int node) {
+    var process = processes.get(node);
+    process.destroy();
+    process.onExit().join();
+  }
+
   void restart(int node) throws IOException {
     var nodeDir = Path.of(file.nodes().get(node - 1).dir());
     var process =
@@ -213,6 +221,20 @@ final class DevCluster implements AutoCloseable {
       assertThat(System.nanoTime()).as("waiting until %s", what).isLessThan(deadlineNanos);
       Thread.sleep(50);
     }
+  }
+
+  /** Fails as soon as one of the workers does. */
+  static void await(String what, List<Future<?>> workers, BooleanSupplier condition)
+      throws InterruptedException {
+    await(
+        what,
+        () -> {
+          for (var worker : workers) {
+            if (worker.state() == Future.State.FAILED)
+              throw new AssertionError(worker.exceptionNow());
+          }
+          return condition.getAsBoolean();
+        });
   }
 
   @Override

@@ -12,7 +12,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,8 +68,9 @@ class NodeKillTest {
 
         sending = false;
         for (var sender : senders) sender.get();
-        await(
+        DevCluster.await(
             "every message is deleted",
+            workers,
             () -> deletedAtNanos.keySet().containsAll(sentIdByBody.keySet()));
       } finally {
         sending = false;
@@ -125,19 +125,7 @@ class NodeKillTest {
 
   private void awaitTraffic() throws InterruptedException {
     int goal = deletedAtNanos.size() + DELETES_A_STEP;
-    await("more messages are deleted", () -> deletedAtNanos.size() >= goal);
-  }
-
-  private void await(String what, BooleanSupplier condition) throws InterruptedException {
-    DevCluster.await(
-        what,
-        () -> {
-          for (var worker : workers) {
-            if (worker.state() == Future.State.FAILED)
-              throw new AssertionError(worker.exceptionNow());
-          }
-          return condition.getAsBoolean();
-        });
+    DevCluster.await("more messages are deleted", workers, () -> deletedAtNanos.size() >= goal);
   }
 
   private String createQueue(String name) {

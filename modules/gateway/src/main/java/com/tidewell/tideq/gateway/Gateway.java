@@ -10,7 +10,9 @@ import com.tidewell.tideq.gateway.http.Connections;
 import com.tidewell.tideq.gateway.http.MemoryBudget;
 import com.tidewell.tideq.gateway.tenancy.Usage;
 import io.netty.channel.Channel;
+import java.util.ArrayList;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -43,6 +45,20 @@ public final class Gateway {
   /** Serves a new connection. Call it on the channel's event loop, which is the backend's loop. */
   public void serve(Channel channel, Backend backend) {
     connectionsOf(backend).accept(channel);
+  }
+
+  /**
+   * Sends clients elsewhere without failing their calls: each answer closes its connection. The
+   * future never completes while one is idle or holds a long poll, so wait only for a while.
+   */
+  public CompletableFuture<Void> windDown() {
+    var emptied = new ArrayList<CompletableFuture<Boolean>>();
+    loops.forEach((loop, connections) -> {
+      var empty = new CompletableFuture<Boolean>();
+      loop.execute(() -> connections.windDown(() -> empty.complete(true)));
+      emptied.add(empty);
+    });
+    return CompletableFuture.allOf(emptied.toArray(CompletableFuture<?>[]::new));
   }
 
   /** The credentials that sign admin actions, until they are rotated. */

@@ -17,6 +17,7 @@ import com.tidewell.tideq.storage.local.LocalDisk;
 import com.tidewell.tideq.transport.Acceptor;
 import com.tidewell.tideq.transport.Mesh;
 import com.tidewell.tideq.transport.NettyLoop;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long HAND_OVER_SECONDS = 5;
+  private static final long WIND_DOWN_MILLIS = 1_000;
   private static final int EXIT_FAILED = 70;
 
   private final NodeConfig config;
@@ -41,6 +44,8 @@ public final class NodeProcess {
   private final List<NettyLoop> loops;
   private final Node node;
   private final Monitor monitor;
+  private final Gateway gateway;
+  private @Nullable Channel clientListener;
 
   private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
     this.config = config;
@@ -88,6 +93,12 @@ public final class NodeProcess {
             config.shards(),
             storage,
             new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()));
+    gateway =
+        new Gateway(
+            new GatewaySettings(
+                config.secretBytes(), config.publicUrl(), config.memoryBytes() / 16),
+            monitor,
+            monitor::watch);
     addresses.learnFrom(node);
     mesh.listen(socketAddress("peerListen", config.peerListen()));
   }
@@ -121,33 +132,35 @@ public final class NodeProcess {
     return process;
   }
 
-  /** Hands leadership over before the process ends. Nothing needs saving: every start recovers. */
+  /** Lets the process end without failing a call. Nothing needs saving: every start recovers. */
   public void stop() {
+    var _ = handOver();
+    if (clientListener != null) clientListener.close().awaitUninterruptibly();
+    gateway.windDown().completeOnTimeout(null, WIND_DOWN_MILLIS, TimeUnit.MILLISECONDS).join();
+    // A lead may have been steered back here meanwhile.
+    LOG.info(
+        "Node {} stops{}", config.id(), handOver() ? "" : ", though it still leads some groups");
+  }
+
+  private boolean handOver() {
     var handedOver = new CompletableFuture<Boolean>();
     node.handOver(() -> handedOver.complete(true));
-    boolean inTime =
-        handedOver.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join();
-    LOG.info("Node {} stops{}", config.id(), inTime ? "" : ", though it still leads some groups");
+    return handedOver.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join();
   }
 
   private void serveClients() throws IOException {
-    var gateway =
-        new Gateway(
-            new GatewaySettings(
-                config.secretBytes(), config.publicUrl(), config.memoryBytes() / 16),
-            monitor,
-            monitor::watch);
     for (int i = 0; i < loops.size(); i++) {
       int lane = i;
       loops.get(lane).execute(() -> gateway.attach(node.backend(lane)));
     }
-    Acceptor.listen(
-        socketAddress("clientListen", config.clientListen()),
-        loops,
-        (channel, lane) -> {
-          tls.secureClient(channel);
-          gateway.serve(channel, node.backend(lane));
-        });
+    clientListener =
+        Acceptor.listen(
+            socketAddress("clientListen", config.clientListen()),
+            loops,
+            (channel, lane) -> {
+              tls.secureClient(channel);
+              gateway.serve(channel, node.backend(lane));
+            });
     tls.followRenewals();
     LOG.info(
         "Node {} listens for clients on {}, {}",

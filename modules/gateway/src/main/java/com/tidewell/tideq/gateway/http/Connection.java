@@ -103,6 +103,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void respond(Response response) {
+    keepAlive &= !connections.isWindingDown();
     var buffer = connections.encoder().encode(channel.alloc(), response, keepAlive, answerHasBody);
     call = null;
     write(buffer, keepAlive ? Phase.IDLE : Phase.CLOSED);

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client connections of one loop.
@@ -33,6 +34,7 @@ public final class Connections {
   private final LinkedHashMap<Connection, Integer> open = new LinkedHashMap<>();
 
   private long awakeMillis;
+  private @Nullable Runnable whenEmpty;
   private long turnAwayUntilMillis = Long.MIN_VALUE;
 
   /** The first budget is for calls, and the second for the connections themselves. */
@@ -55,6 +57,16 @@ public final class Connections {
       open.put(connection, bytes);
       connection.start();
     }
+  }
+
+  /** Every answer from now on closes its connection. The task runs once none is left. */
+  public void windDown(Runnable done) {
+    whenEmpty = done;
+    if (open.isEmpty()) done.run();
+  }
+
+  boolean isWindingDown() {
+    return whenEmpty != null;
   }
 
   /** Reads the clock, and closes every connection if that shows a pause. */
@@ -80,6 +92,7 @@ public final class Connections {
   void forget(Connection connection) {
     Integer bytes = open.remove(connection);
     if (bytes != null) footprints.release(bytes);
+    if (whenEmpty != null && open.isEmpty()) whenEmpty.run();
   }
 
   /** Idle connections give way, or whoever opened enough of them would lock all others out. */
