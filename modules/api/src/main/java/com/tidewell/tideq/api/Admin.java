@@ -17,6 +17,8 @@ public interface Admin {
   /** Asks every node, and reports those that do not answer as down. */
   CompletableFuture<ClusterStatus> status();
 
+  Backups backups();
+
   /** This node alone. */
   ClusterStatus.NodeStatus self();
 

@@ -105,7 +105,7 @@ public final class Node {
               directory.queues(),
               directory,
               directory.tenants(),
-              new LaneAdmin(loop, catalog, index, control)));
+              new LaneAdmin(loop, catalog, index, control, directory.backups())));
     }
     return new Node(catalog, hosting, control, backends, dedupBudget);
   }

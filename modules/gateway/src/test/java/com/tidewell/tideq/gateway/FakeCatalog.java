@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Member;
@@ -124,6 +125,11 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  @Override
+  public Backups backups() {
+    throw new UnsupportedOperationException("backups need a real catalog");
   }
 
   @Override

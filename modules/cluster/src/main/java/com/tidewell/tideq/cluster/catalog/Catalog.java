@@ -141,6 +141,20 @@ public final class Catalog {
     home.execute(() -> submit(job, new Question.Write(new Command.Write(asOf, edits)), next));
   }
 
+  /**
+   * Goes on once every later subject and version will be newer than any that the catalog of a
+   * backup can have given out, and the tables are current.
+   */
+  public void leapBeyond(Job<?> job, long backupRevision, Runnable next) {
+    home.execute(
+        () -> submit(job, new Question.Leap(new Command.Leap(backupRevision)), _ -> next.run()));
+  }
+
+  /** That of the copy, even if no replica has answered since this node started. */
+  public long copyRevision() {
+    return copy().revision();
+  }
+
   /** Whether this node has a copy to serve from, however old. */
   public boolean hasCopy() {
     return isInTouch() || !copy().isEmpty();
@@ -225,7 +239,7 @@ public final class Catalog {
         this::barrier);
   }
 
-  private void submit(Job<?> job, Question.Write write, LongConsumer next) {
+  private void submit(Job<?> job, Question.Change write, LongConsumer next) {
     if (job.isOver()) return;
     contact.ask(
         write,

@@ -90,6 +90,10 @@ final class CatalogCopy {
     return cursor == 0 && reloadAt == 0 && isEmpty();
   }
 
+  long revision() {
+    return saved;
+  }
+
   boolean isEmpty() {
     return saved == 0;
   }

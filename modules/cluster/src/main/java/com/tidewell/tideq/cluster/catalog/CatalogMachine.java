@@ -84,6 +84,7 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
         switch (Command.decode(new Decoder(command))) {
           case Command.Write write -> write(write);
           case Command.Restore restore -> restore(restore);
+          case Command.Leap leap -> leap(leap);
           case Command.Reopen reopen -> reopen(reopen);
         };
     return new Answer.Confirmed(revision, written);
@@ -117,6 +118,12 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
     long newest = Math.max(revision, reopen.newestKnown());
     revision = Math.max(newest, byRevision.isEmpty() ? 0 : byRevision.last().revision()) + LEAP;
     horizon = revision;
+    return true;
+  }
+
+  /** A backup's own cluster may have gone on after it, as a lost catalog may have. */
+  private boolean leap(Command.Leap leap) {
+    revision = Math.max(revision, leap.backupRevision() + LEAP);
     return true;
   }
 

@@ -52,7 +52,7 @@ final class CatalogServer {
   }
 
   void handle(int from, Question question, Consumer<Answer> answer) {
-    if (awaitsRestoration() || (question instanceof Question.Write && wouldFollowLoss())) {
+    if (awaitsRestoration() || (question instanceof Question.Change && wouldFollowLoss())) {
       answer.accept(elsewhere.get());
       return;
     }
@@ -63,9 +63,9 @@ final class CatalogServer {
                   passed && !awaitsRestoration()
                       ? new Answer.Confirmed(machine.revision(), false)
                       : elsewhere.get()));
-      case Question.Write write ->
+      case Question.Change change ->
           replica.submit(
-              List.of(write.command().toBytes()),
+              List.of(change.command().toBytes()),
               Replica.NO_DEADLINE,
               outcomes ->
                   answer.accept(

@@ -25,12 +25,16 @@ sealed interface Command extends Encodable {
   /** Ends a restoration, far beyond any revision that was lost. Every copy then reloads. */
   record Reopen(long losses, long newestKnown) implements Command {}
 
+  /** Goes on far beyond a backup's revision, unless the catalog is there already. */
+  record Leap(long backupRevision) implements Command {}
+
   @Override
   default void encode(Encoder out) {
     switch (this) {
       case Write write -> out.u8(1).number(write.asOf).list(write.edits);
       case Restore restore ->
           out.u8(2).number(restore.losses).bytes(restore.afterKey).list(restore.entries);
+      case Leap leap -> out.u8(4).number(leap.backupRevision);
       case Reopen reopen -> out.u8(3).number(reopen.losses).number(reopen.newestKnown);
     }
   }
@@ -40,6 +44,7 @@ sealed interface Command extends Encodable {
       case 1 -> new Write(in.number(), in.list(Edit::decode));
       case 2 -> new Restore(in.number(), in.bytes(), in.list(Entry::decode));
       case 3 -> new Reopen(in.number(), in.number());
+      case 4 -> new Leap(in.number());
       default -> throw new MalformedException("unknown catalog command");
     };
   }

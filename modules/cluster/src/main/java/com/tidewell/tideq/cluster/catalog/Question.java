@@ -11,7 +11,14 @@ sealed interface Question extends Encodable {
   /** Asks for a revision that covers every write acknowledged so far. */
   record Barrier() implements Question {}
 
-  record Write(Command.Write command) implements Question {}
+  /** Asks for an entry in the catalog's log. */
+  sealed interface Change extends Question {
+    Command command();
+  }
+
+  record Write(Command.Write command) implements Change {}
+
+  record Leap(Command.Leap command) implements Change {}
 
   /**
    * Asks for what has changed after revision {@code since}.
@@ -30,6 +37,7 @@ sealed interface Question extends Encodable {
       case Barrier _ -> out.u8(1);
       case Write write -> out.u8(2).number(write.command.asOf()).list(write.command.edits());
       case Poll poll -> out.u8(3).number(poll.since).number(poll.reloadAt).bool(poll.park);
+      case Leap leap -> out.u8(5).number(leap.command.backupRevision());
       case Dump dump -> out.u8(4).bytes(dump.afterKey);
     }
   }
@@ -38,6 +46,7 @@ sealed interface Question extends Encodable {
     return switch (in.u8()) {
       case 1 -> new Barrier();
       case 2 -> new Write(new Command.Write(in.number(), in.list(Edit::decode)));
+      case 5 -> new Leap(new Command.Leap(in.number()));
       case 3 -> new Poll(in.number(), in.number(), in.bool());
       case 4 -> new Dump(in.bytes());
       default -> throw new MalformedException("unknown catalog question");

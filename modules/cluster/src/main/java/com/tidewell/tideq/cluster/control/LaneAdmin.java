@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Queue;
@@ -27,8 +28,10 @@ public final class LaneAdmin implements Admin {
   private final Roster roster;
   private final Repairs repairs;
   private final BusyQueues busyQueues;
+  private final Backups backups;
 
-  public LaneAdmin(Loop loop, Catalog catalog, QueueIndex index, Control control) {
+  public LaneAdmin(Loop loop, Catalog catalog, QueueIndex index, Control control, Backups backups) {
+    this.backups = backups;
     this.loop = loop;
     this.catalog = catalog;
     this.tables = catalog.tables();
@@ -76,6 +79,11 @@ public final class LaneAdmin implements Admin {
         true,
         control.cpuMillis(),
         control.vitals());
+  }
+
+  @Override
+  public Backups backups() {
+    return backups;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
@@ -53,6 +54,10 @@ public final class LaneDirectory implements Directory {
 
   public Queues queues() {
     return queues;
+  }
+
+  public Backups backups() {
+    return new LaneBackups(loop, catalog, tenantIndex, changes);
   }
 
   public Tenants tenants() {

@@ -75,6 +75,8 @@ public final class Actions {
               named("RemoveNode", NodeActions::remove),
               named("CanStopNode", NodeActions::canStop),
               named("VerifyShard", NodeActions::verify),
+              named("BackUpCatalog", BackupActions::save),
+              named("RestoreCatalog", BackupActions::restore),
               named("AcceptLoss", NodeActions::acceptLoss)));
 
   private Actions() {}

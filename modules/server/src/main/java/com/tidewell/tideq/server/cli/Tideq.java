@@ -52,6 +52,7 @@ import tools.jackson.databind.JsonNode;
       EnvCommand.class,
       NodesCommand.class,
       ShardCommand.class,
+      CatalogCommand.class,
       InspectCommand.class,
       MetricsTokenCommand.class,
       BenchCommand.class,

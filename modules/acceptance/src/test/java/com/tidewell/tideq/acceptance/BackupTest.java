@@ -1,0 +1,96 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class BackupTest {
+  @TempDir private Path dir;
+
+  private static Program tideq(DevCluster cluster, Object... arguments)
+      throws IOException, InterruptedException {
+    var start = Stream.of(DevCluster.ROOT.resolve("bin/tideq"), "--cluster", cluster.clusterFile());
+    return Program.run(Map.of(), "", Stream.concat(start, Arrays.stream(arguments)).toList());
+  }
+
+  @Test
+  void aTenantsKeyAndQueuesWorkOnANewClusterThoughTheBackupShowsNeither() throws Exception {
+    var backup = dir.resolve("catalog.json");
+    var founding = dir.resolve("founding.yaml");
+    String key;
+    String secret;
+    try (var old = DevCluster.start(1, "--shards", "4")) {
+      var tenant = old.tideq("tenant", "create", "acme");
+      key = tenant.path("accessKey").asString();
+      secret = tenant.path("secretKey").asString();
+      try (var sqs = old.sdk(1, key, secret).build()) {
+        var url =
+            sqs.createQueue(r ->
+                    r.queueName("invoices")
+                        .attributesWithStrings(Map.of("VisibilityTimeout", "77")))
+                .queueUrl();
+        sqs.sendMessage(r -> r.queueUrl(url).messageBody("not in the backup"));
+      }
+      tideq(old, "catalog", "backup", backup).succeeds();
+      assertThat(tideq(old, "catalog", "backup", backup).fails()).contains("exists");
+      assertThat(tideq(old, "catalog", "restore", backup, "--dry-run").succeeds())
+          .contains("0 tenants and 0 queues");
+      Files.copy(old.clusterFile().resolveSibling("founding.yaml"), founding);
+    }
+    String text = Files.readString(backup);
+    assertThat(text).doesNotContain(key, secret, "acme", "invoices");
+
+    try (var fresh = DevCluster.start(1, "--shards", "2");
+        var sqs = fresh.sdk(1, key, secret).build()) {
+      assertThat(tideq(fresh, "catalog", "restore", backup, "--yes").fails())
+          .contains("--founding");
+      int late = text.lastIndexOf("\"]") - 20;
+      for (String damaged :
+          List.of(
+              text.substring(0, late),
+              text.substring(0, late) + "AAAA" + text.substring(late + 4))) {
+        var file = Files.writeString(dir.resolve("damaged.json"), damaged);
+        assertThat(
+                tideq(fresh, "catalog", "restore", file, "--founding", founding, "--yes").fails())
+            .containsAnyOf("damaged,", "not a whole file");
+      }
+      assertThat(tideq(fresh, "catalog", "restore", backup, "--founding", founding).fails())
+          .contains("creates 1 tenants and 1 queues", "--yes");
+
+      // Each cluster has a first tenant of its own, under one name.
+      var whole = tideq(fresh, "catalog", "restore", backup, "--founding", founding, "--dry-run");
+      assertThat(whole.status()).isEqualTo(1);
+      assertThat(whole.output()).contains("Another tenant has its name");
+      assertThat(
+              tideq(
+                      fresh,
+                      "catalog",
+                      "restore",
+                      backup,
+                      "--founding",
+                      founding,
+                      "--tenant",
+                      "acme",
+                      "--yes")
+                  .succeeds())
+          .contains("1 tenants and 1 queues", "Messages are not in a backup");
+
+      var url = sqs.getQueueUrl(r -> r.queueName("invoices")).queueUrl();
+      assertThat(
+              sqs.getQueueAttributes(r -> r.queueUrl(url).attributeNamesWithStrings("All"))
+                  .attributesAsStrings())
+          .containsEntry("VisibilityTimeout", "77")
+          .containsEntry("ApproximateNumberOfMessages", "0");
+    }
+  }
+}

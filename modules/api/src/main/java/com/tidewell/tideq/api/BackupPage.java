@@ -1,0 +1,71 @@
+package com.tidewell.tideq.api;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * A stretch of the catalog's tenants or queues. It is kept in operators' files, so it has a format
+ * version.
+ *
+ * @param revision that of the catalog when it was read
+ */
+public record BackupPage(long revision, List<SavedTenant> tenants, List<SavedQueue> queues)
+    implements Encodable {
+  private static final int FORMAT = 1;
+
+  /** The keys are sealed, as in the catalog. */
+  public record SavedTenant(Tenant tenant, List<TenantKey> keys) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.value(tenant).list(keys);
+    }
+
+    static SavedTenant decode(Decoder in) {
+      return new SavedTenant(Tenant.decode(in), in.list(TenantKey::decode));
+    }
+  }
+
+  /** It has the name of its tenant too, since an account's number can pass to another. */
+  public record SavedQueue(String tenant, Queue queue) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.text(tenant).value(queue);
+    }
+
+    static SavedQueue decode(Decoder in) {
+      return new SavedQueue(in.text(), Queue.decode(in));
+    }
+  }
+
+  /** That tenant's share of the page, or all of it for an empty name. */
+  public BackupPage of(String tenant) {
+    if (tenant.isEmpty()) return this;
+    return new BackupPage(
+        revision,
+        tenants.stream().filter(saved -> saved.tenant.name().equals(tenant)).toList(),
+        queues.stream().filter(saved -> saved.tenant.equals(tenant)).toList());
+  }
+
+  public BackupPage withKeys(UnaryOperator<TenantKey> change) {
+    var changed =
+        tenants.stream()
+            .map(saved -> new SavedTenant(saved.tenant, saved.keys.stream().map(change).toList()));
+    return new BackupPage(revision, changed.toList(), queues);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(FORMAT).number(revision).list(tenants).list(queues);
+  }
+
+  public static BackupPage decode(Decoder in) {
+    long format = in.number();
+    if (format != FORMAT)
+      throw new MalformedException("a backup of format " + format + " needs a newer build");
+    return new BackupPage(in.number(), in.list(SavedTenant::decode), in.list(SavedQueue::decode));
+  }
+}

@@ -1,0 +1,47 @@
+package com.tidewell.tideq.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves and restores the catalog's tenants, keys and queues, from one loop.
+ *
+ * <p>A restore only adds what is missing, as if it were created anew. So it is safe on a cluster
+ * that serves, and safe to repeat. A queue comes back empty, on subjects that were never used.
+ */
+public interface Backups {
+  /** Where a page begins: after this tenant if the name is null, else after this queue. */
+  record Cursor(long account, @Nullable String queue) {
+    public static final Cursor START = new Cursor(-1, null);
+  }
+
+  /**
+   * A page, and where the next begins, if there is one.
+   *
+   * @param stale whether the first page had to be read without the word of the catalog's majority
+   */
+  record Saved(BackupPage page, @Nullable Cursor next, boolean stale) {}
+
+  /** What became of one entry of a backup, or would. */
+  enum Result {
+    RESTORED,
+    /** The cluster has it, and it was left as it is. */
+    PRESENT,
+    NOT_RESTORED
+  }
+
+  /**
+   * What to tell the operator of one tenant or queue.
+   *
+   * @param queue empty for the tenant itself
+   * @param remark empty if there is nothing to add
+   */
+  record Outcome(String tenant, String queue, Result result, String remark) {}
+
+  /** Tenants come before queues. It works from this node's copy if the catalog has no majority. */
+  CompletableFuture<Saved> save(Cursor after);
+
+  /** Restore the pages in their order. A rehearsal changes nothing. */
+  CompletableFuture<List<Outcome>> restore(BackupPage page, boolean rehearsal);
+}

@@ -1,0 +1,193 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.BackupPage;
+import com.tidewell.tideq.api.Backups;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Backups of the catalog, for one loop. */
+final class LaneBackups implements Backups {
+  private static final long SYNC_MILLIS = 3_000;
+
+  /** No queue has this subject. A source that points at it keeps its messages. */
+  private static final Part NOWHERE = new Part(0, 0);
+
+  private final Loop loop;
+  private final Catalog catalog;
+  private final Tables tables;
+  private final TenantIndex index;
+  private final QueueChanges changes;
+  private final BackupReader reader;
+
+  LaneBackups(Loop loop, Catalog catalog, TenantIndex index, QueueChanges changes) {
+    this.loop = loop;
+    this.catalog = catalog;
+    this.tables = catalog.tables();
+    this.index = index;
+    this.changes = changes;
+    reader = new BackupReader(catalog);
+  }
+
+  @Override
+  public CompletableFuture<Saved> save(Cursor after) {
+    if (!after.equals(Cursor.START))
+      return CompletableFuture.completedFuture(reader.read(after, false));
+    return Job.<Boolean>start(loop, SYNC_MILLIS, job -> catalog.sync(job, () -> job.succeed(true)))
+        .handle((_, failure) -> reader.read(after, failure != null));
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> restore(BackupPage page, boolean rehearsal) {
+    CompletableFuture<Boolean> prepared =
+        Job.start(
+            loop,
+            job -> {
+              if (rehearsal) catalog.sync(job, () -> job.succeed(true));
+              else catalog.leapBeyond(job, page.revision(), () -> job.succeed(true));
+            });
+    return prepared.thenCompose(_ -> {
+      var outcomes = new ArrayList<CompletableFuture<Outcome>>();
+      for (var saved : page.tenants())
+        outcomes.add(attempt(saved.tenant().name(), "", job -> restore(job, saved, rehearsal)));
+      for (var saved : page.queues())
+        outcomes.add(
+            attempt(saved.tenant(), saved.queue().name(), job -> restore(job, saved, rehearsal)));
+      return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+          .thenApply(_ -> outcomes.stream().map(CompletableFuture::join).toList());
+    });
+  }
+
+  private record Verdict(Result result, String remark) {}
+
+  /** One entry's failure is its outcome, and does not stop the others. */
+  private CompletableFuture<Outcome> attempt(
+      String tenant, String queue, Consumer<Job<Verdict>> step) {
+    return Job.start(loop, step)
+        .exceptionally(failure -> new Verdict(Result.NOT_RESTORED, reason(failure)))
+        .thenApply(verdict -> new Outcome(tenant, queue, verdict.result, verdict.remark));
+  }
+
+  private static String reason(Throwable failure) {
+    if (!(failure instanceof RefusedException refused)) return String.valueOf(failure.getMessage());
+    return refused.refusal() == Refusal.TOO_MANY_QUEUES
+        ? "Its tenant has reached its quota of queues."
+        : "The cluster did not answer in time. Restore again.";
+  }
+
+  private void restore(Job<Verdict> job, BackupPage.SavedTenant saved, boolean rehearsal) {
+    long asOf = catalog.revision();
+    var tenant = saved.tenant();
+    var known = tables.accounts.get(tenant.account());
+    // Its keys may have been revoked for a reason, so someone must look before they work again.
+    boolean wasRemoved = known != null;
+    var restored =
+        new Verdict(
+            Result.RESTORED,
+            wasRemoved || tenant.state() == Tenant.State.SUSPENDED
+                ? "It is suspended. Check its keys, and resume it."
+                : "");
+
+    if (isPresent(tenant.name(), tenant.account())) {
+      job.succeed(new Verdict(Result.PRESENT, missingKeys(saved)));
+    } else if (!isFree(tenant.name(), tenant.account())) {
+      job.reject("Another tenant has its name or its account.");
+    } else if (index.queuesOf(tenant.account()) > 0) {
+      job.reject("Its old queues are still being deleted. Restore again in a while.");
+    } else if (rehearsal) {
+      job.succeed(restored);
+    } else {
+      var edits = new ArrayList<Edit>();
+      edits.add(tables.tenants.put(tenant.name(), tenant.account()));
+      edits.add(
+          tables.accounts.put(
+              tenant.account(),
+              tenant.withFull(false).with(wasRemoved ? Tenant.State.SUSPENDED : tenant.state())));
+      saved.keys().forEach(key -> edits.add(tables.keys.put(key.id(), key)));
+      catalog.write(
+          job,
+          asOf,
+          edits,
+          _ -> {
+            if (isPresent(tenant.name(), tenant.account())) job.succeed(restored);
+            else restore(job, saved, false);
+          });
+    }
+  }
+
+  private String missingKeys(BackupPage.SavedTenant saved) {
+    var ids =
+        saved.keys().stream().map(TenantKey::id).filter(id -> tables.keys.get(id) == null).toList();
+    return ids.isEmpty() ? "" : "These keys stay revoked: " + String.join(", ", ids) + ".";
+  }
+
+  private void restore(Job<Verdict> job, BackupPage.SavedQueue saved, boolean rehearsal) {
+    var queue = saved.queue();
+    var name = QueueName.of(queue);
+    var known = tables.queues.get(name);
+    boolean hasOwner = isPresent(saved.tenant(), queue.account());
+    if (!hasOwner && !(rehearsal && isFree(saved.tenant(), queue.account()))) {
+      job.reject("Its tenant was not restored.");
+    } else if (hasOwner && known != null && known.phase() != QueueEntry.Phase.DELETING) {
+      job.succeed(new Verdict(Result.PRESENT, changesSince(queue, known.queue())));
+    } else if (rehearsal) {
+      job.succeed(new Verdict(Result.RESTORED, ""));
+    } else {
+      var _ =
+          Job.<Queue>start(
+                  loop,
+                  creation -> changes.create(creation, name, detached(queue.settings()), true))
+              .whenComplete((_, failure) -> {
+                if (failure instanceof RuntimeException refused) job.fail(refused);
+                else
+                  job.resume(() ->
+                      changes.redirect(
+                          job, name, () -> job.succeed(new Verdict(Result.RESTORED, ""))));
+              });
+    }
+  }
+
+  private static String changesSince(Queue saved, Queue now) {
+    return detached(saved.settings()).equals(detached(now.settings()))
+        ? ""
+        : "Its settings differ from the backup's, and were kept.";
+  }
+
+  /**
+   * A subject from the backup means nothing here, or another tenant's queue. The name is enough.
+   */
+  private static QueueSettings detached(QueueSettings settings) {
+    var rule = settings.rules().deadLetter();
+    return rule == null
+        ? settings
+        : settings.with(
+            draft -> draft.deadLetter = new Rules.DeadLetter(NOWHERE, rule.maxReceiveCount()));
+  }
+
+  private boolean isPresent(String tenant, long account) {
+    return Objects.equals(tables.tenants.get(tenant), account);
+  }
+
+  private boolean isFree(String tenant, long account) {
+    var known = tables.accounts.get(account);
+    return tables.tenants.get(tenant) == null
+        && (known == null || known.state() == Tenant.State.REMOVED);
+  }
+}

@@ -1,0 +1,96 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import com.tidewell.tideq.api.Backups;
+import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.tenancy.Vault;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Saves and restores the catalog, a page a call. A page leaves the node sealed, so a backup shows
+ * nothing, and one that was damaged or changed is refused.
+ */
+final class BackupActions {
+  private BackupActions() {}
+
+  static CompletableFuture<Result> save(Exchange exchange) {
+    return backups(exchange)
+        .save(cursor(exchange))
+        .thenApply(saved ->
+            out -> {
+              var page = saved.page();
+              var next = saved.next();
+              out.text(
+                  "page",
+                  Base64.getEncoder()
+                      .encodeToString(exchange.context().vault().sealBackup(page).toArray()));
+              out.number("tenants", page.tenants().size());
+              out.number("queues", page.queues().size());
+              out.bool("stale", saved.stale());
+              if (next != null)
+                out.text("next", next.account() + (next.queue() == null ? "" : "/" + next.queue()));
+            });
+  }
+
+  static CompletableFuture<Result> restore(Exchange exchange) {
+    var params = exchange.params();
+    var own = exchange.context().vault();
+    var page =
+        (params.has("vaultKey") ? foreign(params) : own).openBackup(base64(params, "page"), own);
+    if (page == null) {
+      throw new RejectedException(
+          "The backup is damaged, or was taken from a cluster with another secret. For another cluster's, give --founding with its founding.yaml.");
+    }
+    return backups(exchange)
+        .restore(
+            page.of(Objects.requireNonNullElse(params.optionalText("tenant"), "")),
+            params.integer("rehearse", 0, 1, 0) == 1)
+        .thenApply(outcomes ->
+            out ->
+                out.structures(
+                    "outcomes", "outcome", outcomes.stream().map(BackupActions::outcome).toList()));
+  }
+
+  private static Vault foreign(Params params) {
+    var key = base64(params, "vaultKey");
+    if (key.length() != Vault.KEY_BYTES)
+      throw Params.invalid("vaultKey", "It has the wrong length.");
+    return Vault.withKey(key);
+  }
+
+  private static Bytes base64(Params params, String name) {
+    try {
+      return Bytes.wrap(Base64.getDecoder().decode(params.text(name)));
+    } catch (IllegalArgumentException _) {
+      throw Params.invalid(name, "It must be Base64.");
+    }
+  }
+
+  private static Backups.Cursor cursor(Exchange exchange) {
+    String text = exchange.params().optionalText("after");
+    if (text == null) return Backups.Cursor.START;
+    var fields = Splitter.on('/').limit(2).splitToList(text);
+    var account = Longs.tryParse(fields.getFirst());
+    if (account == null) throw Params.invalid("after", "It must be the last page's 'next'.");
+    return new Backups.Cursor(account, fields.size() == 2 ? fields.getLast() : null);
+  }
+
+  private static Result outcome(Backups.Outcome outcome) {
+    return out -> {
+      out.text("tenant", outcome.tenant());
+      out.text("queue", outcome.queue());
+      out.text("result", outcome.result().name());
+      out.text("remark", outcome.remark());
+    };
+  }
+
+  private static Backups backups(Exchange exchange) {
+    return exchange.context().backend().admin().backups();
+  }
+}

@@ -1,0 +1,146 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.gateway.tenancy.Vault;
+import com.tidewell.tideq.server.PrivateFiles;
+import com.tidewell.tideq.server.UserException;
+import com.tidewell.tideq.server.YamlFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(
+    name = "catalog",
+    description = "Back up and restore tenants, keys and queues, without messages.")
+final class CatalogCommand extends Subcommand {
+  private static final String KIND = "tideq catalog backup";
+
+  /** Longer than a node takes over a page when no majority answers. */
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The contents of a backup. Its pages are sealed under the cluster's secret. */
+  record Backup(
+      String kind, String taken, long tenants, long queues, boolean stale, List<String> pages) {}
+
+  @Command(description = "Write every tenant, key and queue's settings to a new, encrypted file.")
+  void backup(@Parameters(paramLabel = "FILE") Path file, @Mixin Output output) throws IOException {
+    UserException.require(!Files.exists(file), file + " exists. Choose another name.");
+    var answers = new ArrayList<JsonNode>();
+    try (var client = connect()) {
+      answers.add(call(client, "BackUpCatalog", Map.of()));
+      while (answers.getLast().has("next"))
+        answers.add(
+            call(
+                client,
+                "BackUpCatalog",
+                Map.of("after", answers.getLast().path("next").asString())));
+    }
+    var backup =
+        new Backup(
+            KIND,
+            Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+            answers.stream().mapToLong(answer -> answer.path("tenants").asLong()).sum(),
+            answers.stream().mapToLong(answer -> answer.path("queues").asLong()).sum(),
+            answers.getFirst().path("stale").asBoolean(),
+            answers.stream().map(answer -> answer.path("page").asString()).toList());
+    PrivateFiles.create(file, JsonMapper.shared().writeValueAsString(backup));
+
+    if (backup.stale)
+      output.note(
+          "The catalog has no majority. This is one node's copy, which may lack recent changes.");
+    output.print(
+        JsonMapper.shared()
+            .valueToTree(
+                Map.of("tenants", backup.tenants, "queues", backup.queues, "stale", backup.stale)),
+        _ ->
+            "Saved %d tenants and %d queues in %s. To restore it to another cluster, keep founding.yaml too."
+                .formatted(backup.tenants, backup.queues, file));
+  }
+
+  @Command(
+      description =
+          "Create the backup's tenants and queues that are missing. Exit with 1 if some could not be.")
+  int restore(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(names = "--tenant", paramLabel = "NAME", description = "Only this tenant.")
+          @Nullable String tenant,
+      @Option(
+              names = "--founding",
+              paramLabel = "FILE",
+              description = "The founding.yaml of the backup's cluster, if that is not this one.")
+          @Nullable Path founding,
+      @Option(names = "--dry-run", description = "Only say what would be done.") boolean dryRun,
+      @Mixin Confirmation confirmation,
+      @Mixin Output output)
+      throws IOException {
+    var backup = read(file);
+    var request = new HashMap<String, Object>();
+    if (tenant != null) request.put("tenant", tenant);
+    if (founding != null) request.put("vaultKey", vaultKey(founding));
+
+    // The rehearsal also proves every page sound before anything is changed.
+    var plan = run(backup, request, true);
+    UserException.require(
+        tenant == null || !plan.isEmpty(), "the backup has no tenant " + tenant + ".");
+    if (!dryRun) confirmation.require("creates " + plan.restored(), "restore");
+    var report = dryRun ? plan : run(backup, request, false);
+    output.print(report.toJson(), _ -> report);
+    return report.isComplete() ? 0 : 1;
+  }
+
+  private RestoreReport run(Backup backup, Map<String, Object> options, boolean rehearsal) {
+    var outcomes = new ArrayList<JsonNode>();
+    try (var client = connect()) {
+      for (String page : backup.pages) {
+        var request = new HashMap<>(options);
+        request.put("page", page);
+        request.put("rehearse", rehearsal ? 1 : 0);
+        call(client, "RestoreCatalog", request).path("outcomes").forEach(outcomes::add);
+      }
+    }
+    return new RestoreReport(backup.taken, rehearsal, outcomes);
+  }
+
+  private static Backup read(Path file) throws IOException {
+    try {
+      var backup = JsonMapper.shared().readValue(Files.readAllBytes(file), Backup.class);
+      if (backup != null && KIND.equals(backup.kind) && backup.pages != null) return backup;
+    } catch (JacksonException _) {
+      // Its message would quote the file, which may be one with secrets in it.
+    }
+    throw new UserException(file + " is not a whole file from 'tideq catalog backup'.");
+  }
+
+  /** It opens that cluster's backups, and gives no way into the cluster itself. */
+  private static String vaultKey(Path founding) throws IOException {
+    byte[] secret = Base64.getDecoder().decode(YamlFiles.read(founding, Founding.class).secret());
+    return Base64.getEncoder().encodeToString(Vault.keyFrom(Bytes.wrap(secret)).toArray());
+  }
+
+  private BlockingClient connect() {
+    var cluster = tideq().cluster();
+    return new BlockingClient(cluster.endpoints(), cluster.trust(), PAGE_TIMEOUT);
+  }
+
+  private JsonNode call(BlockingClient client, String action, Object request) {
+    return client.call(tideq().cluster().admin(), Actions.admin(action), request);
+  }
+}

@@ -1,0 +1,85 @@
+package com.tidewell.tideq.server.cli;
+
+import com.tidewell.tideq.api.Backups;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What a restore did or would do, and what no restore can. */
+record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
+  private static final int MOST_ROWS = 50;
+
+  private static final List<String> LIMITS =
+      List.of(
+          "Messages are not in a backup. A restored queue is empty, and has no dedup IDs, receipts or move tasks.",
+          "Tenants, keys and queues made after the backup are not in it, and nor are admin keys or nodes.",
+          "A restored tenant has the keys of that time, also those revoked since. Queues deleted since come back.");
+
+  boolean isEmpty() {
+    return outcomes.isEmpty();
+  }
+
+  boolean isComplete() {
+    return with(Backups.Result.NOT_RESTORED).isEmpty();
+  }
+
+  String restored() {
+    return counted(Backups.Result.RESTORED);
+  }
+
+  JsonNode toJson() {
+    var json = JsonMapper.shared().createObjectNode().put("taken", taken).put("dryRun", rehearsal);
+    json.putArray("outcomes").addAll(outcomes);
+    LIMITS.forEach(json.putArray("limits")::add);
+    return json;
+  }
+
+  @Override
+  public String toString() {
+    var lines = new ArrayList<String>();
+    lines.add(
+        new Table("The backup of " + taken, "")
+            .row(rehearsal ? "Would be restored" : "Restored", restored())
+            .row("Present, and left alone", counted(Backups.Result.PRESENT))
+            .row(
+                rehearsal ? "Cannot be restored" : "Not restored",
+                counted(Backups.Result.NOT_RESTORED))
+            .toString());
+
+    var remarks =
+        outcomes.stream()
+            .filter(outcome -> !outcome.path("remark").asString().isEmpty())
+            .sorted(Comparator.comparing(outcome -> !has(outcome, Backups.Result.NOT_RESTORED)))
+            .toList();
+    var table = new Table("Tenant", "Queue", "Result", "Remark");
+    for (var outcome : remarks.subList(0, Math.min(MOST_ROWS, remarks.size())))
+      table.row(
+          Arrays.stream(new String[] {"tenant", "queue", "result", "remark"})
+              .map(field -> outcome.path(field).asString())
+              .toArray());
+    if (!remarks.isEmpty()) lines.add("\n" + table);
+    if (remarks.size() > MOST_ROWS)
+      lines.add("--json lists " + (remarks.size() - MOST_ROWS) + " more.");
+    lines.add("");
+    lines.addAll(LIMITS);
+    return String.join("\n", lines);
+  }
+
+  private String counted(Backups.Result result) {
+    var all = with(result);
+    long tenants =
+        all.stream().filter(outcome -> outcome.path("queue").asString().isEmpty()).count();
+    return "%d tenants and %d queues".formatted(tenants, all.size() - tenants);
+  }
+
+  private List<JsonNode> with(Backups.Result result) {
+    return outcomes.stream().filter(outcome -> has(outcome, result)).toList();
+  }
+
+  private static boolean has(JsonNode outcome, Backups.Result result) {
+    return outcome.path("result").asString().equals(result.name());
+  }
+}
