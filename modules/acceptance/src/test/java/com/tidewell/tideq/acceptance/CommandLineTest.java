@@ -116,6 +116,7 @@ class CommandLineTest {
     assertThat(tideq("queue", "set", "jobs.fifo", "--retention-seconds", "5").fails())
         .contains("--retention-seconds is invalid", "from 60");
     assertThat(tideq("send", "jobs.fifo", "load 7").fails()).contains("needs --group");
+    assertThat(tideq("ack", "jobs.fifo", "a-message-id").fails()).contains("not the MessageId");
     assertThat(tideq("send", "job", "load 7").fails()).contains("no queue 'job'");
   }
 

@@ -80,6 +80,12 @@ public final class YamlFiles {
       return syntax.getProblemMark().map(mark -> "line " + (mark.getLine() + 1) + ": ").orElse("")
           + syntax.getProblem();
     }
+    if (e.getOriginalMessage().startsWith("Duplicate")) {
+      return "line %d: setting %s is given twice"
+          .formatted(
+              e.getLocation().getLineNr(),
+              e.getOriginalMessage().replaceAll("[^\"]*\"(.*)\"", "'$1'"));
+    }
     var setting = e.getPath().isEmpty() ? null : e.getPath().getLast().getPropertyName();
     if (setting != null && e instanceof MismatchedInputException mismatch) {
       return "setting '%s' must be %s".formatted(setting, kind(mismatch.getTargetType()));

@@ -49,7 +49,7 @@ class NodeConfigTest {
           memoryMb: 512        | memoryMb: 100          | memoryMb must be 256 or more
           memoryMb: 512        | memoryMb: 2 GB         | setting 'memoryMb'
           memoryMb: 512        | memoryMb: 512.5        | setting 'memoryMb'
-          memoryMb: 512        | shards: 8              | shards
+          memoryMb: 512        | shards: 8              | 'shards' is given twice
           memoryMb: 512        | threads: 0             | threads must be
           memoryMb: 512        | tlsOnLoopback: maybe   | setting 'tlsOnLoopback'
           memoryMb: 512        | keyFile: key.pem       | certificateFile and keyFile

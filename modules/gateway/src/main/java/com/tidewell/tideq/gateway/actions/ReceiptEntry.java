@@ -41,7 +41,9 @@ record ReceiptEntry<I>(long subject, I item) implements Entry<I, Reply.Verdicts>
             .context()
             .handles()
             .open(Handles.Kind.RECEIPT, params.bytes("ReceiptHandle").asUtf8());
-    if (fields == null) throw notOfThisQueue();
+    if (fields == null)
+      throw SqsError.INVALID_RECEIPT.because(
+          "That is not a receipt handle. Give the whole ReceiptHandle from a receive, not the MessageId.");
     return new ReceiptEntry<>(
         fields.number(), toItem.apply(new Receipt(fields.number(), fields.number())));
   }

@@ -111,7 +111,7 @@ public final class SignatureChecker {
       if (region.length() <= MAX_REGION_LENGTH && REGION.matchesAllOf(region)) return region;
     }
     throw SqsError.WRONG_SIGNATURE.because(
-        "The credential's scope must be DATE/REGION/sqs/aws4_request, with the date of X-Amz-Date.");
+        "Only SQS is served here. The credential's scope must be DATE/REGION/sqs/aws4_request, with the date of X-Amz-Date.");
   }
 
   private static String field(String header, String name) {

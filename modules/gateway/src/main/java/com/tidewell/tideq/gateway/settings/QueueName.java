@@ -48,14 +48,15 @@ public record QueueName(long account, String name) {
 
   /** For a queue that is said to exist, which one with an invalid name cannot. */
   public static QueueName existing(long account, String name) {
-    if (!isValid(name)) throw notFound();
-    return new QueueName(account, name);
+    if (isValid(name)) return new QueueName(account, name);
+    throw SqsError.QUEUE_DOES_NOT_EXIST.because(
+        "The specified queue does not exist, and no queue could have that name. A URL, a name and an ARN cannot stand for each other.");
   }
 
   /** The same words for a queue that is absent and for one that the caller may not see. */
   public static SqsException notFound() {
     return SqsError.QUEUE_DOES_NOT_EXIST.because(
-        "The specified queue does not exist, or you do not have access to it.");
+        "The specified queue does not exist, or you do not have access to it. Check its name, and the account ID in its URL.");
   }
 
   public static boolean isValid(String name) {

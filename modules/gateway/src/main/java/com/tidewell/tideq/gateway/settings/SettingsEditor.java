@@ -5,6 +5,8 @@ import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -141,14 +143,17 @@ public final class SettingsEditor {
 
   private void checkFifo(String name, String value) {
     if (bool(name, value) == fifo) return;
-    throw fifo
-        ? Documents.invalid(name, "A queue's type cannot be changed.")
-        : QueueAttributes.unknown(name);
+    throw fifo ? Documents.invalid(name, "A queue's type cannot be changed.") : onlyForFifo(name);
   }
 
   private void setFifoChoice(String name, String value, String first, String second) {
-    if (!fifo) throw QueueAttributes.unknown(name);
+    if (!fifo) throw onlyForFifo(name);
     draft.documents.put(name, choice(name, value, first, second));
+  }
+
+  private static SqsException onlyForFifo(String name) {
+    return SqsError.INVALID_ATTRIBUTE_NAME.because(
+        "Unknown Attribute " + name + ". Only a queue that was created as FIFO has it.");
   }
 
   private static void refuseEncryptionIf(boolean asked, String name) {

@@ -64,7 +64,7 @@ final class Advice {
       case "NoSuchTenant" -> " See 'tideq tenant list'.";
       case "InvalidClientTokenId" ->
           " Check TIDEQ_ACCESS_KEY and the cluster file. An operator makes keys with 'tideq key create'.";
-      case "ReceiptHandleIsInvalid" -> " Receive the message again for a new receipt.";
+      case "ReceiptHandleIsInvalid" -> " 'tideq receive' prints a new one.";
       case "RequestThrottled" -> " An operator can raise the limit with 'tideq quota set'.";
       case "ServiceUnavailable" -> " 'tideq status' shows which nodes and shards are down.";
       default -> "";

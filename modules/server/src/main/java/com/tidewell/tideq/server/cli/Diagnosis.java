@@ -90,7 +90,7 @@ final class Diagnosis {
                 "Down",
                 "node",
                 nodesThat(node -> !node.path("up").asBoolean()),
-                "Read the end of its log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
+                "Read the end of the node's log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
             problem(
                 "Disk full, so sends are refused",
                 "node",

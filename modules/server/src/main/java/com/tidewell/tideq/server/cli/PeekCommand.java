@@ -79,15 +79,16 @@ final class PeekCommand extends Subcommand implements Runnable {
   }
 
   private static Table table(JsonNode answer) {
-    var table = new Table("ID", "STATE", "VISIBLE IN", "RECEIVES", "AGE", "BODY");
+    var table = new Table("ID", "STATE", "VISIBLE IN", "RECEIVES", "AGE", "GROUP", "BODY");
     for (var message : answer.path("Messages")) {
-      var sent = Instant.ofEpochMilli(message.path("Attributes").path("SentTimestamp").asLong());
+      var sent = Instant.ofEpochMilli(message.at("/Attributes/SentTimestamp").asLong());
       table.row(
           message.path("MessageId").asString(),
           message.path("State").asString(),
           visibleIn(message.path("VisibleInSeconds").asLong()),
           message.path("ReceiveCount"),
           Terminal.age(Math.max(0, sent.until(Instant.now()).toSeconds())),
+          message.at("/Attributes/MessageGroupId").asString("-"),
           Ascii.truncate(message.path("Body").asString(), PREVIEW_CHARACTERS, "..."));
     }
     return table;

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -61,6 +62,10 @@ import tools.jackson.databind.JsonNode;
     })
 public final class Tideq implements ClusterSource {
   static final String DEFAULT_DIR = ".tideq";
+
+  /** What Netty puts before the system's own words for a socket's error. */
+  private static final Pattern SYSTEM_CALL =
+      Pattern.compile("\\w+\\(\\.\\.\\) failed( with error\\(-?\\d+\\))?: ");
 
   @Option(
       names = "--cluster",
@@ -146,7 +151,10 @@ public final class Tideq implements ClusterSource {
               failure.getMessage();
           default -> throw failure;
         };
-    command.getErr().println(Terminal.safe("tideq: " + message));
+    command
+        .getErr()
+        .println(
+            Terminal.safe("tideq: " + SYSTEM_CALL.matcher(String.valueOf(message)).replaceAll("")));
     return 1;
   }
 }
