@@ -1,0 +1,43 @@
+# What an idle node spends its time on
+
+## The problem
+
+60,000 empty queues with 10,000 long polls of 20 s cost each of three nodes 5.8 to 8.4% of a core, against a goal of 5%.
+That is only 500 receives a second in all, so each cost about 450 µs: several times a receive under load.
+
+The first guess was a timer for each queue or poll. There was none that fired. The scheduler's counters
+(`/proc/PID/task/*/schedstat`) showed a node's three loops being woken 1,500 times a second, at about 50 µs a time. In the profile,
+system calls were 50%: waiting in epoll 23, sending to peers 16, reading 8. Queue code was 1.2%, and the compiler, blamed earlier, 2%.
+
+A poll that ends by itself wakes a loop at each step: the timer, a heartbeat to two followers for the barrier, their answers, the
+reply to the gateway, the client's next request, and its forwarding. Under load these steps are shared by hundreds of calls. In
+an idle node no two ever met.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| No barrier for an empty receive | Reasoned about only. A deposed leader would say "empty" of a queue that is not. |
+| Slower heartbeats, or none, for quiet groups | Reasoned about only. They are a small part of the wake-ups, and failover would be slower or more intricate. |
+| Fewer loops while idle | Reasoned about only. Shards would have to change threads. |
+| **End long polls on a common beat** | Chosen |
+
+A wait of 4 s or more now ends at the next multiple of 200 ms, so at most 5% late, and only if it found nothing. All polls of a
+beat share their barriers and writes, and their clients come back together. A message still ends a poll at once.
+
+The router's tick, the steering tick, the salvagers and the renewal of subscriptions moved to the same beats (`Loop.onNextBeat`).
+A beat is kept to the nanosecond. Delays in whole milliseconds, counted from different moments, fall due up to a millisecond apart,
+and epoll wakes for each. The two changes were measured together.
+
+## Figures
+
+Three nodes of three loops on 12 cores that builds kept busy, one run each.
+
+| Build | Warm-up, measured | CPU a node | Wake-ups a second, in a sample |
+|---|---|---|---|
+| Before | 40 s, 400 s (20 of them profiled) | 7.67% | 1,385 to 1,599 |
+| After | 40 s, 120 s | 3.38% | 570 |
+| After | 120 s, 200 s | 2.77% | 410 |
+
+What is written in the first five minutes comes from the set-up: it purges each queue, a purge leaves a dedup key, and a stream
+with keys logs a tick now and then.
