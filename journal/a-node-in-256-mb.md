@@ -33,5 +33,5 @@ keys with the JDK alone. That change went in with the last row, and was not meas
 
 ## What is left
 
-Dedup keys and connections are not capped by `memoryMb`. No run lasted the five minutes that fill the dedup window, and
+Connections are not capped by `memoryMb`. Dedup keys were not either, but [now are](dedup-table.md#the-cap). No run lasted the five minutes that fill the dedup window, and
 none had more than 10,000 queues.

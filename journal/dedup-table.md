@@ -14,38 +14,56 @@ of tables and closes none.
 | A table per slice of time | Reasoned about only. Expiry is free, but a new key, the usual case, probes every slice |
 | **An append-only log of entries, with chained buckets** | Chosen |
 
-Keys expire in the order of their arrival, so the entries are a queue. A checkpoint writes the new
-rows of 128 entries and deletes the oldest. A bucket names its newest entry, each entry names the one
-before, and a chain ends at the first number that has expired. So expiry is moving one number and
-freeing blocks, and never touches the index.
+Keys expire in the order of their arrival, so the entries are a queue, stored in rows of 128. A checkpoint writes the new
+rows and deletes the oldest. Expiry is moving one number, and never touches the index. The index is never rehashed: new entries
+go to a new generation of buckets, and the old one is probed too until its entries expire.
 
-Up to 32,768 entries the index is simply rebuilt. Above that, new entries go to a new array of
-buckets and the old one is probed too until its entries expire. Growing by generations from the very
-start would have meant some eight probes per append during the first window.
+The subject and the use (append or mark) are folded into the 128-bit key by a one-to-one mix, and only 32 bits of time are kept.
 
-The subject and the use (append or mark) are folded into the 128-bit key by a one-to-one mix, and only
-32 bits of time are kept. That makes an entry 36 bytes, link included, where it would be 48.
+Memory comes from confined arenas, so it is freed on expiry and not when the collector gets to it. Small pieces are on the heap,
+so small simulated tables leak nothing.
 
-Blocks come from confined arenas, so they are freed on expiry and not when the collector gets to it.
-The first four blocks and small bucket arrays are on the heap, so small simulated tables leak nothing.
+## From 44 bytes a key to about 10
+At first every entry was in memory as well: 36 bytes, and 8 for buckets. The window of 100,000 sends a second took 1,333 MB, and
+that of 200,000 would not have fitted beside the heap of a default node.
 
-## Figures
-From the 40-million-message runs of `StreamBenchmark`, on a busy machine. The full window takes
-1,333 MB of memory, 44 bytes a key, and 793 MB of checkpoints. Loading it on one thread took 3.3 to
-5.8 s in six runs; a node's shards are spread over its loops. An append costs about 1 µs more with
-the window full than with 4 million keys. Cache misses are the likely cause, but that was not profiled.
+| Option | Verdict |
+|---|---|
+| A 96-bit key, and narrower sequence and time | Reasoned about only. About 31 bytes, and a higher chance that two sends collide |
+| Only a Bloom filter for each slice of time | Reasoned about only. A new key probes every slice, and a hit does not say which row to read |
+| **A fingerprint and a position in memory, the entry in its row** | Chosen |
+
+The checkpoints held every entry already, so the stored format did not change. Nearly every key is new, and the index says so
+without a read. A match reads one row and compares the whole key and its time, so the promise is as exact as before. A resend
+costs a read of the page database, which for a recent key is still in memory.
+
+One node took 200,000 sends a second for 550 s with default settings and refused none. With 63 million keys and 110 million messages
+it peaked at 3,754 MB resident. Before, 55 million keys on a restarted, idle node had taken 4,828 MB.
+
+## The cap
+Dropping a key would break a promise, so the only way to bound the window is to refuse sends.
+
+| Option | Verdict |
+|---|---|
+| A count of keys for each stream, judged at apply | Reasoned about only. Replicas agree, but one busy queue would be held to a 32nd of the node's memory, and nodes of different sizes need a replicated setting |
+| Each replica judges at apply by its own memory | Replicas would diverge |
+| **The proposer judges, and replicas tell it when they are short** | Chosen |
+
+A node's streams share one `DedupBudget`, a fifth of its memory. Near the limit, an append is proposed as a probe, just as when a
+disk is full: a resend still gets its original's answer, and a new key is refused. A replica applies whatever is committed, so it
+can pass its limit by the sends under way. A crowded follower sends a notice every 250 ms, and the leader heeds one for 2 s. The
+streams that hold more than the mean stop a sixteenth early, so quiet shards go on. Purges stop a sixteenth late.
+
+A sender at twice the limit is served for half of each window and refused for the other half. Pacing it would be kinder, and is
+what a tenant's quota does.
 
 ## Details that are easy to get wrong
 - **Rows must not depend on when saves happened.** So a row keeps its expired entries until all are,
   and expiry runs at each applied command, never at a save or on a timer. `DedupTableTest` compares
   the rows of a table that is saved and restarted at random with those of one that never is.
-- **A quiet stream has no log time.** Its leader proposes a `Tick` when keys have been due for 30 s,
-  and stops when none is left. Lookups do not depend on that, since every command expires first.
+- **A quiet stream has no log time.** Its leader proposes a `Tick` every 10 to 20 s,
+  and stops when no key is left. Lookups do not depend on that, since every command expires first.
 - **The key is looked at before the seal, the fence and a full disk.** Refusing a retry of a stored
   message would tell its sender that it was not stored. When a disk is full, an append goes through
   the log without its body, so it still meets an uncommitted original. When Raft is too busy even for
   that, a stored key is answered after a barrier.
-
-## Limit
-The window's memory follows the send rate and has no cap, since dropping a key would break a promise.
-A node limited to 256 MB must be given a load to match: 10,000 sends a second need about 140 MB.
