@@ -17,6 +17,15 @@ public interface Queues {
   <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call);
 
   /**
+   * For a call that a client made that long ago. Its age comes off the time in which it may take
+   * effect, so a resend that had to wait here cannot outlast the first attempt's dedup key.
+   */
+  default <R extends Reply> CompletableFuture<R> call(
+      Queue queue, Part part, Call<R> call, long ageMillis) {
+    return call(queue, part, call);
+  }
+
+  /**
    * The client endpoint of the node that this loop's calls to the part go to, if that is another.
    */
   default Optional<String> forwardsTo(Part part) {

@@ -161,6 +161,22 @@ class FailoverTest {
   }
 
   @Test
+  void timeThatASendWaitedInItsNodeComesOffItsDeadline() {
+    cluster.send(GATEWAY, queue, "prompt");
+    for (int replica = 1; replica <= 3; replica++) cluster.network.delay(GATEWAY, replica, 6_000);
+    var part = queue.parts().getFirst();
+
+    var _ = cluster.call(GATEWAY, queue, cluster.sendOf("young"));
+    var old =
+        cluster.begin(
+            GATEWAY, node -> node.queues().call(queue, part, cluster.sendOf("old"), 9_000));
+
+    assertThat(cluster.refusal(old)).isEqualTo(Refusal.UNAVAILABLE);
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.drain(1, queue)).containsExactly("prompt", "young");
+  }
+
+  @Test
   void longPauseFailsHeldCalls() {
     var poll = cluster.poll(GATEWAY, queue, 20_000);
     cluster.process(GATEWAY).pause();

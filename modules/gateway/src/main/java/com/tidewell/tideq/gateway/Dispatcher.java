@@ -134,7 +134,7 @@ final class Dispatcher implements HttpService {
       try {
         pass.checkStanding();
         var request = protocol.parse(call);
-        var exchange = new Exchange(context, call, request, pass, signature);
+        var exchange = new Exchange(context, call, request, pass, signature, startMillis);
         Actions.find(request, pass.caller().isAdmin())
             .run(exchange)
             .thenAccept(result -> {

@@ -34,6 +34,9 @@ final class FakeShards implements Queues {
   /** The latest watch on each part. None is ever answered by itself. */
   final Map<Part, CompletableFuture<Reply>> watches = new HashMap<>();
 
+  /** How old the latest call was said to be. */
+  long ageMillis;
+
   private final FakeCatalog catalog;
   private final Map<Part, List<Message>> stored = new HashMap<>();
   private final Map<Part, Integer> delivered = new HashMap<>();
@@ -75,6 +78,13 @@ final class FakeShards implements Queues {
       reply.complete(answer(part, call, stored.computeIfAbsent(part, _ -> new ArrayList<>())));
     }
     return (CompletableFuture<R>) reply;
+  }
+
+  @Override
+  public <R extends Reply> CompletableFuture<R> call(
+      Queue queue, Part part, Call<R> call, long ageMillis) {
+    this.ageMillis = ageMillis;
+    return call(queue, part, call);
   }
 
   private Reply answer(Part part, Call<?> call, List<Message> messages) {

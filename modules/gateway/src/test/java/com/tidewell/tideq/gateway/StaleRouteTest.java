@@ -2,6 +2,8 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,18 @@ class StaleRouteTest {
     var answer =
         node.call("SendMessageBatch", "{'QueueUrl':'jobs','Entries':[{'Id':'a'," + LARGE + "}]}");
     assertThat(answer.text("/Successful/0/Id")).isEqualTo("a");
+  }
+
+  @Test
+  void aSendThatIsRoutedAgainKeepsItsAge() {
+    node.shards.holding = true;
+    node.connect().write(node.request("SendMessage", "{'QueueUrl':'jobs','MessageBody':'hi'}"));
+    node.loop.runFor(9_000);
+    node.call("TagQueue", "{'QueueUrl':'jobs','Tags':{'team':'new'}}");
+
+    node.shards.held.getFirst().completeExceptionally(new RefusedException(Refusal.STALE_ROUTE));
+
+    assertThat(node.shards.ageMillis).isEqualTo(9_000);
   }
 
   @Test

@@ -11,7 +11,7 @@ import com.tidewell.tideq.api.ShardTime;
  * from a time that the shard has reported, never from an estimate, so it errs on the early side.
  */
 final class Deadlines {
-  private static final long LIFE_MILLIS = 14_000;
+  static final long LIFE_MILLIS = 14_000;
 
   /** A replica's own estimate of log time may step back a little. */
   private static final long SLACK_MILLIS = 1_000;

@@ -19,6 +19,7 @@ final class Held {
   final long giveUpMillis;
   final int bytes;
   private final int fullWaitMillis;
+  private final long arrivedMillis;
 
   int attempts;
 
@@ -38,6 +39,7 @@ final class Held {
       Call<?> call,
       Consumer<Reply> done,
       long nowMillis,
+      long ageMillis,
       long patienceMillis) {
     this.id = id;
     this.subject = subject;
@@ -45,8 +47,11 @@ final class Held {
     this.call = call;
     this.done = done;
     startMillis = nowMillis;
+    arrivedMillis = nowMillis - ageMillis;
     fullWaitMillis = Deadlines.waitMillis(call);
-    giveUpMillis = nowMillis + patienceMillis + fullWaitMillis;
+    giveUpMillis =
+        Math.min(nowMillis + patienceMillis, arrivedMillis + Deadlines.LIFE_MILLIS)
+            + fullWaitMillis;
     bytes = OVERHEAD_BYTES + payloadBytes(call);
   }
 
@@ -86,7 +91,7 @@ final class Held {
               attempts > 0 || receive.replay());
     }
     attempts++;
-    long ageMillis = Math.max(0, nowMillis - startMillis - fullWaitMillis);
+    long ageMillis = Math.max(0, nowMillis - arrivedMillis - fullWaitMillis);
     return new Request(subject, version, Deadlines.of(lastSeen, ageMillis, attempt), attempt);
   }
 

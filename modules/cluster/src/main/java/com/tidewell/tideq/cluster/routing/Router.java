@@ -66,11 +66,24 @@ public final class Router {
   @CanIgnoreReturnValue
   public long call(
       Part part, long version, Call<?> call, long patienceMillis, Consumer<Reply> done) {
+    return call(part, version, call, 0, patienceMillis, done);
+  }
+
+  /** For a call that has already spent some of its life in this node. */
+  @CanIgnoreReturnValue
+  public long call(
+      Part part,
+      long version,
+      Call<?> call,
+      long ageMillis,
+      long patienceMillis,
+      Consumer<Reply> done) {
     long now = loop.nowMillis();
     var route = route(part.shard());
     long id = ++lastId;
     dropAllIfPaused(now);
-    if (!route.hold(new Held(id, part.subject(), version, call, done, now, patienceMillis))) {
+    if (!route.hold(
+        new Held(id, part.subject(), version, call, done, now, ageMillis, patienceMillis))) {
       loop.atEndOfTurn(() -> done.accept(OVERLOADED));
     } else if (!route.ticking) {
       route.ticking = true;

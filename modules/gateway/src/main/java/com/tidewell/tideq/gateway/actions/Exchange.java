@@ -47,14 +47,19 @@ public final class Exchange implements Queues {
   private @Nullable Queue called;
 
   public Exchange(
-      Context context, HttpCall http, ApiRequest request, Pass pass, Signature signature) {
+      Context context,
+      HttpCall http,
+      ApiRequest request,
+      Pass pass,
+      Signature signature,
+      long startMillis) {
     this.context = context;
     this.http = http;
     this.request = request;
     this.pass = pass;
     this.account = pass.caller().account();
     this.signature = signature;
-    startMillis = context.backend().loop().nowMillis();
+    this.startMillis = startMillis;
   }
 
   Context context() {
@@ -169,7 +174,8 @@ public final class Exchange implements Queues {
     }
     pass.reachesShard();
     called = queue;
-    var reply = context.backend().queues().call(queue, part, call);
+    long ageMillis = call instanceof Call.Send ? elapsedMillis() : 0;
+    var reply = context.backend().queues().call(queue, part, call, ageMillis);
     if (!(call instanceof Call.Receive receive)) return reply;
     http.onAbandon(() -> reply.cancel(false));
     if (receive.waitMillis() == 0) return reply;
