@@ -39,7 +39,7 @@ A lease that a worker hands back with a timeout of 0 counts as lapsed. Its recor
 
 A scraper is most easily given a bearer token, and the admin key is too strong to hand to one. So `/metrics` is open and
 names nobody, and `/metrics/queues` takes a bearer token derived from the admin secret. It needs no storage and works while the catalog is down. The
-price: it cannot be rotated, any more than the admin key can.
+price: it changes only when the admin key is rotated.
 
 ## Logs
 
@@ -50,5 +50,5 @@ not counted as an error, or every deploy would look like an outage.
 ## Checked
 
 `MetricsTest` holds the rules, the dashboard and the runbook to the names that a real cluster exports. Once, by hand, a real Prometheus loaded
-`deploy/prometheus.yaml`, evaluated all 15 rules and answered every dashboard query. Killing two of a shard's three nodes fired
+`deploy/prometheus.yaml`, evaluated the rules and answered every dashboard query. Killing two of a shard's three nodes fired
 `TideqShardHasNoLeader`. The other alerts' thresholds are judgement, and the dashboard has not been opened in Grafana.
