@@ -1,12 +1,13 @@
 package com.tidewell.tideq.stream;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The dedup window's entries, numbered in the order of their arrival and so of their expiry. They
@@ -17,10 +18,10 @@ final class DedupRows {
   /** A key, the answer that it got, and when. */
   record Entry(DedupTable.Scoped key, long sequence, long timeMillis) {}
 
-  /** Takes an entry's number and key. */
+  /** Takes an entry and its number. */
   @FunctionalInterface
   interface Visitor {
-    void visit(long number, DedupTable.Scoped key);
+    void visit(long number, Entry entry);
   }
 
   private static final int ROW_ENTRIES = 128;
@@ -82,12 +83,20 @@ final class DedupRows {
     }
   }
 
-  /** May read the disk. */
-  Entry read(long number) {
-    var row = number >= fullRowsEnd() ? openRow.toBytes() : table.get(rowKey(number));
-    var in = new Decoder(Invariant.present(row, "a row of dedup keys"));
-    for (long skipped = 0; skipped < number % ROW_ENTRIES; skipped++) decode(in);
-    return decode(in);
+  static long rowOf(long number) {
+    return number / ROW_ENTRIES;
+  }
+
+  /** A row's entries, or none if it has expired. May read the disk. */
+  List<Entry> read(long row) {
+    long number = row * ROW_ENTRIES;
+    var entries = new ArrayList<Entry>();
+    if (number < first) return entries;
+    var stored = number >= fullRowsEnd() ? openRow.toBytes() : table.get(rowKey(number));
+    var in = new Decoder(Invariant.present(stored, "a row of dedup keys"));
+
+    while (in.remaining() > 0) entries.add(decode(in));
+    return entries;
   }
 
   /** Gives whether a row went. */
@@ -135,7 +144,7 @@ final class DedupRows {
     var in = new Decoder(row);
     for (; number < rowEnd; number++) {
       var entry = decode(in);
-      visitor.visit(number, entry.key);
+      visitor.visit(number, entry);
       timeMillis = entry.timeMillis;
     }
     if (rowEnd % ROW_ENTRIES == 0) rowTimes.enqueue((int) timeMillis);
@@ -143,7 +152,6 @@ final class DedupRows {
     return true;
   }
 
-  @CanIgnoreReturnValue
   private Entry decode(Decoder in) {
     long high = in.fixed64();
     long low = in.fixed64();
@@ -163,6 +171,6 @@ final class DedupRows {
 
   /** The key of the row that holds that entry. */
   private static Bytes rowKey(long number) {
-    return RowKind.DEDUP_ENTRIES.key(0, number / ROW_ENTRIES);
+    return RowKind.DEDUP_ENTRIES.key(0, rowOf(number));
   }
 }

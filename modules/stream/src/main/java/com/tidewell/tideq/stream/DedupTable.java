@@ -2,6 +2,7 @@ package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -9,12 +10,10 @@ import java.util.OptionalLong;
 /**
  * The keys of the last {@link Stream#DEDUP_WINDOW_MILLIS}, each with the answer that it got.
  *
- * <p>The entries are in {@link DedupRows}. Memory holds only an index of 8 to 12 bytes a key, which
+ * <p>The entries are in {@link DedupRows}. Memory holds only an index of 6 to 10 bytes a key, which
  * tells nearly every new key without reading a row. It differs between replicas and is not saved.
- *
- * <p>A bucket names its newest entry, and each entry the one before it. A chain ends at the first
- * expired entry, so expiry never touches the index. Nor is the index ever rehashed: when it is too
- * full or too empty, new entries go to a new <i>generation</i>, and the old one expires.
+ * The index is a few {@linkplain DedupSlice slices}, each sized for a third of a window at the rate
+ * seen last.
  */
 final class DedupTable {
   /** Keeps the keys of different operations apart. */
@@ -39,52 +38,44 @@ final class DedupTable {
     }
   }
 
-  /** Indexes the entries from {@code first} on. A link is 1 for that entry, and 0 for none. */
-  private record Generation(long first, int buckets, Memory heads) {
-    long headOffset(long hash) {
-      return (((hash >>> Integer.SIZE) * buckets) >>> Integer.SIZE) * Integer.BYTES;
-    }
-  }
+  private static final int MIN_SLICE_ENTRIES = 512;
+  private static final int SLICES_A_WINDOW = 3;
 
-  private static final int MIN_BUCKETS = 512;
-  private static final int MAX_HEAP_BUCKETS = 16 << 10;
-  private static final int MAX_ENTRIES_PER_BUCKET = 2;
+  /** How far a burst is trusted to go on, as a multiple of the keys held. */
+  private static final int MAX_GROWTH = 16;
 
-  /** Up to here buckets cost little, and growing in long strides saves probing generations. */
-  private static final int MAX_CHEAP_BUCKETS = 32 << 10;
+  /** When memory is short, many small slices waste less of it than a few large ones. */
+  private static final int SLICES_WHEN_SHORT = 16;
 
   private final DedupBudget.Share share;
   private final DedupRows rows;
-  private final DedupLinks links;
+  private final LongArrayList suspectRows = new LongArrayList();
 
   /** Oldest first. */
-  private final List<Generation> generations = new ArrayList<>();
+  private final List<DedupSlice> slices = new ArrayList<>();
 
   DedupTable(Pages table, DedupBudget.Share share) {
     this.share = share;
     rows = new DedupRows(table);
-    links = new DedupLinks(share);
-    // Tighter than while it grows, since this window may have filled the node's budget.
-    if (rows.size() > 0) startGeneration(rows.first(), bucketsFor(rows.size() * 2 / 3));
-    rows.load(this::index);
+    rows.load((number, entry) -> {
+      if (isFull(number)) open(number, rows.end() - number, entry.timeMillis());
+      slices.getLast().add(number, hash(entry.key()));
+    });
   }
 
   /** The sequence number that the newest write with this key was given, if it is in the window. */
   OptionalLong find(Scoped key, long nowMillis) {
     long hash = hash(key);
-    for (int i = generations.size() - 1; i >= 0; i--) {
-      var generation = generations.get(i);
-      int link = generation.heads.getInt(generation.headOffset(hash));
-      while (link != 0) {
-        long number = generation.first + link - 1;
-        if (number < rows.first()) break;
-        if (links.fingerprint(number) == (short) hash) {
-          var entry = rows.read(number);
-          if (matches(entry.key(), key) && !DedupRows.isExpired(entry.timeMillis(), nowMillis)) {
-            return OptionalLong.of(entry.sequence());
-          }
-        }
-        link = links.link(number);
+    // Each slice costs a cache miss. With no branch between these reads, the misses overlap.
+    int anything = 0;
+    for (int i = 0; i < slices.size(); i++) anything |= slices.get(i).firstSlot(hash);
+    if (anything == 0) return OptionalLong.empty();
+    suspectRows.clear();
+    for (int i = 0; i < slices.size(); i++) slices.get(i).rowsOf(hash, suspectRows);
+    for (int i = suspectRows.size() - 1; i >= 0; i--) {
+      for (var entry : rows.read(suspectRows.getLong(i)).reversed()) {
+        if (matches(entry.key(), key) && !DedupRows.isExpired(entry.timeMillis(), nowMillis))
+          return OptionalLong.of(entry.sequence());
       }
     }
     return OptionalLong.empty();
@@ -92,22 +83,22 @@ final class DedupTable {
 
   /** The table must have been {@linkplain #expire expired} up to this time. */
   void add(Scoped key, long sequence, long timeMillis) {
-    if (generations.isEmpty() || isOutgrown(generations.getLast())) resize();
-    index(rows.end(), key);
+    long number = rows.end();
+    if (isFull(number)) {
+      open(number, expectedEntries(timeMillis), timeMillis);
+    } else if (slices.getLast().firstEntry < rows.first()) {
+      // It has outlasted a window, so the rate has fallen. A small slice will tell how far.
+      open(number, MIN_SLICE_ENTRIES, timeMillis);
+    }
+    slices.getLast().add(number, hash(key));
     rows.add(key, sequence, timeMillis);
   }
 
   void expire(long nowMillis) {
     if (!rows.expire(nowMillis)) return;
-    if (isEmpty()) {
-      close();
-      return;
-    }
-    links.dropBefore(rows.first());
-    while (generations.size() > 1 && generations.get(1).first <= rows.first()) {
-      share.free(generations.removeFirst().heads);
-    }
-    if (generations.getLast().buckets > 4L * bucketsFor(rows.size())) resize();
+    if (isEmpty()) close();
+    while (slices.size() > 1 && slices.get(1).firstEntry <= rows.first())
+      share.free(slices.removeFirst().memory);
   }
 
   boolean isEmpty() {
@@ -120,9 +111,8 @@ final class DedupTable {
 
   /** Frees the memory. The table then finds nothing. */
   void close() {
-    generations.forEach(generation -> share.free(generation.heads));
-    generations.clear();
-    links.clear();
+    slices.forEach(slice -> share.free(slice.memory));
+    slices.clear();
   }
 
   private static boolean matches(Scoped stored, Scoped key) {
@@ -132,43 +122,32 @@ final class DedupTable {
         || key.firstAttempt == 0;
   }
 
-  /** When memory is short, longer chains are better than more buckets. */
-  private boolean isOutgrown(Generation newest) {
-    if (rows.end() - newest.first >= Integer.MAX_VALUE) return true;
-    long entries = rows.end() - Math.max(newest.first, rows.first());
-    if (entries < (long) MAX_ENTRIES_PER_BUCKET * newest.buckets) return false;
-    return entries >= 4L * MAX_ENTRIES_PER_BUCKET * newest.buckets
-        || share.canSpare((long) bucketsFor(rows.size()) * Integer.BYTES);
+  private boolean isFull(long number) {
+    return slices.isEmpty() || !slices.getLast().hasRoomFor(number);
   }
 
-  private void resize() {
-    // A generation without entries would only be probed in vain.
-    if (!generations.isEmpty() && generations.getLast().first == rows.end()) {
-      share.free(generations.removeLast().heads);
-    }
-    startGeneration(rows.end(), bucketsFor(rows.size()));
+  private long expectedEntries(long nowMillis) {
+    if (slices.isEmpty()) return 0;
+    var last = slices.getLast();
+    long atThatRate =
+        (rows.end() - last.firstEntry)
+            * (Stream.DEDUP_WINDOW_MILLIS / SLICES_A_WINDOW)
+            / Math.max(1, nowMillis - last.openedMillis);
+    int entries = fitting(Math.min(atThatRate, MAX_GROWTH * rows.size()));
+    return share.canSpare(2 * DedupSlice.bytesFor(entries))
+        ? entries
+        : Math.min(entries, rows.size() / SLICES_WHEN_SHORT);
   }
 
-  private void startGeneration(long first, int buckets) {
-    var heads = share.allocate((long) buckets * Integer.BYTES, buckets <= MAX_HEAP_BUCKETS);
-    generations.add(new Generation(first, buckets, heads));
+  private void open(long firstEntry, long entries, long timeMillis) {
+    slices.add(new DedupSlice(firstEntry, fitting(entries), timeMillis, share));
   }
 
-  private void index(long number, Scoped key) {
-    var newest = generations.getLast();
-    long hash = hash(key);
-    long head = newest.headOffset(hash);
-    links.add(number, (short) hash, newest.heads.getInt(head));
-    newest.heads.putInt(head, (int) (number - newest.first + 1));
+  private static int fitting(long entries) {
+    return Math.clamp(entries, MIN_SLICE_ENTRIES, DedupSlice.MAX_ENTRIES);
   }
 
-  /** An even number, since memory comes in longs. */
-  private static int bucketsFor(long entries) {
-    long buckets = Math.max(entries, Math.min(16 * entries, MAX_CHEAP_BUCKETS));
-    return Math.clamp(buckets, MIN_BUCKETS, 1 << 30) & ~1;
-  }
-
-  /** Its high half picks the bucket, and its low 16 bits are the fingerprint. */
+  /** Its high half picks the slot, and its low half is what the slot keeps. */
   private static long hash(Scoped key) {
     return HashCommon.murmurHash3(key.high + HashCommon.mix(key.low));
   }

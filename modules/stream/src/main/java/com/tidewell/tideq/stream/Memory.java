@@ -20,16 +20,8 @@ record Memory(MemorySegment segment, @Nullable Arena arena) {
     return new Memory(arena.allocate(bytes, Long.BYTES), arena);
   }
 
-  short getShort(long offset) {
-    return segment.get(ValueLayout.JAVA_SHORT_UNALIGNED, offset);
-  }
-
   int getInt(long offset) {
     return segment.get(ValueLayout.JAVA_INT_UNALIGNED, offset);
-  }
-
-  void putShort(long offset, short value) {
-    segment.set(ValueLayout.JAVA_SHORT_UNALIGNED, offset, value);
   }
 
   void putInt(long offset, int value) {
