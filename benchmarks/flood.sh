@@ -2,12 +2,13 @@
 # Goodput at three times capacity, and a quiet tenant's latency beside a flood of ten times capacity.
 # usage: benchmarks/flood.sh
 #
-# The three nodes get one loop and one core each, so that a generator can outrun them.
+# The three nodes get one loop and few cores each, so that a generator can outrun them.
 #
-#   NODE_CPUS    the nodes' cores ("0 1 2")
+#   NODE_CPUS    each node's cores ("0 1 2"; "0,1 2,3 4,5" gives each two)
 #   LOAD_CPUS    the generators' cores, as taskset takes them (all from the fourth on)
 #   DURATION     the seconds measured in each step (15)
 #   QUIET_RATE   the quiet tenant's messages a second (200)
+#   QUIET_VIA    the nodes that it calls (1,2,3)
 #   CONNECTIONS  the most that the flood opens (6000)
 set -euo pipefail
 source "$(dirname "$0")/lib/cluster.sh"
@@ -27,13 +28,13 @@ flood() {
 }
 
 quiet() {
-  load --name quiet --threads 1 --rate "${QUIET_RATE:-200}" --warmup "${warmup}s"
+  load --name quiet --threads 1 --rate "${QUIET_RATE:-200}" --via "${QUIET_VIA:-1,2,3}" --warmup "${warmup}s"
 }
 
 show() {
   jq -r --arg step "$1" --argjson capacity "$capacity" '"\($step): \(.messagesPerSecond) messages/s'`
     `' (\(100 * .messagesPerSecond / $capacity | round)% of capacity), send p50 \(.sendMillis.p50) ms,'`
-    `' p99 \(.sendMillis.p99) ms, failed attempts \(.failedAttempts)"'
+    `' p99 \(.sendMillis.p99) ms, p99.9 \(.sendMillis.p999) ms, failed attempts \(.failedAttempts)"'
 }
 
 TIDEQ_JAVA_OPTS="-XX:ActiveProcessorCount=2 ${TIDEQ_JAVA_OPTS:-}" start_cluster

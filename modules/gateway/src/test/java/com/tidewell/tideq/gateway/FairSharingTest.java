@@ -85,11 +85,22 @@ class FairSharingTest {
     var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
     model.runFor(10_000);
     quiet.perSecond = 0;
-    model.runFor(3_000);
+    model.runFor(5_000);
 
     model.measure(5);
 
     assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
+  }
+
+  @Test
+  void aFloodIsPacedForTenantsWhoCallOtherNodes() {
+    model.activity.othersElsewhere = true;
+    var flood = model.flow(1, Kind.SEND, 3 * CAPACITY);
+    model.runFor(3_000);
+
+    model.measure(2);
+
+    assertThat(flood.done()).isBetween(2 * CAPACITY / 4, 2 * CAPACITY / 2);
   }
 
   @Test

@@ -11,7 +11,7 @@ final class Floor {
   /** A delay up to this far beyond twice the floor is ordinary. */
   private static final int ORDINARY_MILLIS = 2;
 
-  private static final double QUICK = 1.5;
+  private static final double QUICK = 1.25;
 
   /** How much of the way to a lower delay, and to a higher one, the floor goes in a round. */
   private static final double FAST = 0.25;
@@ -27,6 +27,9 @@ final class Floor {
   private double usualMillis = FIRST_MILLIS;
   private long learningRounds;
 
+  /** The least usual delay, which a long spell of heavy load must not erase. */
+  private double bestMillis = Double.MAX_VALUE;
+
   /** Each probe that finds no queue puts the next one further off. */
   private double sinking = FAST;
 
@@ -34,9 +37,9 @@ final class Floor {
     return millis;
   }
 
-  /** Whether calls take hardly longer than usual. */
+  /** Whether calls take hardly longer than at the best of times. */
   boolean isQuick(double delayMillis) {
-    return delayMillis <= QUICK * usualMillis;
+    return delayMillis <= QUICK * bestMillis;
   }
 
   boolean isOrdinary(double delayMillis) {
@@ -58,6 +61,7 @@ final class Floor {
           Math.max(SLOWLY, 1.0 / (++learningRounds + 10))
               * Math.min(delayMillis - usualMillis, usualMillis);
     }
+    bestMillis = Math.min(bestMillis, Math.max(usualMillis, delayMillis));
     if (!isSlow(upperMillis, usualMillis)) sinking = FAST;
     millis = Math.max(usualMillis, millis + sinking * (usualMillis - millis));
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.api.Activity;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -60,12 +61,12 @@ public final class Gate {
   private boolean serving;
   private boolean ticking;
 
-  public Gate(Loop loop, Callers callers, Usage usage) {
+  public Gate(Loop loop, Callers callers, Usage usage, Activity activity) {
     this.loop = loop;
     this.callers = callers;
     this.usage = usage;
     limiter = new Limiter(loop);
-    shield = new Shield(usage);
+    shield = new Shield(activity);
   }
 
   /** Takes a call whose signature is good. Throws if its key has stopped working. */
@@ -126,7 +127,7 @@ public final class Gate {
     if (sample) {
       long now = loop.nowMillis();
       limiter.sample(pass, now);
-      usage.served(pass.caller.share.meter, now);
+      shield.served(pass.caller.share, now);
     }
     if (!turns.isEmpty()) serveAtEndOfTurn();
   }
@@ -139,7 +140,7 @@ public final class Gate {
 
   private void advance(long now) {
     if (!limiter.isRoundOver(now)) return;
-    if (shield.isUp()) limiter.keepLimit(now);
+    if (shield.isUp()) limiter.someoneWaits(now);
     shield.endRound(limiter, longest, now);
     limiter.endRound(now);
   }

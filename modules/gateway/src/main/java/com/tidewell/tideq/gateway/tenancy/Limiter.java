@@ -77,7 +77,7 @@ final class Limiter {
   private long limitedGeneration;
   private boolean backlogReturning;
   private long waitedMillis;
-  private long keptMillis;
+  private long boundMillis;
 
   /** Since when calls have been slow under the limit, and the least delay in that time. */
   private long probingMillis;
@@ -139,13 +139,10 @@ final class Limiter {
     }
   }
 
+  /** Also if it is for the shield: without the limit, those calls would all come at once. */
   void someoneWaits(long nowMillis) {
     waitedMillis = nowMillis;
-  }
-
-  /** Calls wait for another reason, and would all come at once without the limit. */
-  void keepLimit(long nowMillis) {
-    keptMillis = nowMillis;
+    if (!hasRoom(1)) boundMillis = nowMillis;
   }
 
   boolean isRoundOver(long nowMillis) {
@@ -153,7 +150,7 @@ final class Limiter {
   }
 
   void endRound(long nowMillis) {
-    if (isLimiting() && nowMillis - Math.max(waitedMillis, keptMillis) > CALM_MILLIS) lift();
+    if (isLimiting() && nowMillis - waitedMillis > CALM_MILLIS) lift();
     boolean lively = samples.count() >= QUEUED;
     if (backlogReturning) {
       // Of the calls under the limit only the quick ones can be back, which would flatter it.
@@ -220,7 +217,7 @@ final class Limiter {
 
   private void steer() {
     double wanted = limit * Math.min(HEADROOM * floor.millis() / delayMillis, HEADROOM) + QUEUED;
-    boolean binds = waitedMillis >= roundEndMillis - ROUND_MILLIS;
+    boolean binds = boundMillis >= roundEndMillis - ROUND_MILLIS;
     if (wanted < limit || binds) limit = (int) Math.min(wanted, UNLIMITED - 1);
   }
 

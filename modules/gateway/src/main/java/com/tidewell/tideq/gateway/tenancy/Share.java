@@ -23,6 +23,9 @@ final class Share {
   /** Its calls that are over a quota, and whose refusals are being held. */
   int throttled;
 
+  /** When to tell the node again that this tenant is calling. */
+  long nextNoteMillis = Long.MIN_VALUE;
+
   private final ArrayDeque<Pass> sends = new ArrayDeque<>(0);
   private final ArrayDeque<Pass> others = new ArrayDeque<>(0);
   private int aheadOfSend;

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.tenancy;
 
 import com.google.common.math.Quantiles;
+import com.tidewell.tideq.api.Activity;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * <p>Taking turns gets the others their share, but not their usual latency: saturated nodes have
  * long turns and collect garbage often, whoever goes first. Only a cluster with time to spare is
  * quick, so the flooder is held to a part of what this loop served when it was saturated. It gets
- * more only while calls stay as quick as usual.
+ * more only while calls stay as quick as on an idle cluster.
  */
 final class Shield {
   private static final Logger LOG = LoggerFactory.getLogger(Shield.class);
@@ -46,6 +47,9 @@ final class Shield {
   /** The shield goes once the line has been short, or no other has called, for this long. */
   private static final long CALM_MILLIS = 2_000;
 
+  /** How often the cluster is asked whether it has other callers. */
+  private static final long LOOK_MILLIS = 400;
+
   /** The rate rises by this factor in each round that shows room for it, and else falls back. */
   private static final double STEP = 1.01;
 
@@ -55,7 +59,7 @@ final class Shield {
   /** How much unused time the flooder may make up for. A loop's timers are no more exact. */
   private static final long BURST_MILLIS = 3;
 
-  private final Usage usage;
+  private final Activity activity;
 
   /** The weight begun in this round, by all tenants and by the suspect. */
   private int begun;
@@ -76,11 +80,13 @@ final class Shield {
   private double leastPerMillis;
   private double mostPerMillis;
   private double paidUntilMillis;
+  private long bystanderMillis = Long.MIN_VALUE;
+  private long nextLookMillis = Long.MIN_VALUE;
   private long raisedMillis;
   private long longLineMillis;
 
-  Shield(Usage usage) {
-    this.usage = usage;
+  Shield(Activity activity) {
+    this.activity = activity;
   }
 
   boolean isUp() {
@@ -107,6 +113,13 @@ final class Shield {
     }
   }
 
+  /** A call has been to a shard and back. An idle worker's empty polls do not count. */
+  void served(Share share, long nowMillis) {
+    if (nowMillis < share.nextNoteMillis) return;
+    share.nextNoteMillis = nowMillis + Activity.RECENT_MILLIS / 4;
+    activity.noteServed(share.account);
+  }
+
   /** Ends one of the limiter's rounds. */
   void endRound(Limiter limiter, @Nullable Share longest, long nowMillis) {
     double millis = Math.max(1, nowMillis - roundStartMillis);
@@ -123,7 +136,7 @@ final class Shield {
       floodRounds = 0;
     } else if (limiter.phase() == Limiter.Phase.SATURATED) {
       floodPerMillis[floodRounds++ % FLOOD_ROUNDS] = begunBySuspect / millis;
-      usage.suspect(longest.meter);
+      lookForBystanders(longest, nowMillis);
       if (floodRounds >= FLOOD_ROUNDS && hasBystanders(nowMillis)) raise(longest, nowMillis);
     }
     begun = 0;
@@ -146,7 +159,7 @@ final class Shield {
   }
 
   private void steer(Share flooder, boolean quick, double othersPerMillis, long nowMillis) {
-    usage.suspect(flooder.meter);
+    lookForBystanders(flooder, nowMillis);
     if (flooder.waiting() >= LONG_LINE) longLineMillis = nowMillis;
     boolean rises = quick && longLineMillis == nowMillis;
     allowedPerMillis =
@@ -160,11 +173,22 @@ final class Shield {
   }
 
   private boolean hasBystanders(long nowMillis) {
-    return usage.hasServedBystanderSince(nowMillis - CALM_MILLIS);
+    return bystanderMillis >= nowMillis - CALM_MILLIS;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // No answer is as good as a no.
+  private void lookForBystanders(Share flooder, long nowMillis) {
+    if (nowMillis < nextLookMillis) return;
+    nextLookMillis = nowMillis + LOOK_MILLIS;
+    activity
+        .servedOthersThan(flooder.account)
+        .thenAccept(found -> {
+          if (found && flooder.equals(suspect)) bystanderMillis = nowMillis;
+        });
   }
 
   private void watch(@Nullable Share share) {
-    if (suspect != null) usage.acquit(suspect.meter);
+    bystanderMillis = Long.MIN_VALUE;
     suspect = share;
     floodRounds = 0;
     allowedPerMillis = 0;

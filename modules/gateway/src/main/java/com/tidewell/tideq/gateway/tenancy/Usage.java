@@ -4,19 +4,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /** What tenants are using of one node. Safe for any thread. */
 public final class Usage {
   private final Map<Long, Meter> meters = new ConcurrentHashMap<>();
   private final AtomicLong waitingBytes = new AtomicLong();
   private final long maxWaitingBytes;
-
-  /** The tenant that some loop takes for a flooder, and when any loop last served another. */
-  private final AtomicReference<@Nullable Meter> suspect = new AtomicReference<>();
-
-  private volatile long bystanderMillis = Long.MIN_VALUE;
 
   /** Calls that wait for their turn may hold that much memory. */
   public Usage(long maxWaitingBytes) {
@@ -33,25 +26,6 @@ public final class Usage {
 
   void addWaiting(long bytes) {
     waitingBytes.addAndGet(bytes);
-  }
-
-  void suspect(Meter meter) {
-    suspect.set(meter);
-  }
-
-  void acquit(Meter meter) {
-    suspect.compareAndSet(meter, null);
-  }
-
-  /** A quiet tenant may have one connection, but the flood of every loop slows it. */
-  void served(Meter meter, long nowMillis) {
-    var flooder = suspect.get();
-    if (flooder != null && !flooder.equals(meter) && bystanderMillis != nowMillis)
-      bystanderMillis = nowMillis;
-  }
-
-  boolean hasServedBystanderSince(long millis) {
-    return bystanderMillis >= millis;
   }
 
   /** One tenant's calls. A second's worth of its rate may come at once. */
