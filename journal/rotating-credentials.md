@@ -22,3 +22,13 @@ were reasoned about, not measured.
   the key again.
 - `join` compared the cluster file's key with the derived one, to catch files of different clusters. It now asks the cluster for
   the derived key's ID.
+
+## What nodes know each other by
+
+A link beyond loopback needs both the secret and a certificate, so replacing the authority is enough to shut a stolen node out.
+Nodes already read several authorities from `ca.pem` and reloaded their own pair, so all that was missing was a command that issues
+the files. It changes no node: the authority's key must stay off the nodes, and a cluster that handed out new certificates over its
+own links would hand one to the thief too.
+
+Reloading `ca.pem` live would save the first round of restarts but not the second, which closes the links that are open. A second,
+changeable secret for links was dropped too: it would add a way to split the cluster, and protect only loopback.

@@ -129,6 +129,10 @@ final class DevCluster implements AutoCloseable {
     }
   }
 
+  void rereadFile() throws IOException {
+    file = ClusterFile.read(clusterFile());
+  }
+
   ClusterFile file() {
     return file;
   }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.acceptance;
 
 import static com.tidewell.tideq.acceptance.DevCluster.await;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.client.Actions;
@@ -9,6 +10,7 @@ import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -19,6 +21,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** An operator replaces the cluster's own credentials. */
 @Timeout(300)
@@ -53,6 +56,68 @@ class RotationTest {
           .doesNotContain(third.secretKey());
       assertThat(cluster.join(newDir)).as("founding.yaml still fits").isEqualTo(4);
     }
+  }
+
+  @Test
+  void aNewAuthorityTakesOverWithoutAnOutageAndShutsAnOldCertificateOut() throws Exception {
+    try (var cluster = DevCluster.start(3, "--tls", "--shards", "2")) {
+      var issued = newDir.resolve("issued");
+      cluster.tideq("certificates", "issue", "--dir", issued.toString());
+      cluster.rereadFile();
+      var stolen = Files.createDirectory(newDir.resolve("stolen"));
+      copyIdentity(tlsOf(cluster, 3), stolen);
+
+      trustInTurn(cluster, issued.resolve("both.pem"));
+      for (int node : cluster.ids())
+        copyIdentity(issued.resolve("node" + node).resolve("tls"), tlsOf(cluster, node));
+      for (int node : cluster.ids()) awaitInLog(cluster, node, "node.pem, valid until", 2);
+      trustInTurn(cluster, issued.resolve("ca.pem"));
+
+      cluster.kill(3);
+      copyIdentity(stolen, tlsOf(cluster, 3));
+      cluster.restart(3);
+      awaitInLog(cluster, 3, "listens for clients", 4);
+      assertThat(cluster.tideq("status").path("nodes").findValues("up"))
+          .map(JsonNode::asBoolean)
+          .containsExactly(true, true, false);
+    }
+  }
+
+  /** Each node must be able to send, which takes a majority, as soon as it is back. */
+  private static void trustInTurn(DevCluster cluster, Path authorities) throws Exception {
+    for (int node : cluster.ids()) {
+      Files.copy(authorities, tlsOf(cluster, node).resolve("ca.pem"), REPLACE_EXISTING);
+      cluster.kill(node);
+      cluster.restart(node);
+      cluster.awaitReady(node);
+      try (var sqs = cluster.sdk(node).build()) {
+        String url = sqs.createQueue(queue -> queue.queueName("jobs")).queueUrl();
+        sqs.sendMessage(send -> send.queueUrl(url).messageBody("job"));
+      }
+    }
+  }
+
+  private static void copyIdentity(Path from, Path to) throws IOException {
+    for (String name : List.of("node.pem", "node-key.pem"))
+      Files.copy(from.resolve(name), to.resolve(name), REPLACE_EXISTING);
+  }
+
+  private static Path tlsOf(DevCluster cluster, int node) {
+    return Path.of(cluster.file().nodes().get(node - 1).dir(), "tls");
+  }
+
+  private static void awaitInLog(DevCluster cluster, int node, String text, int times)
+      throws InterruptedException {
+    var log = tlsOf(cluster, node).resolveSibling("node.log");
+    await(
+        "node " + node + " logs '" + text + "'",
+        () -> {
+          try (var lines = Files.lines(log)) {
+            return lines.filter(line -> line.contains(text)).count() >= times;
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   private static String errorOf(DevCluster cluster, int node, Credentials key) {

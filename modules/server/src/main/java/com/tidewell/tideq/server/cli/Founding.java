@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,12 +96,30 @@ record Founding(
 
   /** Makes a node's directory: its settings, its certificate and an empty store. */
   void createNode(Path nodeDir, int id, Hosts.Host host) throws IOException {
-    var names = new ArrayList<>(List.of(host.host(), "localhost", "127.0.0.1"));
-    if (publicUrl != null)
-      names.add(HostAndPort.fromString(URI.create(publicUrl).getHost()).getHost());
-    var identity = new Authority(authority).issue(id, names);
+    var identity = certify(id, host.host());
     NodeProcess.create(nodeDir, config(id, host));
     NodeTls.create(nodeDir, authority.certificate(), identity);
+  }
+
+  Identity certify(int id, String host) throws IOException {
+    var names = new ArrayList<>(List.of(host, "localhost", "127.0.0.1"));
+    if (publicUrl != null)
+      names.add(HostAndPort.fromString(URI.create(publicUrl).getHost()).getHost());
+    return new Authority(authority).issue(id, names);
+  }
+
+  Founding withAuthority(Identity newAuthority) {
+    return new Founding(
+        secret, shards, publicUrl, tlsOnLoopback, behindTlsProxy, founders, newAuthority);
+  }
+
+  /** The ID of the first admin key names a cluster, even when that key has been replaced. */
+  void requireOf(Tideq cluster) {
+    UserException.require(
+        admin()
+            .accessKey()
+            .equals(cluster.admin("ListAdminKeys", Map.of()).path("foundingKey").asString()),
+        "founding.yaml and the cluster file belong to different clusters");
   }
 
   /** A forgotten or misspelt zone would silently put two replicas where they fail together. */

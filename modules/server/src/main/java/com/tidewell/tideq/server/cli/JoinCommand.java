@@ -99,12 +99,7 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
     UserException.require(
         replaces == null || cluster.nodes().stream().anyMatch(node -> node.id() == replaces),
         "--replaces: the cluster file has no node " + replaces);
-    UserException.require(
-        founding
-            .admin()
-            .accessKey()
-            .equals(tideq().admin("ListAdminKeys", Map.of()).path("foundingKey").asString()),
-        "founding.yaml and the cluster file belong to different clusters");
+    founding.requireOf(tideq());
     var _ = founding.config(1, host);
     Files.createDirectories(dir);
   }

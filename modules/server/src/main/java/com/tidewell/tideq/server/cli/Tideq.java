@@ -43,6 +43,7 @@ import tools.jackson.databind.JsonNode;
       TenantCommand.class,
       KeyCommand.class,
       AdminKeyCommand.class,
+      CertificatesCommand.class,
       QuotaCommand.class,
       QueueCommand.class,
       SendCommand.class,
