@@ -43,7 +43,7 @@ class BackupTest {
       }
       tideq(old, "catalog", "backup", backup).succeeds();
       assertThat(tideq(old, "catalog", "backup", backup).fails()).contains("exists");
-      assertThat(tideq(old, "catalog", "restore", backup, "--dry-run").succeeds())
+      assertThat(tideq(old, "catalog", "restore", backup).succeeds())
           .contains("0 tenants and 0 queues");
       Files.copy(old.clusterFile().resolveSibling("founding.yaml"), founding);
     }
@@ -65,7 +65,7 @@ class BackupTest {
             .containsAnyOf("damaged,", "not a whole file");
       }
       assertThat(tideq(fresh, "catalog", "restore", backup, "--founding", founding).fails())
-          .contains("creates 1 tenants and 1 queues", "--yes");
+          .contains("creates 1 tenant and 1 queue", "--yes");
 
       // Each cluster has a first tenant of its own, under one name.
       var whole = tideq(fresh, "catalog", "restore", backup, "--founding", founding, "--dry-run");
@@ -83,7 +83,7 @@ class BackupTest {
                       "acme",
                       "--yes")
                   .succeeds())
-          .contains("1 tenants and 1 queues", "Messages are not in a backup");
+          .contains("1 tenant and 1 queue", "Messages are not in a backup");
 
       var url = sqs.getQueueUrl(r -> r.queueName("invoices")).queueUrl();
       assertThat(

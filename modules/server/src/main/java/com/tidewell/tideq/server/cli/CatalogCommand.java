@@ -71,8 +71,8 @@ final class CatalogCommand extends Subcommand {
             .valueToTree(
                 Map.of("tenants", backup.tenants, "queues", backup.queues, "stale", backup.stale)),
         _ ->
-            "Saved %d tenants and %d queues in %s. To restore it to another cluster, keep founding.yaml too."
-                .formatted(backup.tenants, backup.queues, file));
+            "Saved %s in %s. To restore it to another cluster, keep founding.yaml too."
+                .formatted(RestoreReport.counted(backup.tenants, backup.queues), file));
   }
 
   @Command(
@@ -100,7 +100,8 @@ final class CatalogCommand extends Subcommand {
     var plan = run(backup, request, true);
     UserException.require(
         tenant == null || !plan.isEmpty(), "the backup has no tenant " + tenant + ".");
-    if (!dryRun) confirmation.require("creates " + plan.restored(), "restore");
+    if (!dryRun && plan.restoresAnything())
+      confirmation.require("creates " + plan.restored(), "restore");
     var report = dryRun ? plan : run(backup, request, false);
     output.print(report.toJson(), _ -> report);
     return report.isComplete() ? 0 : 1;
@@ -120,6 +121,8 @@ final class CatalogCommand extends Subcommand {
   }
 
   private static Backup read(Path file) throws IOException {
+    UserException.require(
+        !Files.isDirectory(file), file + " is a directory. Name a backup's file.");
     try {
       var backup = JsonMapper.shared().readValue(Files.readAllBytes(file), Backup.class);
       if (backup != null && KIND.equals(backup.kind) && backup.pages != null) return backup;

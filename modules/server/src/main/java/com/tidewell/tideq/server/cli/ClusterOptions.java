@@ -45,6 +45,7 @@ final class ClusterOptions {
 
   @Option(
       names = "--port",
+      paramLabel = "N",
       description =
           "The first node's client port (default: "
               + Hosts.DEFAULT_PORT

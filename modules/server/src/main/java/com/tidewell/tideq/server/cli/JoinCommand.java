@@ -34,7 +34,10 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
       description = "The directory to write.")
   private Path dir = Path.of("");
 
-  @Option(names = "--port", description = "Its client port (default: " + Hosts.DEFAULT_PORT + ").")
+  @Option(
+      names = "--port",
+      paramLabel = "N",
+      description = "Its client port (default: " + Hosts.DEFAULT_PORT + ").")
   private @Nullable Integer port;
 
   @Option(

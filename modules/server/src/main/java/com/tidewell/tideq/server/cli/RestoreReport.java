@@ -26,6 +26,14 @@ record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
     return with(Backups.Result.NOT_RESTORED).isEmpty();
   }
 
+  boolean restoresAnything() {
+    return !with(Backups.Result.RESTORED).isEmpty();
+  }
+
+  static String counted(long tenants, long queues) {
+    return Terminal.counted(tenants, "tenant") + " and " + Terminal.counted(queues, "queue");
+  }
+
   String restored() {
     return counted(Backups.Result.RESTORED);
   }
@@ -72,7 +80,7 @@ record RestoreReport(String taken, boolean rehearsal, List<JsonNode> outcomes) {
     var all = with(result);
     long tenants =
         all.stream().filter(outcome -> outcome.path("queue").asString().isEmpty()).count();
-    return "%d tenants and %d queues".formatted(tenants, all.size() - tenants);
+    return counted(tenants, all.size() - tenants);
   }
 
   private List<JsonNode> with(Backups.Result result) {
