@@ -46,7 +46,7 @@ final class Hosted {
     steering =
         local == null
             ? null
-            : new Steering(self, local.stream().replica(), local.state().replica());
+            : new Steering(self, local.shard(), local.stream().replica(), local.state().replica());
     ledMillis = nowMillis;
   }
 

@@ -27,6 +27,14 @@ public final class Steering {
   private static final long MOST_TRIAL_MILLIS = 300_000;
   private static final long FORGIVE_MILLIS = 30_000;
 
+  /**
+   * Shards go back one after another, each in its slot. A node that has just started runs a leader's
+   * code slowly until it is compiled, and would stall under all its shards at once.
+   */
+  private static final long SLOT_MILLIS = 500;
+
+  private static final int SLOTS = 16;
+
   /** For how long a condition has held at every tick. */
   private static final class Streak {
     private boolean holds;
@@ -40,6 +48,7 @@ public final class Steering {
   }
 
   private final int self;
+  private final int shard;
   private final Replica<?> stream;
   private final Replica<?> state;
   private final Streak apart = new Streak();
@@ -47,8 +56,9 @@ public final class Steering {
   private final Streak led = new Streak();
   private long trialMillis = LEAST_TRIAL_MILLIS;
 
-  Steering(int self, Replica<?> stream, Replica<?> state) {
+  Steering(int self, int shard, Replica<?> stream, Replica<?> state) {
     this.self = self;
+    this.shard = shard;
     this.stream = stream;
     this.state = state;
   }
@@ -70,7 +80,7 @@ public final class Steering {
             && state.isLeader()
             && isFit(stream, preferred)
             && isFit(state, preferred);
-    if (preferredFit.update(fit, now) >= trialMillis) {
+    if (preferredFit.update(fit, now) >= trialMillis && Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0) {
       preferredFit.update(false, now);
       trialMillis = Math.min(2 * trialMillis, MOST_TRIAL_MILLIS);
       state.transferLeadership(preferred);
