@@ -3,7 +3,10 @@ package com.tidewell.tideq.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.Replica;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class SteeringTest {
@@ -39,6 +42,47 @@ class SteeringTest {
 
     assertThat(cluster.node(2).replicas().values()).noneMatch(Replica::isLeader);
     assertThat(cluster.node(2).backend(0).admin().isReady()).isFalse();
+  }
+
+  @Test
+  void nodesThatAllStopAtOnceDoNotPassLeadsRoundAndRound() {
+    cluster.eventually(10_000, this::leadsAreTogetherAndEven);
+    var stopped = new ArrayList<Integer>();
+
+    for (int id : cluster.running()) cluster.node(id).handOver(() -> stopped.add(id));
+    cluster.simulation.runFor(500);
+
+    assertThat(stopped).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void restartedNodeTakesClientsOnceItHasCaughtUp() {
+    var queue = cluster.create(1, "jobs");
+    cluster.kill(2);
+    for (int job = 0; job < 50; job++) cluster.send(1, queue, "job");
+    int group = Groups.stream(TestCluster.shardOf(queue));
+    long missed = cluster.node(1).replicas().get(group).appliedIndex();
+    cluster.start(2);
+
+    awaitFirstRush(2, 2_000);
+
+    assertThat(cluster.node(2).replicas().get(group).appliedIndex()).isGreaterThanOrEqualTo(missed);
+  }
+
+  @Test
+  void nodeThatFindsNoLeaderTakesClientsSoonThoughItIsNotReady() {
+    cluster.kill(1, 2, 3);
+    cluster.start(2);
+
+    awaitFirstRush(2, 2_000);
+
+    assertThat(cluster.node(2).backend(0).admin().isReady()).isFalse();
+  }
+
+  private void awaitFirstRush(int id, long limitMillis) {
+    var calm = new AtomicBoolean();
+    cluster.node(id).afterFirstRush(() -> calm.set(true));
+    cluster.simulation.runUntil(limitMillis, calm::get);
   }
 
   @Test

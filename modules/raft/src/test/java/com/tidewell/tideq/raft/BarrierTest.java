@@ -8,6 +8,18 @@ import java.util.ArrayList;
 class BarrierTest {
   /** A node answered from its old state just after a restart (nats-server issue 4162). */
   @Story
+  void drainWaitsForWhatWasProposedInItsTurn(long seed) {
+    var trio = new Trio(seed);
+    int leader = trio.leader();
+
+    trio.replica(leader).propose(Ledger.command(7, 0), Replica.NO_DEADLINE, _ -> {});
+
+    assertThat(trio.simulation.<Boolean>await(trio.replica(leader)::drain)).isTrue();
+    assertThat(trio.values(leader)).containsExactly(7L);
+    assertThat(trio.simulation.<Boolean>await(trio.replica(trio.follower(0))::drain)).isFalse();
+  }
+
+  @Story
   void restartedFollowerAnswersNothingOldFromItsFirstMoment(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 10);

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.cluster.hosting;
 
 import com.tidewell.tideq.raft.Replica;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,10 @@ final class Hosted {
   private final @Nullable Steering steering;
   private final Runnable stopAndDrop;
   private final Set<Integer> confirmed = new HashSet<>();
+
+  /** By group, the term in which it was first asked to hand over. */
+  private final Map<Integer, Long> leftInTerm = new HashMap<>();
+
   private int openBarriers;
   private long ledMillis;
   private volatile int leaderlessTicks;
@@ -72,11 +78,17 @@ final class Hosted {
     if (steering != null) steering.tick(preferred, now);
   }
 
-  /** Passes on every lead that another node can take. Returns whether any is still to go. */
+  /**
+   * Passes on every lead that another node can take. Returns whether any is still to go. One that
+   * comes back stays, since the others are leaving too.
+   */
   boolean handOver() {
     int heir = 0;
-    for (var replica : replicas.values()) {
+    for (var entry : replicas.entrySet()) {
+      var replica = entry.getValue();
       if (replica.leader() != self) continue;
+      long term = replica.status().term();
+      if (leftInTerm.computeIfAbsent(entry.getKey(), _ -> term) != term) continue;
       if (heir == 0 || !Steering.isFit(replica, heir)) heir = Steering.fittest(replica, self);
       if (heir != 0) replica.transferLeadership(heir);
     }

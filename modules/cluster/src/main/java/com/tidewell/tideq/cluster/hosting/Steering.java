@@ -28,8 +28,8 @@ public final class Steering {
   private static final long FORGIVE_MILLIS = 30_000;
 
   /**
-   * Shards go back one after another, each in its slot. A node that has just started runs a leader's
-   * code slowly until it is compiled, and would stall under all its shards at once.
+   * Shards go back one after another, each in its slot. A node that has just started runs a
+   * leader's code slowly until it is compiled, and would stall under all its shards at once.
    */
   private static final long SLOT_MILLIS = 500;
 
@@ -80,7 +80,8 @@ public final class Steering {
             && state.isLeader()
             && isFit(stream, preferred)
             && isFit(state, preferred);
-    if (preferredFit.update(fit, now) >= trialMillis && Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0) {
+    if (preferredFit.update(fit, now) >= trialMillis
+        && Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0) {
       preferredFit.update(false, now);
       trialMillis = Math.min(2 * trialMillis, MOST_TRIAL_MILLIS);
       state.transferLeadership(preferred);
