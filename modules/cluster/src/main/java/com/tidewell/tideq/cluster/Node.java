@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster;
 
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.control.Control;
 import com.tidewell.tideq.cluster.control.LaneActivity;
@@ -16,6 +17,7 @@ import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.routing.Post;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.raft.RaftNode;
+import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.Storage;
 import com.tidewell.tideq.stream.DedupBudget;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a cluster: all of it but its disk, its sockets and HTTP. Safe for any thread. */
@@ -56,22 +59,28 @@ public final class Node {
   }
 
   /**
-   * Returns at once. The node sets itself up on its loops, ahead of any task given to them later.
+   * Call it on the first loop. It returns at once, and the node sets itself up on its loops, ahead
+   * of any task given to them later.
    */
-  public static Node start(NodeSpec spec, Storage storage, RaftNode raft, List<Lane> lanes) {
-    var home = lanes.getFirst();
+  public static Node start(
+      NodeSpec spec,
+      RaftSettings raftSettings,
+      Storage storage,
+      List<Loop> loops,
+      Network network) {
+    var home = loops.getFirst();
+    var raft = new RaftNode(spec.id(), storage, home, raftSettings);
+    var peers = IntStream.range(0, loops.size()).mapToObj(network.join(raft.greeter())).toList();
     var catalog =
         new Catalog(
-            home.loop(),
-            home.peers(),
+            home,
+            peers.getFirst(),
             spec.founders().stream().map(Founder::asMember).toList(),
             spec.shards());
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
-    var posts =
-        Post.connect(
-            lanes.stream().map(Lane::loop).toList(), lanes.stream().map(Lane::peers).toList());
-    long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / lanes.size();
+    var posts = Post.connect(loops, peers);
+    long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / loops.size();
     var dedupBudget =
         new DedupBudget(Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES));
     var sizes = ShardSizes.of(spec.memoryBytes() / spec.shardsPerNode(), dedupBudget);
@@ -86,20 +95,18 @@ public final class Node {
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
     var control =
-        new Control(
-            home.loop(), home.peers(), catalog, hosting, spec.cpuMillis(), storage::roomBytes);
-    home.loop()
-        .execute(() -> {
-          catalog.start(storage);
-          hosting.start(storage);
-          control.start();
-          new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing()).start();
-          directories.getFirst().startReconciler();
-        });
+        new Control(home, peers.getFirst(), catalog, hosting, spec.cpuMillis(), storage::roomBytes);
+    home.execute(() -> {
+      catalog.start(storage);
+      hosting.start(storage);
+      control.start();
+      new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing()).start();
+      directories.getFirst().startChores();
+    });
 
     var backends = new ArrayList<Backend>();
     for (var directory : directories) {
-      var loop = lanes.get(backends.size()).loop();
+      var loop = loops.get(backends.size());
       backends.add(
           new Backend(
               loop,

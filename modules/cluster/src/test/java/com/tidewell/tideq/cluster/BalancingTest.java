@@ -102,6 +102,29 @@ class BalancingTest {
   }
 
   @Test
+  void growingFromNineNodesToThePlannedTwentySevenEndsExactlyEvenWithNoFailedCall() {
+    var cluster =
+        new TestCluster(
+            85,
+            108,
+            IntStream.rangeClosed(1, 9).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var traffic = new Traffic(cluster);
+    for (int id = 10; id <= 27; id++) cluster.join(1, id, "zone" + id % 3);
+    long startMillis = cluster.simulation.nowMillis();
+
+    // Three nodes have the catalog too.
+    cluster.eventually(
+        120_000,
+        () ->
+            loads(cluster).stream().allMatch(node -> node.leads() == 4 && node.replicas() >= 12)
+                && loads(cluster).stream().mapToInt(Admin.NodeLoad::replicas).sum() == 27 * 12 + 3
+                && busiest(cluster, 108, _ -> 1) == 1);
+    System.out.println("Even after " + (cluster.simulation.nowMillis() - startMillis) + " ms");
+    assertThat(traffic.failed()).isZero();
+    traffic.stopAndCheck();
+  }
+
+  @Test
   void backlogsAreSpreadOverTheDisks() {
     var cluster =
         new TestCluster(

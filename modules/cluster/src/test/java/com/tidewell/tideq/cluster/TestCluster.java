@@ -16,14 +16,15 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Weighing;
-import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimNetwork;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.simkit.TappedPeers;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.util.ArrayList;
@@ -146,29 +147,22 @@ final class TestCluster {
     var disk = machine.disk.mount(process);
     if (format) NodeStorage.format(disk);
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
-    var loops = List.of(process.newLoop(), process.newLoop());
+    var loops = List.<Loop>of(process.newLoop(), process.newLoop());
+    var spec =
+        new NodeSpec(id, shards, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS, WEIGHING);
+    Network dialled =
+        greeter -> {
+          var peers = network.join(id, process, greeter).peers(loops);
+          return lane ->
+              new TappedPeers(peers.apply(lane), (to, _) -> to == id || dial(machine, id, to));
+        };
     loops
         .getFirst()
-        .execute(() -> {
-          var raft = new RaftNode(id, storage, loops.getFirst(), RaftSettings.defaults());
-          var host = network.join(id, process, raft.greeter());
-          var spec =
-              new NodeSpec(
-                  id, shards, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS, WEIGHING);
-          machine.node =
-              Node.start(
-                  spec,
-                  storage,
-                  raft,
-                  loops.stream()
-                      .map(loop ->
-                          new Lane(
-                              loop,
-                              new DialledPeers(host.peers(loop), peer -> dial(machine, id, peer))))
-                      .toList());
-        });
+        .execute(() ->
+            machine.node = Node.start(spec, RaftSettings.defaults(), storage, loops, dialled));
   }
 
+  /** As on a real network, a node can send only to those whose address it knows. */
   private boolean dial(Machine machine, int from, int to) {
     if (machine.node.peerAddress(to) == null) return false;
     messages.add(List.of(from, to));

@@ -3,6 +3,7 @@ package com.tidewell.tideq.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.simkit.TappedPeers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -31,7 +32,11 @@ final class Trio {
             settings,
             node -> {
               var founders = FOUNDERS.contains(node.id()) ? FOUNDERS : List.<Integer>of();
-              return new Ledger(node.host(GROUP, founders, new Wiretap(node.peers(), sent::add)));
+              return new Ledger(
+                  node.host(
+                      GROUP,
+                      founders,
+                      TappedPeers.watching(node.peers(), Message.class, sent::add)));
             });
     simulation = nodes.simulation();
   }

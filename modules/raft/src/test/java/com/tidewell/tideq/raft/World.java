@@ -5,6 +5,7 @@ import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.simkit.TappedPeers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,9 @@ final class World {
 
   private Ledger ledger(SimulatedNodes.Node node, int group, List<Integer> founders) {
     var watch = invariants.get(group);
-    var wiretap = new Wiretap(node.peers(), message -> watch.sent(node.id(), message));
+    var wiretap =
+        TappedPeers.watching(
+            node.peers(), Message.class, message -> watch.sent(node.id(), message));
     return new Ledger(
         node.host(group, founders.contains(node.id()) ? founders : List.of(), wiretap),
         watch::applied);

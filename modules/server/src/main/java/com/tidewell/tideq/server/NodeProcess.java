@@ -1,14 +1,13 @@
 package com.tidewell.tideq.server;
 
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.cluster.Lane;
+import com.tidewell.tideq.cluster.Network;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.gateway.tenancy.Admins;
-import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.storage.NodeStorage;
@@ -76,17 +75,18 @@ public final class NodeProcess {
             config.replaceAfterMillis(),
             Weighing.DEFAULT);
     var raftSettings = RaftSettings.defaults().withHeap(memoryBytes / 8, 2 * spec.shardsPerNode());
-    var raft =
+    var addresses = new PeerAddresses();
+    var mesh = new CompletableFuture<Mesh>();
+    var security = tls.linkSecurity();
+    Network network =
+        greeter -> {
+          mesh.complete(new Mesh(security, config.id(), loops, greeter, addresses));
+          return mesh.join()::peers;
+        };
+    node =
         on(
             loops.getFirst(),
-            () -> new RaftNode(config.id(), storage, loops.getFirst(), raftSettings));
-    var addresses = new PeerAddresses();
-    var mesh = new Mesh(tls.linkSecurity(), config.id(), loops, raft.greeter(), addresses);
-    var lanes =
-        IntStream.range(0, loops.size())
-            .mapToObj(i -> new Lane(loops.get(i), mesh.peers(i)))
-            .toList();
-    node = Node.start(spec, storage, raft, lanes);
+            () -> Node.start(spec, raftSettings, storage, List.copyOf(loops), network));
     monitor =
         new Monitor(
             node,
@@ -100,7 +100,7 @@ public final class NodeProcess {
             monitor,
             monitor::watch);
     addresses.learnFrom(node);
-    mesh.listen(socketAddress("peerListen", config.peerListen()));
+    mesh.join().listen(socketAddress("peerListen", config.peerListen()));
   }
 
   /** Makes the directory of a node that has never run. */

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /** One process's place on the simulated network. */
 public final class SimHost {
@@ -64,6 +65,11 @@ public final class SimHost {
   /** The view of the network for one of the process's loops. */
   public Peers peers(Loop loop) {
     return new SimPeers(loop);
+  }
+
+  /** By the loop's index. */
+  public IntFunction<Peers> peers(List<Loop> loops) {
+    return lane -> peers(loops.get(lane));
   }
 
   int node() {

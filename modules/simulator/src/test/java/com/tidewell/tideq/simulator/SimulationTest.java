@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.tidewell.tideq.simulator.clients.Workload;
+import com.tidewell.tideq.simulator.world.Shape;
 import com.tidewell.tideq.simulator.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,6 +52,20 @@ class SimulationTest {
         .as("replay with bin/simulate --seed N")
         .isEmpty();
     assertThat(sweep.tally()).containsKey("widenings");
+  }
+
+  @Test
+  void promisesHoldWhileLeadsAndReplicasFollowTheLoad() throws InterruptedException {
+    var sweep = new Sweep(10, _ -> {});
+
+    sweep.run(
+        Shape.FIRST_WEIGHED_SEED,
+        Shape.FIRST_WEIGHED_SEED + 99,
+        Runtime.getRuntime().availableProcessors());
+
+    assertThat(sweep.failures().stream().map(Report::headline))
+        .as("replay with bin/simulate --seed N")
+        .isEmpty();
   }
 
   @ParameterizedTest

@@ -65,10 +65,8 @@ public final class LaneDirectory implements Directory {
   }
 
   /** Call it once a node, on the home loop. */
-  public void startReconciler() {
-    new Reconciler(loop, catalog, index, changes).round();
-    new WidthKeeper(loop, catalog, index, changes).round();
-    new Reaper(loop, catalog, tenantIndex, changes).round();
+  public void startChores() {
+    new Housekeeping(catalog, index, tenantIndex, changes).start(loop);
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }
 

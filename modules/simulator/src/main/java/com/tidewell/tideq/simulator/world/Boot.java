@@ -2,14 +2,9 @@ package com.tidewell.tideq.simulator.world;
 
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.cluster.Founder;
-import com.tidewell.tideq.cluster.Lane;
 import com.tidewell.tideq.cluster.Node;
-import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.placement.Weighing;
-import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.simkit.SimNetwork;
 import com.tidewell.tideq.simkit.SimProcess;
@@ -77,22 +72,12 @@ public final class Boot {
   }
 
   private void start(Shape shape, SimNetwork network, List<Loop> loops) {
-    var raft = new RaftNode(id, storage, loops.getFirst(), shape.raft());
-    var host = network.join(id, process, raft.greeter());
-    var founders =
-        IntStream.rangeClosed(1, shape.nodes())
-            .mapToObj(each -> new Founder(each, "peer" + each, "http://node" + each, "", ""))
-            .toList();
-    var spec =
-        new NodeSpec(
-            id,
-            shape.shards(),
-            founders,
-            () -> 0,
-            shape.memoryBytes(),
-            shape.replaceAfterMillis(),
-            Weighing.DEFAULT);
-    var lanes = loops.stream().map(loop -> new Lane(loop, host.peers(loop))).toList();
-    node = Node.start(spec, storage, raft, lanes);
+    node =
+        Node.start(
+            shape.spec(id),
+            shape.raft(),
+            storage,
+            loops,
+            greeter -> network.join(id, process, greeter).peers(loops));
   }
 }

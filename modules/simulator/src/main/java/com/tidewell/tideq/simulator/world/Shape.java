@@ -1,8 +1,11 @@
 package com.tidewell.tideq.simulator.world;
 
+import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.storage.StorageSettings;
+import java.util.stream.IntStream;
 
 /** A cluster's size and settings, all so small that rare paths are taken all the time. */
 public record Shape(
@@ -12,8 +15,15 @@ public record Shape(
     long memoryBytes,
     long replaceAfterMillis,
     StorageSettings storage,
-    RaftSettings raft) {
-  public static Shape draw(Dice dice) {
+    RaftSettings raft,
+    Weighing weighing) {
+  /** Lower seeds are left as they were, so that those which once failed keep their course. */
+  public static final long FIRST_WEIGHED_SEED = 2_000_000;
+
+  /** So that leads and replicas follow the little traffic and data that a run has. */
+  private static final Weighing TOUCHY = new Weighing(0, 1, 1, 1 << 10);
+
+  public static Shape draw(long seed, Dice dice) {
     var raft =
         RaftSettings.defaults()
             .withWindow(dice.powerOfTwo(3, 10), dice.powerOfTwo(14, 20))
@@ -25,7 +35,16 @@ public record Shape(
         dice.powerOfTwo(21, 25),
         dice.oneIn(2) ? dice.between(3_000, 10_000) : NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS,
         drawStorage(dice),
-        raft);
+        raft,
+        seed >= FIRST_WEIGHED_SEED ? TOUCHY : Weighing.DEFAULT);
+  }
+
+  NodeSpec spec(int id) {
+    var founders =
+        IntStream.rangeClosed(1, nodes)
+            .mapToObj(each -> new Founder(each, "peer" + each, "http://node" + each, "", ""))
+            .toList();
+    return new NodeSpec(id, shards, founders, () -> 0, memoryBytes, replaceAfterMillis, weighing);
   }
 
   /** The ID of the one node that may join later. */

@@ -30,7 +30,7 @@ public final class World {
     simulation = new Simulation(seed);
     dice = new Dice(simulation.random());
     trace = new Trace(simulation, traceReader);
-    shape = Shape.draw(dice);
+    shape = Shape.draw(seed, dice);
     network = new SimNetwork(simulation);
   }
 

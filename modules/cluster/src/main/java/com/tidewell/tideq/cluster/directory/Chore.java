@@ -1,0 +1,86 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * One kind of work that the catalog's leader does unasked. Each round lists what the tables say is
+ * left to do, so nothing is remembered that a new leader would need. It belongs to the home loop.
+ */
+final class Chore<R> {
+  private static final long ROUND_MILLIS = 1_000;
+  private static final int MOST_PER_ROUND = 256;
+
+  /**
+   * One piece of the work.
+   *
+   * @param key equal in every round that lists the same piece
+   * @param ripe whether its delay may begin. Once begun, that runs for as long as it is listed.
+   */
+  record Task<R>(Object key, boolean ripe, Consumer<Job<R>> step) {}
+
+  private final Loop home;
+  private final Catalog catalog;
+  private final long delayMillis;
+  private final Supplier<Stream<Task<R>>> tasks;
+  private final Set<Object> underWay = new HashSet<>();
+
+  /** Every node counts, on its own clock, so that a change of leader begins no delay again. */
+  private Map<Object, Long> ripeSinceMillis = new HashMap<>();
+
+  Chore(Loop home, Catalog catalog, long delayMillis, Supplier<Stream<Task<R>>> tasks) {
+    this.home = home;
+    this.catalog = catalog;
+    this.delayMillis = delayMillis;
+    this.tasks = tasks;
+  }
+
+  void start() {
+    home.onNextBeat(ROUND_MILLIS, this::round);
+  }
+
+  /** Tasks under way are passed over, so those on a shard that is down hold up no others. */
+  private void round() {
+    start();
+    if (delayMillis == 0 && !catalog.isLeader()) return;
+    var due = due();
+    if (!catalog.isLeader()) return;
+    due.stream()
+        .filter(task -> !underWay.contains(task.key))
+        .limit(MOST_PER_ROUND)
+        .forEach(this::begin);
+  }
+
+  private List<Task<R>> due() {
+    long now = home.nowMillis();
+    var earlier = ripeSinceMillis;
+    ripeSinceMillis = new HashMap<>();
+    var due = new ArrayList<Task<R>>();
+    tasks
+        .get()
+        .filter(task -> task.ripe || earlier.containsKey(task.key))
+        .forEach(task -> {
+          long since = earlier.getOrDefault(task.key, now);
+          ripeSinceMillis.put(task.key, since);
+          if (now - since >= delayMillis) due.add(task);
+        });
+    return due;
+  }
+
+  private void begin(Task<R> task) {
+    Job<R> job = Job.detached(home);
+    underWay.add(task.key);
+    job.whenOver(() -> underWay.remove(task.key));
+    task.step.accept(job);
+  }
+}

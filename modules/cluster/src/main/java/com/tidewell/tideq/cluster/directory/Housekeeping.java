@@ -1,0 +1,75 @@
+package com.tidewell.tideq.cluster.directory;
+
+import static com.tidewell.tideq.stream.Stream.DEDUP_WINDOW_MILLIS;
+
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import java.util.stream.Stream;
+
+/** The {@link Chore}s that keep the catalog's queues in order. */
+final class Housekeeping {
+  /** A change's own caller has this long to finish it. */
+  private static final long TAKE_OVER_MILLIS = 2_000;
+
+  private final Catalog catalog;
+  private final QueueIndex queues;
+  private final TenantIndex tenants;
+  private final QueueChanges changes;
+
+  Housekeeping(Catalog catalog, QueueIndex queues, TenantIndex tenants, QueueChanges changes) {
+    this.catalog = catalog;
+    this.queues = queues;
+    this.tenants = tenants;
+    this.changes = changes;
+  }
+
+  void start(Loop home) {
+    new Chore<>(home, catalog, TAKE_OVER_MILLIS, this::abandonedChanges).start();
+    new Chore<>(home, catalog, 0, this::misdirectedSources).start();
+    new Chore<>(home, catalog, 0, this::queuesOfRemovedTenants).start();
+    new Chore<>(home, catalog, DEDUP_WINDOW_MILLIS + 1, this::formerWidths).start();
+  }
+
+  /** Those whose callers have died or given up. */
+  private Stream<Chore.Task<Queue>> abandonedChanges() {
+    return queues.pending().stream()
+        .map(entry ->
+            new Chore.Task<>(
+                entry.queue().version(),
+                true,
+                job -> changes.finish(job, entry, () -> job.succeed(entry.queue()))));
+  }
+
+  /** Those whose dead-letter queue has a new subject. */
+  private Stream<Chore.Task<QueueName>> misdirectedSources() {
+    return queues.deadLetterLinks().misdirected().stream()
+        .map(source ->
+            new Chore.Task<>(
+                source, true, job -> changes.redirect(job, source, () -> job.succeed(source))));
+  }
+
+  /** A deletion that has begun is a change like any other. */
+  private Stream<Chore.Task<Queue>> queuesOfRemovedTenants() {
+    return tenants.leftBehind().stream()
+        .flatMap(account -> catalog.tables().queuesOf(account, "").values().stream())
+        .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
+        .map(entry -> QueueName.of(entry.queue()))
+        .map(name -> new Chore.Task<>(name, true, job -> changes.delete(job, name)));
+  }
+
+  /**
+   * They are forgotten once no key from then can be in a dedup window. That is counted from when
+   * every part was seen to refuse narrower routes, so it errs late.
+   */
+  private Stream<Chore.Task<Queue>> formerWidths() {
+    return queues.widened().stream()
+        .map(entry ->
+            new Chore.Task<>(
+                entry.queue().parts(),
+                entry.phase() == QueueEntry.Phase.SETTLED,
+                job -> changes.forgetFormerWidths(job, entry.queue())));
+  }
+}

@@ -1,0 +1,60 @@
+package com.tidewell.tideq.simkit;
+
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Peers;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/** Shows a test every message that is sent, and lets it drop any. */
+public record TappedPeers(Peers peers, Tap tap) implements Peers {
+  /** Sees a message on its way. */
+  @FunctionalInterface
+  public interface Tap {
+    boolean letsPass(int toNode, Encodable message);
+  }
+
+  /** Drops nothing. */
+  public static <M> Peers watching(Peers peers, Class<M> kind, Consumer<M> listener) {
+    return new TappedPeers(
+        peers,
+        (_, message) -> {
+          listener.accept(kind.cast(message));
+          return true;
+        });
+  }
+
+  @Override
+  public int self() {
+    return peers.self();
+  }
+
+  @Override
+  public void send(int node, int port, Encodable message) {
+    if (tap.letsPass(node, message)) peers.send(node, port, message);
+  }
+
+  @Override
+  public void sendUrgent(int node, int port, Encodable message) {
+    if (tap.letsPass(node, message)) peers.sendUrgent(node, port, message);
+  }
+
+  @Override
+  public boolean isCongested(int node) {
+    return peers.isCongested(node);
+  }
+
+  @Override
+  public void listen(int port, Receiver receiver) {
+    peers.listen(port, receiver);
+  }
+
+  @Override
+  public void stopListening(int port) {
+    peers.stopListening(port);
+  }
+
+  @Override
+  public Runnable onLinkLost(IntConsumer listener) {
+    return peers.onLinkLost(listener);
+  }
+}
