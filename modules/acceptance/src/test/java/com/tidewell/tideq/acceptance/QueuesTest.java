@@ -41,6 +41,29 @@ class QueuesTest {
   }
 
   @Test
+  void theOldestMessageAgesUntilItIsDeleted(Tenant owner) throws InterruptedException {
+    String url = owner.createQueue("ageing");
+    owner.send(url, "first");
+
+    DevCluster.await("it is two seconds old", () -> ageSeconds(owner, url) >= 2);
+    var held = owner.take(url);
+    assertThat(ageSeconds(owner, url)).as("in flight").isBetween(2, 120);
+    owner.sqs().deleteMessage(r -> r.queueUrl(url).receiptHandle(held.receiptHandle()));
+
+    assertThat(ageSeconds(owner, url)).isZero();
+  }
+
+  private static int ageSeconds(Tenant owner, String url) {
+    String name = "ApproximateAgeOfOldestMessage";
+    return Integer.parseInt(
+        owner
+            .sqs()
+            .getQueueAttributes(r -> r.queueUrl(url).attributeNamesWithStrings(name))
+            .attributesAsStrings()
+            .get(name));
+  }
+
+  @Test
   void aRepeatedCreateSucceedsUnlessAnAttributeThatItNamesDiffers(Tenant tenant) {
     tenant.createQueue("jobs", "DelaySeconds", "5");
     tenant.createQueue("jobs");

@@ -39,8 +39,11 @@ final class TestNode {
   }
 
   TestNode(long maxHeldBytes) {
-    gateway =
-        new Gateway(new GatewaySettings(SECRET, null, maxHeldBytes), (_, _) -> false, _ -> {});
+    this(new GatewaySettings(SECRET, null, maxHeldBytes));
+  }
+
+  TestNode(GatewaySettings settings) {
+    gateway = new Gateway(settings, (_, _) -> false, _ -> {});
     gateway.attach(backend);
   }
 
