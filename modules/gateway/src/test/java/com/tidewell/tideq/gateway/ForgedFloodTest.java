@@ -30,6 +30,20 @@ class ForgedFloodTest {
     assertThat(forgers).allMatch(forger -> forger.read().code().equals("SignatureDoesNotMatch"));
   }
 
+  @Test
+  void wrongKeyIsRefusedAtOnceWhenTheNodeHasGoneIdle() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+    makeCallsSlow();
+    node.loop.runFor(60_000);
+
+    var forgery =
+        node.request(new AccessKey(TENANT.id(), "wrong", 0), "AmazonSQS.SendMessage", SEND);
+    var caller = node.connect().write(forgery);
+    node.loop.runFor(1);
+
+    assertThat(caller.read()).isNotNull().returns("SignatureDoesNotMatch", answer -> answer.code());
+  }
+
   private void makeCallsSlow() {
     node.shards.holding = true;
     for (int round = 0; round < 6; round++) {

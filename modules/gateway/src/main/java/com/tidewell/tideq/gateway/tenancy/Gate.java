@@ -88,6 +88,8 @@ public final class Gate {
 
   /** Runs the refusal of a call that is nobody's. It joins no line, whatever key it names. */
   public void turnAway(Runnable refusal) {
+    // Only a round lifts the limit, and on an idle loop no other call ends one.
+    advance(loop.nowMillis());
     if (limiter.isLimiting()) {
       loop.schedule(MAX_WAIT_MILLIS, refusal);
     } else {
