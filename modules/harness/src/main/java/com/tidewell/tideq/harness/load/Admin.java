@@ -101,11 +101,20 @@ public final class Admin {
           wire.isReady(node)
               ? statusFrom(node).map(Status::ailments).orElse(List.of("no status"))
               : List.of("not ready");
-      if (!found.isEmpty()) {
+      if (!found.isEmpty() && !wasRemoved(node)) {
         return List.of("node " + node + " says", found);
       }
     }
     return List.of();
+  }
+
+  private boolean wasRemoved(int node) {
+    return wire.nodes().stream()
+        .filter(other -> other != node && wire.isReady(other))
+        .findFirst()
+        .flatMap(this::statusFrom)
+        .filter(status -> status.nodes().stream().noneMatch(member -> member.id() == node))
+        .isPresent();
   }
 
   private Optional<Status> statusFrom(int node) {

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 public final class Recording implements Closeable {
   private static final int WORKERS = 64;
   private static final int MOST_WIDTH = 3;
+  private static final String RECREATED = "recreated";
 
   private final Report report;
   private final HistoryWriter history;
@@ -86,23 +87,29 @@ public final class Recording implements Closeable {
     traffic.start(5, List.of(deadLetters), jobs::observe);
     traffic.start(1, purged, client::purge);
     int width = Math.min(MOST_WIDTH, admin.status().shards().size());
-    startMoves(sendsPerSecond / 10, "", width);
-    startMoves(sendsPerSecond / 10, ".fifo", 1);
-    startChangingQueues(sendsPerSecond / 10, width);
+    startMoves(sendsPerSecond / 10.0, "", width);
+    startMoves(sendsPerSecond / 10.0, ".fifo", 1);
+    startChangingQueues(sendsPerSecond / 10.0, width);
+    // Into a new queue, a late resend would be a new message.
+    var lasting = queues.all().stream().filter(queue -> !queue.name().equals(RECREATED)).toList();
+    new LateRepeats(client, jobs, wire, traffic).start(sendsPerSecond / 5.0, lasting);
     facts.start(queues.declareOther("of changes"));
   }
 
   /** Many messages fail once, and become dead letters. Workers and move tasks compete for those. */
-  private void startMoves(int sendsPerSecond, String suffix, int width) {
+  private void startMoves(double sendsPerSecond, String suffix, int width) {
     TestQueue redriven = queues.create("redriven" + suffix);
     TestQueue parked = queues.createRedrivenTo("parked" + suffix, redriven);
     TestQueue poisoned = queues.createWithDeadLetters("poisoned" + suffix, parked, 1);
-    if (width > 1) {
-      queues.widen(poisoned, width);
-    }
-    startUnrulyTraffic(sendsPerSecond, List.of(poisoned));
-    traffic.start(
-        sendsPerSecond, List.of(poisoned), (queue, node) -> client.receive(queue, node, 1, 0));
+    TestQueue purged = queues.createWithDeadLetters("poisoned-purged" + suffix, parked, 1);
+    List<TestQueue> sources = List.of(poisoned, purged);
+    traffic.execute(() -> chores.widenInSteps(poisoned, width));
+    traffic.execute(() -> chores.widenInSteps(parked, width));
+    startUnrulyTraffic(sendsPerSecond, sources);
+    traffic.start(sendsPerSecond, sources, (queue, node) -> client.receive(queue, node, 1, 0));
+    traffic.start(0.5, List.of(purged), client::purge);
+    // Dead letters reach only the first part of a wide queue.
+    traffic.start(2, List.of(parked), jobs::produceUnruly);
     traffic.start(0.5, List.of(parked), jobs::consumeUnruly);
     traffic.start(sendsPerSecond, List.of(redriven), jobs::consumeUnruly);
     traffic.start(5, List.of(parked, redriven), jobs::observe);
@@ -110,17 +117,17 @@ public final class Recording implements Closeable {
   }
 
   /** Queues that are widened, purged in all their parts, or deleted and created again. */
-  private void startChangingQueues(int sendsPerSecond, int width) {
+  private void startChangingQueues(double sendsPerSecond, int width) {
     TestQueue wide = queues.create("wide");
     List<TestQueue> purged = List.of(queues.create("wide-purged"), queues.create("purged.fifo"));
     startUnrulyTraffic(sendsPerSecond * 3, List.of(wide, purged.getFirst(), purged.getLast()));
     traffic.start(0.5, purged, client::purge);
     traffic.execute(() -> chores.widenInSteps(wide, width));
     traffic.execute(() -> chores.widenInSteps(purged.getFirst(), width));
-    List<TestQueue> recreated = List.of(queues.create("recreated"));
+    List<TestQueue> recreated = List.of(queues.create(RECREATED));
     traffic.start(sendsPerSecond, recreated, jobs::produceUnruly);
     traffic.start(sendsPerSecond, recreated, jobs::consumeUnruly);
-    traffic.start(sendsPerSecond / 2.0, recreated, client::count);
+    traffic.start(sendsPerSecond / 2, recreated, client::count);
     // One page only, as a page token dies with its queue.
     traffic.start(2, recreated, (queue, node) -> client.list(queue, node, 1000, 1));
     traffic.loop(() -> {
@@ -130,7 +137,7 @@ public final class Recording implements Closeable {
   }
 
   /** Starts every kind of call but purges, through every node. */
-  public void startUnrulyTraffic(int sendsPerSecond, List<TestQueue> on) {
+  public void startUnrulyTraffic(double sendsPerSecond, List<TestQueue> on) {
     traffic.start(sendsPerSecond, on, jobs::produceUnruly);
     traffic.start(sendsPerSecond * 1.5, on, jobs::consumeUnruly);
     traffic.start(sendsPerSecond * 0.5, on, jobs::observe);
