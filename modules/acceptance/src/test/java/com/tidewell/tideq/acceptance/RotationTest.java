@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** An operator replaces the cluster's own credentials. */
 @Timeout(300)
 class RotationTest {
+  @TempDir private Path oldDir;
   @TempDir private Path newDir;
 
   @Test
@@ -34,6 +35,7 @@ class RotationTest {
       var founding = cluster.file().admin();
       String oldToken = cluster.tideq("metrics-token").path("token").asString();
 
+      var oldFile = Files.copy(cluster.clusterFile(), oldDir.resolve("cluster.json"));
       cluster.tideq("admin-key", "rotate");
       var second = ClusterFile.read(cluster.clusterFile()).admin();
       assertThat(errorOf(cluster, 2, founding)).as("during its grace").isEmpty();
@@ -48,6 +50,9 @@ class RotationTest {
         assertThat(errorOf(cluster, node, founding)).isEqualTo("InvalidClientTokenId");
         assertThat(errorOf(cluster, node, third)).isEmpty();
       }
+      var status = List.of(DevCluster.ROOT.resolve("bin/tideq"), "--cluster", oldFile, "status");
+      assertThat(Program.run(Map.of(), "", status).fails())
+          .contains("before 'tideq admin-key rotate'");
       assertThat(scrape(cluster, oldToken)).isEqualTo(401);
       assertThat(scrape(cluster, cluster.tideq("metrics-token").path("token").asString()))
           .isEqualTo(200);

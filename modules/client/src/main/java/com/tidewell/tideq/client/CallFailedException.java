@@ -2,11 +2,17 @@ package com.tidewell.tideq.client;
 
 /** A blocking call did not succeed. The message is fit to show to a person. */
 public final class CallFailedException extends RuntimeException {
+  private final String target;
   private final Outcome outcome;
 
   public CallFailedException(String target, Outcome outcome) {
     super(target.substring(target.indexOf('.') + 1) + " " + describe(outcome));
+    this.target = target;
     this.outcome = outcome;
+  }
+
+  public boolean isAdminCall() {
+    return target.startsWith(Actions.admin(""));
   }
 
   public Outcome outcome() {

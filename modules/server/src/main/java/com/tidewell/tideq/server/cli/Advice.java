@@ -46,7 +46,7 @@ final class Advice {
         MISSING
             .matcher(text)
             .replaceFirst(match -> "This needs " + option(match.group(1), command));
-    return text + remedy(answer.errorCode()) + " (" + answer.errorCode() + ")";
+    return text + remedy(failure) + " (" + answer.errorCode() + ")";
   }
 
   /** The option that sets the parameter, or its own name if the command has none. */
@@ -57,13 +57,15 @@ final class Advice {
     return command.findOption(option) == null ? parameter : option;
   }
 
-  private static String remedy(String errorCode) {
-    return switch (errorCode) {
+  private static String remedy(CallFailedException failure) {
+    return switch (failure.errorCode()) {
       case "QueueNameExists" ->
           " See them with 'tideq queue show', and change them with 'tideq queue set'.";
       case "NoSuchTenant" -> " See 'tideq tenant list'.";
       case "InvalidClientTokenId" ->
-          " Check TIDEQ_ACCESS_KEY and the cluster file. An operator makes keys with 'tideq key create'.";
+          failure.isAdminCall()
+              ? " The cluster file is another cluster's, or is from before 'tideq admin-key rotate'."
+              : " Check TIDEQ_ACCESS_KEY and the cluster file. An operator makes keys with 'tideq key create'.";
       case "ReceiptHandleIsInvalid" -> " 'tideq receive' prints a new one.";
       case "RequestThrottled" -> " An operator can raise the limit with 'tideq quota set'.";
       case "ServiceUnavailable" -> " 'tideq status' shows which nodes and shards are down.";
