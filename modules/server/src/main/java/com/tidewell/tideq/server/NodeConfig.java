@@ -192,9 +192,9 @@ public record NodeConfig(
         founders.stream()
             .filter(member -> machine.isPresent() && machine.get().equals(member.machine))
             .count();
-    long cores = Runtime.getRuntime().availableProcessors() / Math.max(1, sharers);
-    return Math.clamp(
-        Math.min((2 * cores + 1) / 3, memoryBytes() / MIN_BYTES_PER_LOOP), 1, MAX_DEFAULT_THREADS);
+    long wanted =
+        Math.ceilDiv(3L * Runtime.getRuntime().availableProcessors(), 4 * Math.max(1, sharers));
+    return Math.clamp(Math.min(wanted, memoryBytes() / MIN_BYTES_PER_LOOP), 1, MAX_DEFAULT_THREADS);
   }
 
   /** Leaves the secret out. */

@@ -209,12 +209,8 @@ final class Group implements GroupStorage {
 
   /** Has the owner save, and hands over all that has changed since the last cut. */
   GroupCut cut() {
-    saving = true;
-    if (save != null) save.run();
-    saving = false;
-
+    var changes = pages.seal(this::saveOwner);
     boolean awaitsReplay = !unreplayed.isEmpty();
-    var changes = pages.seal();
     boolean changed = !changes.isEmpty() || !changedLiveBytes.isEmpty() || toldEnd != replayFrom;
     if (!awaitsReplay) replayFrom = toldEnd;
     var row = changed ? SavedGroup.row(id, replayFrom, hasData) : null;
@@ -232,6 +228,12 @@ final class Group implements GroupStorage {
   void evacuate(long segment, Runnable done) {
     if (evacuator == null || liveBytes.get(segment) == 0) done.run();
     else evacuator.evacuate(Addresses.start(segment), Addresses.start(segment + 1), done);
+  }
+
+  private void saveOwner() {
+    saving = true;
+    if (save != null) save.run();
+    saving = false;
   }
 
   private Location appendAs(int group, Bytes head, Bytes body) {

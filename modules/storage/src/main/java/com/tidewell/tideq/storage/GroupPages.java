@@ -38,9 +38,16 @@ final class GroupPages {
     open.clear(0, Keys.TABLES);
   }
 
-  /** Gives the changes since the last call. They are read from here until {@link #written}. */
-  PackedChanges seal() {
+  /**
+   * Gives the changes since the last call, with those that the task makes. They are read from here
+   * until {@link #written}.
+   */
+  PackedChanges seal(Runnable save) {
     Invariant.check(sealed == null, "two checkpoints overlap");
+    // The open changes have been promoted by now. Even when dead, they would keep all that is added
+    // to them alive through young collections.
+    open = open.copy();
+    save.run();
     sealed = open.pack();
     open = new OpenChanges(group);
     return sealed;

@@ -10,11 +10,21 @@ import org.jspecify.annotations.Nullable;
 /** The changes since a group's last cut. */
 final class OpenChanges implements Changes {
   private final int group;
-  private final BitSet clearedTables = new BitSet();
-  private final SortedMap<Bytes, Change> changes = new TreeMap<>();
+  private final BitSet clearedTables;
+  private final SortedMap<Bytes, Change> changes;
 
   OpenChanges(int group) {
+    this(group, new BitSet(), new TreeMap<>());
+  }
+
+  private OpenChanges(int group, BitSet clearedTables, SortedMap<Bytes, Change> changes) {
     this.group = group;
+    this.clearedTables = clearedTables;
+    this.changes = changes;
+  }
+
+  OpenChanges copy() {
+    return new OpenChanges(group, (BitSet) clearedTables.clone(), new TreeMap<>(changes));
   }
 
   void put(Bytes key, @Nullable Bytes value) {
