@@ -26,7 +26,7 @@ Now the promotion always comes first. Four voters with one dead last only from o
 - The same rule for leads can get stuck, when each neighbour has just one fewer (reasoned, not seen). Leads are therefore passed along chains, found breadth-first.
   Growing from 9 nodes to 27 ends with exactly 12 replicas and 4 leads on each (`PlannerTest`).
 - With zones of 334, 333 and 333 nodes the first placement is not quite even, and the planner makes 12 moves. We left that.
-- Counts, not measured load: we had no measurements to tune against, and a planner that follows load needs damping. This is the main gap.
+- At first it went by counts alone. [Measured load](balancing-by-weight.md) came later.
 
 ## Replacing the dead
 

@@ -32,12 +32,29 @@ a look-up, for each. The part's index now goes in the bits above the revision.
 
 Parking a poll at every part would claim messages at several, and the extra claims would have to be undone. So a receive is at one part at a time: a round with no wait,
 then a short wait at one. When workers outnumber messages, every receive would begin with an empty round, so a loop that has just seen one lets new polls wait first.
-The price is a delay of up to 200 ms on a quiet queue, and a steady cost for idle polls. A notice from the parts that claims nothing would remove both.
+The price is a delay of up to 200 ms on a quiet queue, and a steady cost for idle polls. A notice from the parts that claims nothing would remove both, and later did.
+
+### Watches
+
+A watch is a receive of no messages, so the router's parking, cancelling and following of leaders needed no change. All polls of a loop share one watch
+on each part. Three things were reasoned out before it was built:
+
+- Telling every watch would send all 108 loops of 27 nodes after each message. The part tells one for each message, and the next after 5 ms, in case the first has no poll left.
+- One poll a notice would drain a burst at one message for two round trips. A poll that finds messages wakes two more, until one finds none.
+- On a busy queue a notice costs three calls where a parked receive costs one. So a poll first stays 5 ms at one part, and only then waits for notices.
+
+## Move tasks
+
+A task ran on the first part alone, where dead letters arrive. Messages sent straight to a wide queue stayed behind, and the task said that it was complete.
+It now runs on every part under one ID. Dividing the rate evenly would have slowed the usual case, all in one part, by the width, and a rate of 1 cannot be divided
+in whole numbers. Each part instead stores the total, and takes the share that its own messages have of it. A small part can then pause for minutes, so pauses are cut
+into seconds, or a cancellation would wait as long.
 
 ## Finding the queues
 
 A counter for each subject would put a cache miss on every send. Each shard instead holds a majority vote over 2 s, and counts the winner exactly in the next 2 s.
 A queue that outweighs a node nearly always has most of its shard's sends.
+A queue was at first named only if its part alone had 1.25 of a node's share. What cannot be balanced is the shard, which has other queues too, so the test is now on that.
 
 ## Evidence
 

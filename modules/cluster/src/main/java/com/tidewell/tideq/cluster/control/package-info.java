@@ -1,2 +1,5 @@
-/** What operators see and ask for: status, tenants, and changes to the set of nodes. */
+/**
+ * What operators see and ask for, and what the catalog's leader does unasked about nodes: it
+ * surveys them, weighs the shards and sees moves through. Start reading at {@code Steward}.
+ */
 package com.tidewell.tideq.cluster.control;

@@ -1,0 +1,24 @@
+# Stopping a node without failing a call
+
+SIGTERM handed a node's leads over and then ended the process. Other nodes' clients noticed nothing, but its own had their calls cut off halfway. An SDK's retry hides that,
+and only fault tests with SIGKILL existed, so nothing showed it. A client that does not retry could not know whether its send was stored.
+
+The node now closes its port after the hand-over, and marks every answer `Connection: close`, for a second at most. It then hands over again, since steering gives a lead back
+to a preferred node after 2 s of keeping up.
+
+Long polls that outlast the second are cut. Answering them empty was reasoned about and dropped: a claim could be on its way, and its messages would stay hidden for
+their timeout, while the retry of a cut call asks for that claim.
+
+## The test
+
+`RollingRestartTest` turns the SDK's retries off. It cannot demand that no connection ever fails, since a client may reuse an idle one just as it closes. Such a call goes to the next node
+as a new call, with no dedup ID. Had it been cut off halfway, a message would be doubled or hidden, and the test looks for both.
+
+## An upgrade
+
+Nine nodes on 12 cores shared with other work, at 1,200 messages a second over 60,000 queues, went from one build to another some commits later with `benchmarks/hosts/upgrade.sh`.
+It took 119 s: for each node 2 to 4 s to ask `can-stop`, 1.1 to 1.3 s to stop, and 7 to 11 s until ready. All 182,115 messages passed the checks, and the longest stall was 1.2 s.
+No attempt got an error answer. 534 found the port closed, and 38 lost their connection, as a long poll does; none needed over three attempts.
+
+The two builds spoke the same protocol. The links agree on a version, but the messages above them do not know which: a build may add a kind of question or a table, which
+older ones skip, and cannot change an existing message without ending rolling upgrades. No test compares two builds' messages.
