@@ -54,6 +54,9 @@ disk is full: a resend still gets its original's answer, and a new key is refuse
 can pass its limit by the sends under way. A crowded follower sends a notice every 250 ms, and the leader heeds one for 2 s. The
 streams that hold more than the mean stop a sixteenth early, so quiet shards go on. Purges stop a sixteenth late.
 
+Three nodes with `memoryMb: 256` and no TLS were sent 25,000 small messages a second. They took about 2.5 million, in 100 s, and
+then answered 503 and stayed up. Their peaks were 231 to 234 MB resident.
+
 A sender at twice the limit is served for half of each window and refused for the other half. Pacing it would be kinder, and is
 what a tenant's quota does.
 
