@@ -26,18 +26,28 @@ final class Segments {
 
   private static final Pattern NAME = Pattern.compile(DIRECTORY + "/(\\d{10})\\.(log|spare)");
 
+  /**
+   * Freeing a whole segment at once can hold up the log's syncs for tens of milliseconds, while the
+   * disk discards its blocks. These steps still free up to 2 GB a second.
+   */
+  private static final long SHRINK_STEP_BYTES = 4 << 20;
+
+  private static final long SHRINK_PAUSE_MILLIS = 2;
+
   private final Disk disk;
   private final StorageSettings settings;
-  private final Loop clock;
+  private final Loop worker;
   private final NavigableMap<Long, Segment> inUse = new ConcurrentSkipListMap<>();
   private final ArrayDeque<Spare> spares = new ArrayDeque<>();
+  private long keptSpareBytes;
+  private boolean shrinking;
 
-  Segments(Disk disk, StorageSettings settings, Loop clock) {
+  Segments(Disk disk, StorageSettings settings, Loop worker) {
     this.disk = disk;
     this.settings = settings;
-    this.clock = clock;
+    this.worker = worker;
     for (long number : numbers(disk, "log")) {
-      inUse.put(number, new Segment(number, size(disk, name(number)), clock.nowMillis()));
+      inUse.put(number, new Segment(number, size(disk, name(number)), worker.nowMillis()));
     }
     for (long number : numbers(disk, "spare")) {
       spares.add(new Spare(spareName(number), size(disk, spareName(number))));
@@ -73,7 +83,7 @@ final class Segments {
     file.sync();
     disk.rename(source, name(number));
     disk.syncDirectory(DIRECTORY);
-    inUse.put(number, new Segment(number, bytes, clock.nowMillis()));
+    inUse.put(number, new Segment(number, bytes, worker.nowMillis()));
     return file;
   }
 
@@ -91,10 +101,12 @@ final class Segments {
     }
   }
 
+  /** Only on the housekeeping worker, which goes on with it in the background. */
   void trimSpares(long keepBytes) {
-    while (spareBytes() > keepBytes) {
+    keptSpareBytes = keepBytes;
+    while (!shrinking && spareBytes() > keptSpareBytes) {
       var spare = takeSpare();
-      if (spare != null) disk.delete(spare.name);
+      if (spare != null) shrink(spare.name, spare.bytes);
     }
   }
 
@@ -129,6 +141,24 @@ final class Segments {
 
   synchronized long spareBytes() {
     return spares.stream().mapToLong(Spare::bytes).sum();
+  }
+
+  /** A spare that a crash leaves half shrunk gets its size back when it is used. */
+  private void shrink(String name, long bytes) {
+    shrinking = bytes > SHRINK_STEP_BYTES;
+    if (!shrinking) {
+      disk.delete(name);
+      return;
+    }
+    try (var file = disk.openToWrite(name, false)) {
+      file.resize(bytes - SHRINK_STEP_BYTES);
+    }
+    worker.schedule(
+        SHRINK_PAUSE_MILLIS,
+        () -> {
+          shrink(name, bytes - SHRINK_STEP_BYTES);
+          trimSpares(keptSpareBytes);
+        });
   }
 
   private synchronized @Nullable Spare takeSpare() {
