@@ -25,8 +25,6 @@ final class Receive {
   /** Long waits end together, a little late, and so share their barriers, writes and wake-ups. */
   private static final long LONG_WAIT_MILLIS = 4_000;
 
-  private static final long LONG_WAIT_BEAT_MILLIS = 200;
-
   private final Shard shard;
   private final Stores stores;
   private final Exchange exchange;
@@ -174,10 +172,15 @@ final class Receive {
     }
     timer =
         leftMillis >= LONG_WAIT_MILLIS
-            ? stores.loop().onBeatAfter(leftMillis, LONG_WAIT_BEAT_MILLIS, this::stopWaiting)
+            ? stores.loop().onBeatAfter(leftMillis, beatMillis(leftMillis), this::stopWaiting)
             : stores.loop().schedule(leftMillis, this::stopWaiting);
     shard.waitingRooms().enter(view, this);
     return true;
+  }
+
+  /** At most a twentieth of the wait, and well short of the router's resend. */
+  private static long beatMillis(long waitMillis) {
+    return waitMillis >= 10_000 ? 500 : 200;
   }
 
   private void stopWaiting() {
