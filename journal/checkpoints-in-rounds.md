@@ -10,7 +10,7 @@ memory and write pages now and then, and those pages must agree with the log aft
 
 A round cuts every group in turn, each on its own loop. It waits until the log is synced past the
 cuts, writes them as one RocksDB batch, and flushes. Until then a group reads its changes from two
-sorted maps on top of the database: the open one and the one being written.
+layers on top of the database: the open changes, and the packed ones being written.
 
 The alternatives below were reasoned about, not built.
 

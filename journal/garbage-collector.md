@@ -26,9 +26,40 @@ G1 with a fixed young generation of 7/16 of the heap, and about six threads.
 ## What failed
 - Starting the heap at 1.4 GB, to save resident memory, raised young pauses from about 10 to 17 ms and the p99 from 17 to 32 ms in
   one run. The heap starts at its full size.
-- A tenuring threshold of 1 left the median pause alone and made the long ones more frequent.
+- A tenuring threshold of 1 at first left the median pause alone and made the long ones more frequent. See below.
 
-## What is left
-At 80,000 messages a second a node collects twice a second for about 11 ms, and every fifth collection takes 30 to 47 ms. That
-rhythm is the checkpoint's, so the likely survivors are its rows, which stay on the heap from the cut until the flush has ended.
-These pauses set the p99. Not yet tried: dropping the rows as soon as RocksDB has them, and encoding a cut straight into one buffer.
+## From 11 to 47 ms down to 6
+At 80,000 messages a second a node collected twice a second for about 11 ms, and every fifth collection took 30 to 47 ms, in the
+checkpoint's rhythm. Each step below is one run at 45,000 to 65,000 a second on 20 cores, beside other work. So we went by the
+collector's own counts (`-Xlog:gc+age=trace,gc+phases=debug`), which that does not disturb.
+
+| Step | Survivors of a collection | Pauses, ms |
+|---|---|---|
+| Before | 55 MB, and 85 to 90 after a checkpoint | 11 to 13, and 22 to 62 |
+| A cut's rows packed into two arrays; LZ4 works in scratch memory | 38 to 57 MB | 9 to 23 |
+| A tenuring threshold of 1 | 7 MB, and 27 after a checkpoint | 6 to 24 |
+| The same with the heap touched at the start | the same | 5 to 6, and 8 to 13 |
+| The cut goes into a fresh copy of the open changes; heap touched | 8 to 11 MB | 5.4 to 8.6 |
+
+- **Packing alone did nothing, and we first blamed the packed arrays.** The tree that the rows were put into had been promoted while it
+  waited for the cut. A young collection takes every old object for alive, so the dead tree kept all its new rows until they were
+  promoted too. Our first fix gave the same old object a new tree, and changed nothing for the same reason.
+- **The earlier verdict on the threshold was wrong only because of those rows.** With them gone, nearly all that survives one
+  collection is long-lived, and the default threshold copied it up to fifteen times.
+- **Promoting into memory that was never touched is slow on a virtual machine:** copying 12 MB took up to 50 ms of the workers' time,
+  against 10. That ends once the old generation has been collected and is used again. We do not touch the heap at the start, since
+  every idle node would then hold 2 GB.
+
+## The collectors again
+After the packing, one run each, offered 90,000 a second on a 32-core machine whose host was busy, so all were saturated.
+G1 ran eight times in small variants.
+
+| Collector | Messages/s | CPU a message | Pauses, ms |
+|---|---|---|---|
+| G1 | 64,004 to 86,157 | 229 to 287 µs | 11 to 76 |
+| Parallel | 78,874 | 253 µs | 16 to 26 |
+| Generational Shenandoah, twice | 62,780 and 65,837 | 324 and 328 µs | up to 8 |
+| ZGC | 66,376 | 321 µs | up to 5 |
+
+The first and the last G1 run had the same settings and are the two ends of its range, so nothing finer can be read from it: not the
+number of loops, nor huge pages for `malloc`, nor more collector threads.

@@ -18,13 +18,13 @@ Microseconds of thread CPU for one 4 KB body, best of 7 loops of 20,000:
 | Jackson passes over the string, then we unescape it in place | 12.8 | 2.3 |
 | The same, eight bytes at a time between escapes | 10.8 | 3.7 |
 | We unescape it aside and blank it, then Jackson passes over it | 7.3 to 7.8 | 2.7 to 3.2 |
-| The same, with one scratch array a thread (kept) | 6.7 | 2.4 |
+| The same, with one scratch array a thread | 6.7 | 2.4 |
 
 | Writing an answer | JSON body | No escapes |
 |---|---|---|
 | Jackson's `writeUTF8String` | 6.7 to 7.7 | 2.0 to 2.2 |
 | Eight bytes at a time between escapes | 5.1 | 2.5 |
-| A table look-up for every byte, with no branch, after the plain prefix (kept) | 2.6 | 1.2 |
+| A table look-up for every byte, with no branch, after the plain prefix | 2.6 | 1.2 |
 
 The wrong guess was that avoiding a `String` must be faster: our first reader lost to the obvious code,
 because it met every escape twice. The second was that eight bytes at a time must beat one. It does not
@@ -33,6 +33,19 @@ when each step waits for the last one's position.
 Bit masks over 64-byte blocks, timed as bare loops, matched the table for writing (2.7 against 2.6) and
 saved 1.1 in reading, which did not pay for their code. Storing bodies still escaped was only reasoned about:
 it saves the writing, and adds a byte on disk and on the wire for every quote.
+
+### Gathering bits (kept)
+Those two were still 6.1% of a node under the main job: 2.7 to write, 2.2 to read, and 1.2 for Jackson to pass over the blanks.
+What had made eight bytes at a time slow was that each step began where the last escape ended. With `Long.compress` the input moves
+by a whole word at every step, whatever it holds, and only the output's position depends on the data.
+
+- **Reading:** if a word's quotes are exactly those that follow a backslash, drop the backslashes. Anything else goes byte by byte.
+- **Writing:** put a backslash before every byte, and drop those that are not wanted.
+- **Jackson gets a skeleton,** the body with every string value emptied. Strings are now decoded where they lie, with no copy aside.
+
+In the next profile the three were 2.4% together (one run each, at 55,000 and 45,000 messages a second). The price: on a processor
+with no fast instruction for it, such as most Arm ones, `Long.compress` is a few dozen operations. That was not measured. The Vector
+API would be faster still, but it is an incubator module that warns at every start.
 
 ## HTTP and the signature
 - **Our own parser for heads**, in place of Netty's decoder. A head is one array and its offsets, and
