@@ -1,4 +1,4 @@
-# A newcomer's first day
+# Following the manual
 
 Every test passed, but nobody who had not built Tideq had used it. So someone followed the manual to the letter, as an on-call engineer
 and as a tenant's developer, made the usual mistakes, and then read the tree. These findings took a decision.
