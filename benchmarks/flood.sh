@@ -27,8 +27,9 @@ flood() {
   load --name flood --threads 4 --rate "$(($1 * capacity))" --connections "${CONNECTIONS:-6000}" "${@:2}"
 }
 
+# usage: quiet WARMUP_SECONDS
 quiet() {
-  load --name quiet --threads 1 --rate "${QUIET_RATE:-200}" --via "${QUIET_VIA:-1,2,3}" --warmup "${warmup}s"
+  load --name quiet --threads 1 --rate "${QUIET_RATE:-200}" --via "${QUIET_VIA:-1,2,3}" --warmup "$1s"
 }
 
 show() {
@@ -49,11 +50,12 @@ closed=$(load --name flood --threads 4 --warmup "${warmup}s" --window 512)
 capacity=$(jq .messagesPerSecond <<<"$closed")
 show "closed loop" <<<"$closed"
 flood 3 --warmup "${warmup}s" | show "3 times capacity"
-quiet | show "quiet tenant alone"
+# Syncs stall some ten seconds after a heavy load has ended, which would flatter the comparison.
+quiet 25 | show "quiet tenant alone"
 
 # The flood starts before the quiet tenant's measurement, and ends after it.
 duration=$((duration + warmup)) flood 10 --warmup 4s >"$cluster_dir/flood.json" &
 flood_pid=$!
-quiet | show "quiet tenant beside the flood"
+quiet "$warmup" | show "quiet tenant beside the flood"
 wait "$flood_pid"
 show "flood of 10 times capacity" <"$cluster_dir/flood.json"

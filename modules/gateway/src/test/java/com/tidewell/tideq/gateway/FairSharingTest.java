@@ -51,6 +51,20 @@ class FairSharingTest {
     assertThat(busy.done()).isGreaterThan(27 * CAPACITY / 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"300, 33", "300, 50", "600, 55", "600, 100", "1200, 100"})
+  void linksThatTurnSlowDoNotGetALargeTenantRefusedAsAFlood(int lateMillis, int latePercent) {
+    model.flow(1, Kind.SEND, 200);
+    var large = model.flow(2, Kind.SEND, CAPACITY / 2);
+    model.runFor(30_000);
+    model.lateMillis = lateMillis;
+    model.latePercent = latePercent;
+
+    model.measure(30);
+
+    assertThat(large.refused).isZero();
+  }
+
   @Test
   void aFailoverGetsNothingRefused() {
     var busy = model.flow(1, Kind.SEND, CAPACITY / 2);
@@ -90,6 +104,44 @@ class FairSharingTest {
     model.measure(5);
 
     assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
+  }
+
+  @Test
+  void aFloodOverTooFewConnectionsForALimitIsPacedAllTheSame() {
+    var quiet = model.flow(1, Kind.SEND, 200);
+    model.runFor(2_000);
+    model.flow(2, Kind.SEND, 10 * CAPACITY).connections = 200;
+    model.runFor(4_000);
+
+    model.measure(20);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+  }
+
+  @Test
+  void aLargeTenantIsNotPacedForGoodWhenTheDiskTurnsALittleSlow() {
+    model.flow(1, Kind.SEND, 200);
+    var large = model.flow(2, Kind.SEND, CAPACITY / 2);
+    model.runFor(30_000);
+    model.floorMillis = 20;
+    model.measure(10);
+    assertThat(large.refused).isZero();
+
+    large.perSecond = CAPACITY * 9 / 10;
+    model.measure(20);
+
+    assertThat(large.longestWaitMillis).isZero();
+  }
+
+  @Test
+  void aLargeTenantBelowCapacityIsNotPaced() {
+    model.flow(1, Kind.SEND, 200);
+    model.runFor(2_000);
+    var large = model.flow(2, Kind.SEND, CAPACITY * 95 / 100);
+
+    model.measure(20);
+
+    assertThat(large.longestWaitMillis).isZero();
   }
 
   @Test

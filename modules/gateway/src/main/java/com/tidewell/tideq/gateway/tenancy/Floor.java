@@ -11,6 +11,9 @@ final class Floor {
   /** A delay up to this far beyond twice the floor is ordinary. */
   private static final int ORDINARY_MILLIS = 2;
 
+  /** A delay this far beyond twice the best is more than batching adds short of saturation. */
+  private static final int LONG_MILLIS = 5;
+
   private static final double QUICK = 1.25;
 
   /** How much of the way to a lower delay, and to a higher one, the floor goes in a round. */
@@ -40,6 +43,14 @@ final class Floor {
   /** Whether calls take hardly longer than at the best of times. */
   boolean isQuick(double delayMillis) {
     return delayMillis <= QUICK * bestMillis;
+  }
+
+  boolean isLong(double delayMillis) {
+    return delayMillis > 2 * bestMillis + LONG_MILLIS;
+  }
+
+  void acceptAsBest(double delayMillis) {
+    bestMillis = delayMillis;
   }
 
   boolean isOrdinary(double delayMillis) {

@@ -66,7 +66,7 @@ public final class Gate {
     this.callers = callers;
     this.usage = usage;
     limiter = new Limiter(loop);
-    shield = new Shield(activity);
+    shield = new Shield(activity, limiter);
   }
 
   /** Takes a call whose signature is good. Throws if its key has stopped working. */
@@ -143,8 +143,8 @@ public final class Gate {
   private void advance(long now) {
     if (!limiter.isRoundOver(now)) return;
     if (shield.isUp()) limiter.someoneWaits(now);
-    shield.endRound(limiter, longest, now);
     limiter.endRound(now);
+    shield.endRound(now);
   }
 
   /** Until saturation is certain, nothing is refused that can still be served. */

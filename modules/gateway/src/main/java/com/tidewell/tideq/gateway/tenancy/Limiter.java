@@ -103,6 +103,20 @@ final class Limiter {
     return floor.isQuick(delayMillis);
   }
 
+  /** Whether calls take long enough to trouble a quiet tenant, though perhaps not for a limit. */
+  boolean isLong() {
+    return floor.isLong(delayMillis);
+  }
+
+  double delayMillis() {
+    return delayMillis;
+  }
+
+  /** Less load has not made calls quicker than this. */
+  void acceptAsBest(double millis) {
+    floor.acceptAsBest(millis);
+  }
+
   /** About how long a call takes just now, up to a round. */
   long callMillis() {
     return Math.min((long) delayMillis + 1, ROUND_MILLIS);
