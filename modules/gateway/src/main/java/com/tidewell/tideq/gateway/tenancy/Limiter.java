@@ -28,12 +28,12 @@ final class Limiter {
   private static final int UNLIMITED = Integer.MAX_VALUE / 4;
 
   /** The calls to keep queued: enough for good batches. */
-  private static final int QUEUED = 128;
+  private static final int QUEUED = 192;
 
   /**
    * With this many under way, a loop whose own turns are long need not look further for a cause.
    */
-  private static final int CROWD = 3 * QUEUED;
+  private static final int CROWD = 2 * QUEUED;
 
   /** A limit that has opened this far without making a queue is of no use. */
   private static final int WIDE_OPEN = 16_384;
