@@ -49,6 +49,7 @@ All on 12 cores shared with other work, so these say what moved and nothing of s
 |---|---|---|
 | 9 nodes, 36 shards | 3,500 a second, the first queue at width 3 | Within 23 s of the first weights, 18 changes of preferred leader and 4 trades. Then nothing moved for the remaining 80 s. Leaders carried 89 to 112% of the mean, with 2 to 6 shards each. No attempt failed. |
 | 3 nodes, 32 shards | 4,000 a second for 200 s, beside the nine | One lead moved, once. The nodes were overloaded and answered 7,938 attempts with 503, so the samples were noisy. |
+| The same, without the nine | The same | Two leads moved, once. The cores were still short, and 6,691 attempts got 503. |
 | 9 nodes | 1,200 a second | Nothing: no shard reached the 500 a second at which weighing begins. |
 
 In simulation, 9 nodes with 108 shards grew to 27 under light, even traffic in 17 s, to exactly 12 replicas and 4 leads each.

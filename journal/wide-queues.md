@@ -43,6 +43,10 @@ on each part. Three things were reasoned out before it was built:
 - One poll a notice would drain a burst at one message for two round trips. A poll that finds messages wakes two more, until one finds none.
 - On a busy queue a notice costs three calls where a parked receive costs one. So a poll first stays 5 ms at one part, and only then waits for notices.
 
+On three real nodes at width 8, a poll was parked for 0.6 to 0.8 s before each of 40 sends. From the send's answer to the poll's took a median of 109 ms and at most 200 before,
+and 3 ms and at most 11 after, with `curl` on shared cores. The load generator had shown no difference in the median, because its polls hardly wait. In a closed loop the new way carried 12,423
+small messages a second there, with no empty receive. The old build crashed in that run, so there is no figure to compare it with.
+
 ## Move tasks
 
 A task ran on the first part alone, where dead letters arrive. Messages sent straight to a wide queue stayed behind, and the task said that it was complete.
