@@ -2,8 +2,9 @@
 # One node with a deep backlog of 64-byte messages: its memory, restarts, counts, purges and main job.
 # usage: benchmarks/deep.sh MESSAGES     each takes about 200 bytes of disk
 #
-#   FILL_RATE  messages a second, which also sets the size of the dedup window (250000)
-#   RATE       of the main job (30000)
+# The fill runs flat out, with the memory that so large a dedup window needs. The node then gets its default
+# memory back, and is measured once the window is down to that of 200,000 sends a second. The main job
+# runs at $RATE (30000).
 set -euo pipefail
 source "$(dirname "$0")/lib/cluster.sh"
 source "$(dirname "$0")/lib/usage.sh"
@@ -26,18 +27,23 @@ count_deepest() {
   call_deepest GetQueueAttributes '"AttributeNames": ["ApproximateNumberOfMessages"]'
 }
 
-kill_and_time_restart() {
-  local pid began_ms
+restart() {
+  local pid
   pid=$(node_pids)
-  began_ms=$(date +%s%3N)
   kill -KILL "$pid"
   while [[ -n $(ls "/proc/$pid/fd" 2>/dev/null) ]]; do sleep 0.02; done
   restart_node 1
-  until curl -sf -o /dev/null "$(node_field 1 endpoint)/health/ready" &&
-    call_deepest ReceiveMessage '"VisibilityTimeout": 0' | grep -q ReceiptHandle; do
+  until curl -sf -o /dev/null "$(node_field 1 endpoint)/health/ready"; do
     kill -0 "$(node_pids)" || die "the node did not start."
     sleep 0.1
   done
+}
+
+kill_and_time_restart() {
+  local began_ms
+  began_ms=$(date +%s%3N)
+  restart
+  until call_deepest ReceiveMessage '"VisibilityTimeout": 0' | grep -q ReceiptHandle; do sleep 0.1; done
   echo "ready and receiving $(($(date +%s%3N) - began_ms)) ms after SIGKILL"
 }
 
@@ -58,16 +64,26 @@ show_memory() {
 (($# == 1)) || die "usage: $0 MESSAGES"
 export TIDEQ_DEV_ARGS="--nodes 1"
 start_cluster
-main_job_on empty
-stop_cluster
-
-start_cluster
-bench --mode fill --messages "$1" "${main_job[@]}" --batch 10 --size 64 --body random --rate "${FILL_RATE:-250000}"
+settings=$(node_field 1 dir)/node.yaml
+cp "$settings" "$cluster_dir/default.yaml"
+sed -i '/^memoryMb/d; $a memoryMb: 16384' "$settings"
+restart
+fill_began=$SECONDS
+bench --mode fill --messages "$1" "${main_job[@]}" --batch 10 --size 64 --body random --window 16384 | grep -E '^(rate|checks)'
+settled=$((SECONDS + 315 - 63000000 * (SECONDS - fill_began) / $1))
 echo "stored: $(stored_mb) MB"
-show_memory
+cp "$cluster_dir/default.yaml" "$settings"
+kill_and_time_restart
+
+(
+  cluster_dir=
+  trap stop_cluster EXIT
+  TIDEQ_PORT=$((${TIDEQ_PORT:-19324} + 1)) start_cluster
+  main_job_on empty
+)
+while ((SECONDS < settled)); do sleep 1; done
 kill_and_time_restart
 main_job_on deep
-kill_and_time_restart
 count_deepest
 call_deepest PurgeQueue
 count_deepest
