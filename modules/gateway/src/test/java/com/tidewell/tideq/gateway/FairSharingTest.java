@@ -90,7 +90,7 @@ class FairSharingTest {
 
     assertThat(quiet.refused).isZero();
     assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * aloneMillis);
-    assertThat(flood.done()).isGreaterThan(20 * CAPACITY / 4);
+    assertThat(flood.done()).isGreaterThan(20 * CAPACITY / 6);
   }
 
   @Test
@@ -152,19 +152,23 @@ class FairSharingTest {
 
     model.measure(2);
 
-    assertThat(flood.done()).isBetween(2 * CAPACITY / 4, 2 * CAPACITY / 2);
+    assertThat(flood.done()).isBetween(2 * CAPACITY / 6, 2 * CAPACITY / 4);
   }
 
   @Test
-  void aFloodThatSlowsNobodyIsGivenMoreAndMore() {
-    model.flow(1, Kind.SEND, 200);
+  void aFloodThatMetColdNodesIsGivenMoreOnceTheyAreWarm() {
+    model.flow(1, Kind.SEND, 100);
     model.runFor(2_000);
+    model.servedPerMillis = 1;
     var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
-    model.runFor(30_000);
+    flood.connections = 1_000;
+    model.runFor(10_000);
+    model.servedPerMillis = CAPACITY / 1000;
+    model.runFor(5_000);
 
-    model.measure(10);
+    model.measure(5);
 
-    assertThat(flood.done()).isGreaterThan(10 * CAPACITY * 7 / 10);
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY / 10);
   }
 
   @Test

@@ -32,6 +32,7 @@ final class LoadModel {
 
   int latePercent;
   boolean stalled;
+  int servedPerMillis = CAPACITY / 1000;
 
   private final FakeTenants tenants = new FakeTenants();
   private final Usage usage = new Usage(16 << 20);
@@ -112,7 +113,7 @@ final class LoadModel {
           gate.arrive(flow.caller, new Arrival(flow, loop.nowMillis()));
         }
       }
-      for (int i = 0; i < CAPACITY / 1000 && !stalled && !queued.isEmpty(); i++) {
+      for (int i = 0; i < servedPerMillis && !stalled && !queued.isEmpty(); i++) {
         boolean late = loop.random().nextInt(100) < latePercent;
         loop.schedule(floorMillis + (late ? lateMillis : 0), queued.remove());
       }

@@ -14,8 +14,6 @@ final class Floor {
   /** A delay this far beyond twice the best is more than batching adds short of saturation. */
   private static final int LONG_MILLIS = 5;
 
-  private static final double QUICK = 1.25;
-
   /** How much of the way to a lower delay, and to a higher one, the floor goes in a round. */
   private static final double FAST = 0.25;
 
@@ -38,11 +36,6 @@ final class Floor {
 
   double millis() {
     return millis;
-  }
-
-  /** Whether calls take hardly longer than at the best of times. */
-  boolean isQuick(double delayMillis) {
-    return delayMillis <= QUICK * bestMillis;
   }
 
   boolean isLong(double delayMillis) {

@@ -99,10 +99,6 @@ final class Limiter {
     return limit != UNLIMITED;
   }
 
-  boolean isQuick() {
-    return floor.isQuick(delayMillis);
-  }
-
   /** Whether calls take long enough to trouble a quiet tenant, though perhaps not for a limit. */
   boolean isLong() {
     return floor.isLong(delayMillis);

@@ -11,14 +11,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Taking turns gets the others their share, but not their usual latency: saturated nodes have
  * long turns and collect garbage often, whoever goes first. Only a cluster with time to spare is
- * quick, so the flooder is held to a part of what this loop served when it was saturated. It gets
- * more only while calls stay as quick as on an idle cluster.
+ * quick, so the flooder is held to a part of what this loop served when it was saturated.
  */
 final class Shield {
   private static final Logger LOG = LoggerFactory.getLogger(Shield.class);
 
   /** The part of the saturated rate that a flooder always keeps. */
-  private static final double KEPT = 0.25;
+  private static final double KEPT = 0.2;
 
   /**
    * A tenant always keeps this much of its usual rate, so that one whose backlog from an outage
@@ -27,12 +26,12 @@ final class Shield {
   private static final double OF_USUAL = 1.25;
 
   /**
-   * What a quick round does to the rate, and any other. It may rise without bound, because nodes
-   * that were cold or stalled when it was measured can do many times as much.
+   * So few calls under way trouble nobody, so the rate rises until it makes that many. Nodes that
+   * were cold or stalled when it was measured can do many times as much.
    */
-  private static final double UP = 1.01;
+  private static final int HARMLESS_CALLS = 4;
 
-  private static final double DOWN = 0.9;
+  private static final double STEP = 1.05;
 
   /**
    * Others who take this many times the flooder's rate are no bystanders, and it gets its turns.
@@ -144,7 +143,8 @@ final class Shield {
   private void steer(Share paced, long nowMillis) {
     boolean longLine = paced.waiting() >= LONG_LINE;
     if (longLine) longLineMillis = nowMillis;
-    double step = longLine && limiter.isQuick() ? UP : DOWN;
+    boolean harmless = allowedPerMillis * limiter.delayMillis() < HARMLESS_CALLS;
+    double step = longLine && harmless ? STEP : 1 / STEP;
     allowedPerMillis = Math.max(allowedPerMillis * step, leastPerMillis);
     leastDelayMillis = Math.min(leastDelayMillis, limiter.delayMillis());
     if (nowMillis - raisedMillis >= TRIAL_MILLIS && !hasHelped()) {
