@@ -35,11 +35,12 @@ Refusing any send that had waited over a second would have been simpler, but wai
 carries its age to the router, which takes it off the deadline. `FailoverTest` and `StaleRouteTest` hold the two halves. Simulated
 clients enter below the gateway, and stop resending at 295 s, so no seed had found it.
 
-## Deleted queues are never forgotten
+## Deleted queues stayed in memory
 
 After 20,000 queues were created, used and deleted on one node, its live heap had grown by 27 MB. Most of that was in bounded caches.
-Some 10 MB were the state store's two `Space`s for each queue, which stay for ever. Forgetting them needs a floor under which all subjects
-count as dropped, and that is a change of format. It is [documented](../docs/queue-engine.md#limits), not fixed.
+Some 10 MB were the state store's two `Space`s for each queue, which stayed for ever. We first thought that forgetting them needed a floor
+under which all subjects count as dropped, and so a change of format. But only the rows must stay. A space is now read when it is first
+used, and the sweeper unloads those of a deleted queue along with its view.
 
 ## Left as it was
 

@@ -70,10 +70,12 @@ final class Views implements Stream.Listener, StateStore.Listener {
     return view.equals(loaded.get(view.subject()));
   }
 
-  /** The view is loaded again if it is ever needed. */
+  /** The view and its spaces are loaded again if they are ever needed. */
   void forget(QueueView view) {
     loaded.remove(view.subject());
     observer.discarded(view);
+    stores.state().unload(Spaces.profile(view.subject()));
+    stores.state().unload(Spaces.messages(view.subject()));
   }
 
   /** Reports every queue to the observer, which now has a leader's work to do for it. */

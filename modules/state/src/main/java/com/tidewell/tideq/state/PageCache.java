@@ -47,6 +47,9 @@ final class PageCache {
       var cached = pages.get(new Key(space.id, number));
       if (cached == null) return space.pages.contains(number) ? load(space, number) : null;
       page = cached.page;
+      // The space has been unloaded and loaded again, and an eviction must reach the new one.
+      if (!cached.space.equals(space))
+        pages.put(new Key(space.id, number), new Cached(space, page));
       space.recentPage = page;
     }
     page.used = true;

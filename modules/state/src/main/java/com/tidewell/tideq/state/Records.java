@@ -9,6 +9,7 @@ import com.tidewell.tideq.state.WriteOutcome.Written;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -43,25 +44,13 @@ final class Records {
       revision = in.number();
       reliedOn = in.number();
     }
-    table.scan(
-        Rows.SPACES_START,
-        Rows.SPACES_END,
-        (row, value) -> {
-          long id = Rows.spaceOf(row);
-          spaces.put(id, Space.decode(id, new Decoder(value)));
-          return true;
-        });
   }
 
   void save() {
     if (!unsaved) return;
     unsaved = false;
     cache.save();
-    for (var space : unsavedSpaces) {
-      table.put(Rows.space(space.id), space.toBytes());
-      space.unsaved = false;
-    }
-    unsavedSpaces.clear();
+    saveSpaces();
     table.put(
         Rows.HEADER,
         new Encoder(32).u8(FORMAT_VERSION).number(revision).number(reliedOn).toBytes());
@@ -74,7 +63,7 @@ final class Records {
   }
 
   WriteOutcome apply(Write write) {
-    var space = spaces.get(write.space());
+    var space = space(write.space());
     if (space == null) {
       space = new Space(write.space());
       spaces.put(space.id, space);
@@ -94,12 +83,27 @@ final class Records {
   }
 
   @Nullable Space space(long id) {
-    return spaces.get(id);
+    var space = spaces.get(id);
+    if (space != null) return space;
+    var row = table.get(Rows.space(id));
+    if (row == null) return null;
+    space = Space.decode(id, new Decoder(row));
+    spaces.put(id, space);
+    return space;
   }
 
-  /** Over a sorted copy, so that the order does not depend on this replica's history. */
+  void unload(long id) {
+    var space = spaces.remove(id);
+    if (space != null && space.unsaved) saveSpaces();
+  }
+
+  /** In the order of their rows, which does not depend on this replica's history. */
   void spaces(LongConsumer visitor) {
-    spaces.keySet().longStream().sorted().forEachOrdered(visitor);
+    saveSpaces();
+    // Collected first: a visitor that reads a record may cause a write-back to the table.
+    var ids = new LongArrayList();
+    table.scan(Rows.SPACES_START, Rows.SPACES_END, (row, _) -> ids.add(Rows.spaceOf(row)));
+    ids.forEach(visitor);
   }
 
   @Nullable Revisioned get(Space space, long key) {
@@ -188,6 +192,14 @@ final class Records {
     if (page.isEmpty()) space.pages.remove(page.number);
     else space.pages.add(page.number);
     touch(space);
+  }
+
+  private void saveSpaces() {
+    for (var space : unsavedSpaces) {
+      table.put(Rows.space(space.id), space.toBytes());
+      space.unsaved = false;
+    }
+    unsavedSpaces.clear();
   }
 
   private void touch(Space space) {

@@ -94,6 +94,11 @@ public final class ReplicatedStateStore implements StateStore {
     records().spaces(visitor);
   }
 
+  @Override
+  public void unload(long space) {
+    records().unload(space);
+  }
+
   public void close() {
     replica.close();
   }

@@ -5,7 +5,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** What is always in memory of one space: its floor, its retired keys and which pages it has. */
+/** What is in memory of a space in use: its floor, its retired keys and which pages it has. */
 final class Space implements Encodable {
   final long id;
 

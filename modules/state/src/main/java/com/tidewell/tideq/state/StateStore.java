@@ -62,4 +62,7 @@ public interface StateStore {
 
   /** Visits each space that has ever been written to. */
   void spaces(LongConsumer visitor);
+
+  /** Frees the memory of a space that is not expected to be used again. It changes no answer. */
+  void unload(long space);
 }

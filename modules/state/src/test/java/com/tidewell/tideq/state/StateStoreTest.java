@@ -66,6 +66,26 @@ class StateStoreTest {
   }
 
   @Test
+  void anUnloadedSpaceComesBackAsItWasAndLosesNoLaterWrite() {
+    long revision = create(1, false);
+    write(new Write.Retire(SPACE, 2, create(2, false)));
+
+    leader().unload(SPACE);
+
+    assertThat(write(new Write.Create(SPACE, 2, VALUE, false))).isEqualTo(Refused.CLOSED);
+    assertThat(leader().get(SPACE, 1).revision()).isEqualTo(revision);
+    for (long other = 1; other <= 4; other++)
+      write(new Write.Create(SPACE + other, 1, VALUE, false));
+    create(3, false);
+    create(100, false);
+    leader().unload(SPACE);
+    var spaces = new ArrayList<Long>();
+    leader().spaces(spaces::add);
+    assertThat(keys(leader(), SPACE)).containsExactly(1L, 3L, 100L);
+    assertThat(spaces).containsExactly(7L, 8L, 9L, 10L, 11L);
+  }
+
+  @Test
   void aRecordThatChangedAfterTheSweeperSawItIsNotRetired() {
     long seen = create(1, false);
     write(new Write.Swap(SPACE, 1, seen, VALUE, false));
