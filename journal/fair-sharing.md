@@ -12,9 +12,11 @@ below saturation, and next to no cost otherwise.
 - **A limit on calls under way, not on their rate.** It is clocked by completions, so it needs no estimate of capacity.
 - **The signal is the delay of calls, not the lag of the loop.** A gateway's own loop may be idle while the shard that it
   feeds is saturated. The price is having to tell a queue from a slow disk, which caused most of the trouble below.
-- **Lines by claimed key, charges by checked signature.** A forged call is dropped when its turn comes and the turn is kept.
+- **The signature is checked before the line.** At first calls waited unhashed, in the line of the key that they named. But a
+  forger could then make a victim's line the longest, and have its sends evicted. SHA-256 is 3% of a saturated node's CPU, and
+  sending answers 25%, so putting it off saved nothing worth that.
 
-## Steering the limit
+## Steering the limit: the first version
 
 All runs are `benchmarks/flood.sh` with `DURATION=8` on a machine with a load average of 30 to 95, one run each. Capacity
 was 13,000 to 15,100 messages/s. The medians mean something; the p99s are mostly noise.
@@ -28,16 +30,63 @@ was 13,000 to 15,100 messages/s. The medians mean something; the p99s are mostly
 | FAST TCP's rule, 96 queued, or 8 beside bystanders | 107% | 1.4, 3.7 | 17, 17 | 70% |
 | The same, with a first guess at the floor | 104% | 1.5, 5.0 | 9, 84 | 59% |
 | A failed probe lifts the limit for good | 106% | 1.3, 110 | 23, 301 | 100% |
-| Probes repeat with back-off (kept) | 82% | 1.8, 5.0 | 9, 25 | 47% |
+| Probes repeat with back-off | 82% | 1.8, 5.0 | 9, 25 | 47% |
 
 **A tighter target made the quiet tenant slower.** A trace of each node's limit showed why. When all aim at one delay, any
 split between them is stable, so one drifted to the least limit, took the others' queue for its floor, raised its target,
 and starved the next. The floors leapfrogged from 1 ms to 16 ms in 15 seconds. FAST TCP's rule, `limit x floor / delay + a
 few`, gives each loop a pull toward an equal share. The limits then held steady, and alike on every node traced.
 
-**The two aims conflict**, since batches need a queue and bystanders need none. So "a few" is 96, and 8 when one tenant
-dominates and others are present. In the load model that meets the aim for the quiet tenant. On real nodes it has not been
-shown to: the median rises about threefold, as the calls cross three loops that the flood keeps busy.
+**The two aims conflict**, since batches need a queue and bystanders need none. So "a few" was 96, and 8 when one tenant
+dominated and others were present. That met the aim in the load model and not on real nodes.
+
+## Why goodput was 68%
+
+The figures from here on are from three nodes pinned to cores of their own, on a host and a disk that builds were using too.
+
+A trace of each round's delay and limit showed the cause, in the `overload` scenario. To tell a queue from a slow disk, a probe cut
+the limit to 8 calls, and lifted it if the delay stayed. But the delay was the other loops' queue. So the probe failed, the loop let
+3,000 waiting calls in at once, and that failed the next loop's probe. A loop that was probing served 10 to 170 calls a round in place of 2,200.
+
+| Change | Goodput in `overload`, two runs each | The trace |
+|---|---|---|
+| None of these | 80% (just missed), 82% | Limits between 8 and none, by turns |
+| No cut, and a failed probe doubles the limit each round | 95%, 87%, with 7 s to measure capacity | Unlimited loops took 30 ms for usual and starved the limited one. All ended at 50 to 150 ms. |
+| A loop's own lag counts as proof of a queue | 97%, 104%, with 7 s likewise | All three limits steady at 290 to 390, delays of 15 to 20 ms, no refusal |
+
+Lag was rejected above as *the* signal, and rightly. As a second one it is cheap and one-sided: a slow disk never makes a loop's
+timers late.
+
+## Why the quiet tenant's p99 tripled
+
+With the flooder held to a dozen calls a loop, the median was 2.7 ms against 0.8 ms alone, and the p99 of most rounds 4.5 ms. The rest
+was the collector: at half the saturated rate each node paused for 35 to 45 ms every 4 to 5 s, which is over 1% of the time for a call
+that crosses two. No order of service helps with that. A tenuring threshold of 1 gave pauses of 11 to 47 ms, and was dropped. What helps
+is a lower rate, so the flooder is paced.
+
+Reasoned about and not built: refusing before the body is read, and not reading a flooder's sockets. A waiting call already blocks its
+connection, and a flood of 6,000 connections caused at most 1,500 refusals in a run. They were not where the time went.
+
+- **A rate, not a smaller limit.** A limit of a dozen lets almost nothing through when a link turns slow, and does not count long polls.
+- **Its usual rate is safe.** A tenant at half the capacity looks like a flood after a failover, and at a fifth would never catch up.
+  The first measure of "usual" took in the flood's own first seconds, and left it 48%. Now only calm rounds count.
+- **It may rise to four calls under way.** Cold nodes once measured 2.2 calls a millisecond, where warm ones did 25. Two rules that
+  rose "while calls are quick" let the flooder creep back to 44% or more, because a loop that has seen only load takes 3 ms for quick.
+- **Bystanders are looked for on other nodes too.** A quiet tenant with one connection was otherwise shielded by one loop of many.
+- **A flood need not reach the limiter's threshold.** Spread over a dozen loops or more, it can queue for under 25 ms. So a milder delay
+  counts too, if it lasts 2 s, and pacing that does not shorten it is dropped.
+
+| Version | Quiet p99, alone and flooded, in ms | Ratios |
+|---|---|---|
+| A quarter, rising while quick; default nodes of four loops on 20 cores | 5.3, 10.4 | 1.9 |
+| The same, in `flood.sh` with one, one and two cores a node | 6.9, 17.6; 5.8, 23.1; 5.6, 9.2 | 2.6, 4.0, 1.6 |
+| A fifth, rising to four calls (kept) | See [Tenants](../docs/tenants.md#figures) | 2.3, 2.4, 19 |
+
+**The aim is still missed.** At a quarter, the worst delay of a node's calls was about 8 ms in most seconds and 20 to 50 ms in one of three. The
+long ones fit the collector's pauses. The short ones were not traced; a node with one core runs its checkpoints and its compiler there too.
+Both come with any load, and an idle cluster's p99 is only 3 to 5 ms, so the rest is work on the pauses or a still lower rate.
+
+The price is that a flooder's goodput fell from a half to a fifth. The load model's test that it keeps 90% beside a quiet tenant now asks for a sixth.
 
 ## What the tests found
 
@@ -49,10 +98,19 @@ shown to: the median rises about threefold, as the calls cross three loops that 
   once a limit's worth of later calls has overtaken it.
 - With no room left, deletes pushed out all of a tenant's sends, and forged calls could take a victim's places. Room now
   comes from the longest line, and a few of each kind always stay.
+- Long polls gave their place back at once, so a flood of them on a deep queue met no limit. They now count for as long as other calls take.
+- When half the calls are 300 ms late, some rounds see only the quick half, and "proved" that the limit worked. A quick round now counts
+  only once the slow calls are due.
+- One queue fed with 2,048 messages of 4 KB overran its group's 4 MB of pending entries, and got 39 to 119 503s in each of three runs of 5 s.
+  The router now waits that out, and three runs had none.
+- The quiet tenant's p99 *alone* was 81 to 153 ms in five runs, several times that beside the flood. Syncs stall some ten seconds after a heavy
+  load ends, perhaps as spare segments are unlinked on a disk mounted with `discard`. The script now waits 25 s before that baseline.
+- `overload` met its goals and then failed, with a node "not ready" that was. The harness kept up to 12,000 idle connections for each node
+  under a limit of 20,000 files. It now closes idle ones near that limit, and the failure has not come back.
 
 ## Open
 
-On a quiet machine with each node pinned to one core, goodput at three times capacity was 68% (`docs/tenants.md`). The cause
-was not traced. One guess: there 96 queued calls come close to the 25 ms that starts a probe, which cuts the limit to 8.
-With 24,000 connections the flood's own goodput fell to 14%, and over 100,000 of its attempts were never sent; whether
-the node or the generator was slow to make connections is not known.
+A backlog that is worked off over thousands of connections cannot be told from a flood, since the demand beyond the connections is not
+visible. Such a tenant is paced until it uses fewer. In one run a flood that built up slowly was at full rate for 4 s before it was paced; rounds
+spent probing give no evidence, which may be why. Floods by several tenants at once, and by a client that reconnects for every call,
+were not measured.
