@@ -46,12 +46,17 @@ final class InboundLink extends LinkHandler {
     var met = meeting;
     if (met == null) throw new MalformedException("messages before the greeting");
     // Only its first batch shows that the dialler has dealt with our greeting.
-    if (hello.kind() != LinkKind.ONE_WAY && !offered) {
+    if (!offered && isWayBack(hello)) {
       offered = true;
       var link = mesh.lane(hello.lane()).link(hello.kind(), hello.from());
       loop.guard(() -> link.offer(channel, this, met));
     }
     deliver(channel, loop, hello.from(), met, frame);
+  }
+
+  /** A peer with more loops dials each of ours several times. Those would oust one another. */
+  private boolean isWayBack(Hello hello) {
+    return hello.kind() != LinkKind.ONE_WAY && hello.lane() < mesh.lanes();
   }
 
   private void answer(Channel channel, Hello hello) {

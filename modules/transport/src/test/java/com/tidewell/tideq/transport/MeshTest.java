@@ -119,6 +119,22 @@ class MeshTest {
     assertThat(two.lost).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void twoLoopsKeepTheirLinksToAPeerWithOnlyOne(int id) throws Exception {
+    var large = network.start(id);
+    var small = network.startWithOneLoop(2);
+
+    for (int round = 0; round < 20; round++) {
+      large.sendFromLane(round % 2, 2, Bytes.utf8("ping"));
+      assertThat(small.received.poll(5, TimeUnit.SECONDS)).as("ping %d", round).isNotNull();
+      small.send(id, Bytes.utf8("pong"));
+      assertThat(large.received.poll(5, TimeUnit.SECONDS)).as("pong %d", round).isNotNull();
+    }
+
+    assertThat(small.greetedBy).containsExactly(id, id);
+  }
+
   @Test
   void callsToManyPeersAreSpreadOverTheLoopsLinksAndKeepTheirOrder() throws Exception {
     var one = network.start(1);

@@ -36,7 +36,11 @@ final class TestNetwork implements AutoCloseable {
   }
 
   Node start(int id, LinkSecurity security) throws IOException {
-    return new Node(id, security);
+    return new Node(id, security, 2);
+  }
+
+  Node startWithOneLoop(int id) throws IOException {
+    return new Node(id, LinkSecurity.loopbackOnly(SECRET), 1);
   }
 
   @Override
@@ -46,8 +50,7 @@ final class TestNetwork implements AutoCloseable {
   }
 
   final class Node implements Greeter {
-    final List<NettyLoop> loops =
-        List.of(new NettyLoop("a", failures::add), new NettyLoop("b", failures::add));
+    final List<NettyLoop> loops = new ArrayList<>();
     final BlockingQueue<Bytes> received = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> lost = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> greetedBy = new LinkedBlockingQueue<>();
@@ -61,13 +64,14 @@ final class TestNetwork implements AutoCloseable {
     volatile long lastStamp;
 
     private final int id;
-    private final Peers peers;
+    private final Mesh mesh;
 
-    private Node(int id, LinkSecurity security) throws IOException {
+    private Node(int id, LinkSecurity security, int lanes) throws IOException {
       this.id = id;
+      while (loops.size() < lanes) loops.add(new NettyLoop("loop", failures::add));
       running.addAll(loops);
-      var mesh = new Mesh(security, id, loops, this, addresses::get, idleMillis);
-      peers = mesh.peers(1);
+      mesh = new Mesh(security, id, loops, this, addresses::get, idleMillis);
+      Peers peers = mesh.peers(lanes - 1);
       peers.listen(PORT, (_, message) -> received.add(message));
       peers.onLinkLost(lost::add);
       address =
@@ -78,7 +82,11 @@ final class TestNetwork implements AutoCloseable {
     }
 
     void send(int to, Bytes message) {
-      loops.get(1).execute(() -> peers.send(to, PORT, out -> out.raw(message)));
+      sendFromLane(loops.size() - 1, to, message);
+    }
+
+    void sendFromLane(int lane, int to, Bytes message) {
+      loops.get(lane).execute(() -> mesh.peers(lane).send(to, PORT, out -> out.raw(message)));
     }
 
     /** Sends again and again, as the layers above do, until the other hears something. */
