@@ -47,13 +47,19 @@ set_up_network() {
   ip rule del pref 0
 }
 
+# The victim's ports, and its connections both ways. Its end of one that it dialled is not enough:
+# other connections may use the same port.
+list_flows() {
+  ss -Htanp | awk "/pid=$victim_pid,/"' {
+    sub(/.*:/, "", $4); sub(/.*:/, "", $5)
+    if ($1 == "LISTEN") print "sport " $4 "\ndport " $4
+    else print "sport " $4 " dport " $5 "\nsport " $5 " dport " $4
+  }'
+}
+
 # usage: cut_rules add|del
 cut_rules() {
-  local port
-  for port in "${victim_ports[@]}"; do
-    echo "rule $1 pref 1 ipproto tcp sport $port blackhole"
-    echo "rule $1 pref 1 ipproto tcp dport $port blackhole"
-  done | ip -batch -
+  printf "rule $1 pref 1 ipproto tcp %s blackhole\n" "${victim_flows[@]}" | ip -batch -
 }
 
 bring_back() {
@@ -72,7 +78,7 @@ inject() {
   case $fault in
     pause) kill -STOP "$victim_pid" ;;
     cut)
-      mapfile -t victim_ports < <(ss -Htnp | awk "/pid=$victim_pid,/"' { sub(/.*:/, "", $4); print $4 }' | sort -u)
+      mapfile -t victim_flows < <(list_flows)
       cut_rules add
       ;;
     *) kill -KILL "$victim_pid" ;;
