@@ -26,7 +26,7 @@ The disk needed a pin too: the 4 GiB kept for lagging peers is ten seconds at fu
 entries or 32 GiB of log runs out first, the snapshot still repeats. By arithmetic, one queue at 80,000 a second has about 100 s of
 entries, and 80 s of log with 4 KB bodies.
 
-## A restarted node answers slowly: not solved
+## A restarted node answers slowly
 Calls to a node that had just restarted took up to 9 s. The first guess was that answers are dropped on a congested link. Reading the code
 showed that only relayed ones are. The second was that they queue behind catch-up traffic, so entries that were already
 committed were made to wait once a link held 1 MB, instead of 4 MB.
@@ -37,11 +37,11 @@ committed were made to wait once a link held 1 MB, instead of 4 MB.
 | Catch-up gives way at 1 MB | 3.0 s; 19.4 s with the cores saturated before the fault | 6 s; 18 s |
 
 That is within the noise, so the change was dropped. A cold JVM on scarce cores is the next suspect, and holding the client port
-closed until the node is ready the next thing to try.
+closed until the node is ready the next thing to try: see [where a stall goes](where-a-stall-goes.md).
 
 A pair of runs at 4,000 a second, with the kill only 9 s after a cold start and some 2,700 calls in doubt, is left out of the table. The unchanged code stalled for 8.5 s. In the one with
 the dropped change, a message took 32 s from send to receive: one visibility timeout. So a retried receive probably does not always get
-back the claim of its lost attempt. Nothing was lost or duplicated, and it was not looked into.
+back the claim of its lost attempt. Nothing was lost or duplicated, and [it has six possible causes](retried-receives.md).
 
 ## Restarts of a deep node
 With about 50 million dedup keys, loading them was 54% of a restart's CPU time: 25% for a RocksDB look-up a row, and 19% for cache misses

@@ -1,0 +1,67 @@
+# Where a stall goes
+
+A kill at 60,000 messages a second should stall nothing for over 0.5 s. An election takes 6 ms in the simulator, yet the stall was 3.1 s.
+All runs had three nodes and the generator on 20 cores, beside builds that shared the host and the disk. A scratch build printed the
+generator's line every 100 ms, and the JVM logged its deoptimisations.
+
+## A kill, in order
+| After | What happens |
+|---|---|
+| 0.10 s | The sockets close. Presumably the kernel frees the process's memory first; nothing can be heard sooner. |
+| 0.15 s | All 23 elections are over. The router's pacing played no part: no call was sent again on a timer. |
+| Up to 0.8 s | Each survivor deoptimises about 100 times, from Netty's socket errors to the replay of a receive, and runs at half speed. |
+| Up to 1.2 s | 2,200 clients wait to be accepted. |
+| For ever | With 4 loops each, two nodes complete 45,000 to 52,000 a second. With the 7 of a 32-core machine they reach 90,000. |
+
+## Accepting
+The slowest calls were all on new connections, and their delay grew steadily. The first guess was Netty's limit of 16 accepts a turn, and
+raising it did little. Over epoll, Netty also guesses from each read whether more is waiting, and for a listener always guesses no.
+`AcceptorTest` showed one connection a turn.
+
+## The compiler
+| Trap limits (`PerMethodTrapLimit`, `PerBytecodeTrapLimit`) | Longest stall, s | Server cores before the fault |
+|---|---|---|
+| The JVM's own | 0.46, 0.67, 0.79, 0.81 | 12.2, 12.6 |
+| **1: code stops betting on a kind of surprise once it has met one** | 0.40, 0.53, 0.55 | 12.4, 12.8 |
+| 0: it never bets | 0.35 | 12.9, 13.1 |
+
+0 costs about 5% of the CPU, which is the figure that matters most, so 1 was chosen. Its own cost is within the noise at a fixed rate, and was
+not measured at saturation. Profiles recorded in a training run with a kill in it might give the best of both. That was only reasoned
+about: it needs a loaded cluster at build time.
+
+## A silent leader
+Each follower waited a random 600 to 1,000 ms, and a stall is set by the slowest of 22 groups. Randomness is there to avoid split votes, and
+the fixed order that a closed link already used does that too. The worst of 1,000 simulated elections fell from 988 to 704 ms, and the
+shortest silence that starts one is still 600 ms. The turns are 125 ms apart, since nodes tick up to 100 ms apart and the earlier would otherwise take every lead.
+
+## Bystanders of a catch-up: not solved
+At 36,000 a second with 4 loops a node, a queue on a healthy shard has a p99 of mostly 5 to 30 ms. When the paused node woke:
+
+| Attempt | Its worst p99 over 100 ms | For how long above 100 ms |
+|---|---|---|
+| As it is | 351 ms | 0.7 s |
+| Lagging followers paced to 1.5 times the live rate, plus 16 MB/s a loop | 458, 412, 349 ms | 1.4, 1.6, 1.0 s |
+| Paced, trap limits 1 | 489 ms | 0.7 s |
+| Paced, trap limits 0 | 320 ms | 0.5 s |
+
+The pacing was dropped. The disk was the next suspect, as it served 600 MB/s of reads, but its writes still took only 0.3 ms. A wall-clock profile
+showed the survivors' loops nearly always busy, mostly with ordinary calls, and about a third of the time in `send`. Two nodes doing the work of three have
+little to spare, so any extra work queues. Not tried: feeding a follower only while the loop has time over, or from a thread of its own.
+
+## A restarted node
+It listened as soon as its storage was open, and then left calls unanswered for 3.7 s while it loaded and caught up. Now the port
+opens after that rush. Waiting for readiness outright would hide the metrics and status of a node that has no quorum or is being rebuilt, so
+the wait ends after a second without leaders, or after 10 s.
+
+| At 60,000 a second | Longest stall, s |
+|---|---|
+| Before, with 4 loops and a growing backlog | Over 5 |
+| The port opens late | 1.77 |
+| And leads return one shard at a time, over 8 s | 0.99; then 1.43, 1.50 and 2.68 with 8 loops and a `status` command started every second |
+
+What is left is a cold JVM that compiles on the cores that the other nodes need. Nodes with cores of their own were not measured.
+
+## A fault of the script
+Three cuts at 60,000 a second each showed a stall of 7.1 to 7.3 s. The script dropped packets by the victim's ports alone, and client
+connections can share a source port with its links. At 5,000 a second the old rule gave 6.7 s in one run and refused two clients in
+the other. Matching both ports gave 0.8 s three times.
