@@ -56,7 +56,7 @@ the wait ends after a second without leaders, or after 10 s.
 | At 60,000 a second | Longest stall, s |
 |---|---|
 | Before, with 4 loops and a growing backlog | Over 5 |
-| The port opens late | 1.77 |
+| The port opens late, trap limits 0 | 1.77 |
 | And leads return one shard at a time, over 8 s | 0.99; then 1.43, 1.50 and 2.68 with 8 loops and a `status` command started every second |
 
 What is left is a cold JVM that compiles on the cores that the other nodes need. Nodes with cores of their own were not measured.
@@ -64,4 +64,5 @@ What is left is a cold JVM that compiles on the cores that the other nodes need.
 ## A fault of the script
 Three cuts at 60,000 a second each showed a stall of 7.1 to 7.3 s. The script dropped packets by the victim's ports alone, and client
 connections can share a source port with its links. At 5,000 a second the old rule gave 6.7 s in one run and refused two clients in
-the other. Matching both ports gave 0.8 s three times.
+the other. Matching both ports gave 0.8 s three times. Three more runs with the new rule, at 20,000 a second on 12
+cores that other work had overloaded, stalled for 1.8, 4.0 and 10.3 s, with 503s. The last was 5 s behind before the cut. A cut at 60,000 remains to be measured.
