@@ -79,7 +79,7 @@ public final class Node {
             spec.shards());
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
-    var posts = Post.connect(loops, peers);
+    var posts = Post.connect(loops, peers, catalog.topology().lanes(loops.size()));
     long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / loops.size();
     var dedupBudget =
         new DedupBudget(Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES));

@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.placement.FirstPlacement;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.placement.ShardLanes;
 import com.tidewell.tideq.cluster.placement.Weight;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import java.util.List;
@@ -67,6 +68,10 @@ public final class Topology implements Exchange.AddressBook {
     var placements = new TreeMap<Integer, Placement>();
     catalogAndShards().forEach(shard -> placements.put(shard, placement(shard)));
     return placements;
+  }
+
+  public ShardLanes lanes(int loops) {
+    return new ShardLanes(first, loops);
   }
 
   public Placement placement(int shard) {

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.ShardLanes;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.Storage;
@@ -38,6 +39,7 @@ public final class Hosting {
   private final Catalog catalog;
   private final Topology topology;
   private final List<LaneHost> lanes;
+  private final ShardLanes shardLanes;
 
   /** The shards that their loops have been told to run. */
   private final Set<Integer> running = new TreeSet<>();
@@ -56,6 +58,7 @@ public final class Hosting {
     this.catalog = catalog;
     this.topology = catalog.topology();
     this.lanes = lanes;
+    shardLanes = topology.lanes(lanes.size());
   }
 
   /** Call it once the catalog's copy is loaded. */
@@ -227,6 +230,6 @@ public final class Hosting {
   }
 
   private LaneHost lane(int shard) {
-    return lanes.get(Groups.lane(shard, lanes.size()));
+    return lanes.get(shardLanes.of(shard));
   }
 }

@@ -34,9 +34,4 @@ public final class Groups {
   public static String describe(int shard) {
     return shard == CATALOG_SHARD ? "the catalog" : "shard " + shard;
   }
-
-  /** The loop that owns a shard, on a node with that many. */
-  public static int lane(int shard, int lanes) {
-    return shard == CATALOG_SHARD ? 0 : shard % lanes;
-  }
 }

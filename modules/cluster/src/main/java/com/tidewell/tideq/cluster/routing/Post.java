@@ -5,7 +5,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
-import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.ShardLanes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,11 +21,13 @@ public final class Post {
   private final Loop loop;
   private final Peers peers;
   private final List<Post> all;
+  private final ShardLanes shardLanes;
   private final Map<Integer, ShardHost> hosts = new HashMap<>();
   private final List<List<Runnable>> outboxes = new ArrayList<>();
   private Consumer<FromShard> router = _ -> {};
 
-  private Post(int lane, Loop loop, Peers peers, List<Post> all, int lanes) {
+  private Post(int lane, Loop loop, Peers peers, List<Post> all, int lanes, ShardLanes shardLanes) {
+    this.shardLanes = shardLanes;
     this.lane = lane;
     this.loop = loop;
     this.peers = peers;
@@ -34,10 +36,10 @@ public final class Post {
   }
 
   /** One for each of a node's loops. */
-  public static List<Post> connect(List<Loop> loops, List<Peers> peers) {
+  public static List<Post> connect(List<Loop> loops, List<Peers> peers, ShardLanes shardLanes) {
     var all = new ArrayList<Post>();
     for (int lane = 0; lane < loops.size(); lane++)
-      all.add(new Post(lane, loops.get(lane), peers.get(lane), all, loops.size()));
+      all.add(new Post(lane, loops.get(lane), peers.get(lane), all, loops.size(), shardLanes));
     return all;
   }
 
@@ -81,7 +83,7 @@ public final class Post {
           message instanceof ToShard.Probe);
       return;
     }
-    var owner = all.get(Groups.lane(shard, all.size()));
+    var owner = all.get(shardLanes.of(shard));
     handTo(
         owner,
         () -> {
