@@ -16,14 +16,14 @@ of tables and closes none.
 
 Keys expire in the order of their arrival, so the entries are a queue, stored in rows of 128. A checkpoint writes the new
 rows and deletes the oldest. Expiry is moving one number, and never touches the index. The index is never rehashed: new entries
-go to a new generation of buckets, and the old one is probed too until its entries expire.
+go to a new slice of it, and the old ones are probed too until their entries expire.
 
 The subject and the use (append or mark) are folded into the 128-bit key by a one-to-one mix, and only 32 bits of time are kept.
 
 Memory comes from confined arenas, so it is freed on expiry and not when the collector gets to it. Small pieces are on the heap,
 so small simulated tables leak nothing.
 
-## From 44 bytes a key to about 10
+## From 44 bytes a key to under 10
 At first every entry was in memory as well: 36 bytes, and 8 for buckets. The window of 100,000 sends a second took 1,333 MB, and
 that of 200,000 would not have fitted beside the heap of a default node.
 
@@ -36,6 +36,11 @@ that of 200,000 would not have fitted beside the heap of a default node.
 The checkpoints held every entry already, so the stored format did not change. Nearly every key is new, and the index says so
 without a read. A match reads one row and compares the whole key and its time, so the promise is as exact as before. A resend
 costs a read of the page database, which for a recent key is still in memory.
+
+The first such index kept the chained buckets, at 8 to 12 bytes a key. That was a mistake for speed: each step along a chain is a
+cache miss that waits for the one before, in each generation of buckets. On one busy queue it took 18% of the loop, at 64,424 messages a
+second. `DedupSlice` probes linearly in slices whose misses overlap, and takes 5%, at 71,770 a second and 6 to 10 bytes a key (one run each,
+on shared cores). The figures below are from the chained index.
 
 One node took 200,000 sends a second for 550 s with default settings and refused none. With 63 million keys and 110 million messages
 it peaked at 3,754 MB resident. Before, 55 million keys on a restarted, idle node had taken 4,828 MB.

@@ -39,5 +39,13 @@ Three nodes of three loops on 12 cores that builds kept busy, one run each.
 | After | 40 s, 120 s | 3.38% | 570 |
 | After | 120 s, 200 s | 2.77% | 410 |
 
+That looked like success, but those nodes had three loops. With the seven that a node gets on 32 cores, the first run showed 13.8%
+(warm-up 40 s, measured 30 s, so with the compiler still at work). Wake-ups were back at 1,000 a second: a beat's polls were spread over
+more loops, and each loop has its own heartbeats. So waits of 10 s or more now end on a beat of 500 ms. The gain was too small to tell
+from noise: 4.8% before and 4.5% after on the shared cores, with different warm-ups, and 900 wake-ups a second. On 32 idle cores it was 7.3%.
+
+What is left is a floor of about 60 wake-ups a second for each loop, by a count of its timers and heartbeats, and the requests themselves.
+Putting all nodes on one beat would merge some, but would also make a large cluster's heartbeats and elections coincide. It was not tried.
+
 What is written in the first five minutes comes from the set-up: it purges each queue, a purge leaves a dedup key, and a stream
 with keys logs a tick now and then.
