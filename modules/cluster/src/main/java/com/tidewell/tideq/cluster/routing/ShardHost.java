@@ -23,13 +23,6 @@ public final class ShardHost {
 
   private static final int MOST_RETRIED = 1_024;
 
-  private record CallId(int node, long id) {}
-
-  /** How long an attempt can be on its way and still meet its deadline. */
-  private static final long STRAGGLE_MILLIS = 60_000;
-
-  private record Repeat(int attempt, long atMillis) {}
-
   /** A receive or a visibility change that the engine has not answered. */
   private static final class Waiting {
     ToShard.Ask latest;
@@ -58,8 +51,7 @@ public final class ShardHost {
   /** When each router last probed, the oldest first. */
   private final LinkedHashMap<Caller, Long> watchers = new LinkedHashMap<>();
 
-  /** The latest attempt at each such call that has been repeated, the oldest first. */
-  private final LinkedHashMap<CallId, Repeat> repeats = new LinkedHashMap<>();
+  private final Repeats repeats = new Repeats();
 
   private Runnable stopWatchingLinks = () -> {};
   private long term;
@@ -114,7 +106,7 @@ public final class ShardHost {
       answer(ask, new Reply.Refused(Refusal.STALE_ROUTE));
     } else if (ask.request().call() instanceof Call.Receive
         || ask.request().call() instanceof Call.ChangeVisibility) {
-      if (!isOvertaken(ask)) handleOnce(ask);
+      if (!repeats.isOvertaken(ask, post.loop().nowMillis())) handleOnce(ask);
     } else {
       engine.handle(ask.request(), reply -> answer(ask, reply));
     }
@@ -124,22 +116,9 @@ public final class ShardHost {
     return topology.isClosed(shard, request.subject()) && !(request.call() instanceof Call.Drop);
   }
 
-  /** Nobody waits for such an attempt: see {@link Held#needsLatestAnswer}. */
-  private boolean isOvertaken(ToShard.Ask ask) {
-    if (ask.attempt() == 1 && repeats.isEmpty()) return false;
-    long now = post.loop().nowMillis();
-    while (!repeats.isEmpty() && repeats.firstEntry().getValue().atMillis < now - STRAGGLE_MILLIS)
-      repeats.pollFirstEntry();
-    var id = new CallId(ask.caller().node(), ask.id());
-    var latest = repeats.get(id);
-    if (latest != null && latest.attempt >= ask.attempt()) return true;
-    if (ask.attempt() > 1) repeats.putLast(id, new Repeat(ask.attempt(), now));
-    return false;
-  }
-
   /** A second attempt joins one that is still under way, or both could take effect. */
   private void handleOnce(ToShard.Ask ask) {
-    var id = new CallId(ask.caller().node(), ask.id());
+    var id = CallId.of(ask);
     var waiting = new Waiting(ask);
     var earlier = underWay.putIfAbsent(id, waiting);
     if (earlier != null) {
@@ -183,7 +162,7 @@ public final class ShardHost {
   }
 
   private void dismiss(ToShard.Ask ask, Reply reply) {
-    cancel(new CallId(ask.caller().node(), ask.id()));
+    cancel(CallId.of(ask));
     answer(ask, reply);
   }
 
