@@ -22,7 +22,7 @@ remembers the last 1,024 receives that clients retried, and refuses their first 
 
 ## Options not built
 - **Hand the first attempt's messages to both.** The first could then renew a lease that the worker has just deleted, fail, and start over with a new claim.
-- **End the first attempt with an empty answer.** An empty answer promises that the queue was empty, and needs a barrier.
+- **End the first attempt with an empty answer.** An empty answer says that no message was free, and needs a barrier.
 - **A write as the fence, instead of `drain`.** A FIFO receive with `ReceiveRequestAttemptId` always counts as a retry, so idle polls would write.
 
 ## What remains

@@ -2,30 +2,42 @@
 
 ## The problem
 
-Six checks had been eased after a failure, each by someone who wanted it to pass. A wrong test may be
-replaced only by one as strict. So each change was judged again, from the promises and the design,
-independently of its author. The question was what a faulty product could now get away with.
+A test that is changed to fit the code can hide a bug. So every change to an existing test, checker rule, scenario or simulator limit
+between `4a1dab4` and this entry was read again, with one question: is it as strict as before?
 
 ## Verdicts
 
-Each original was wrong, and no change hid a fault that we could find. Five were weaker than needed. The
-second has two rows.
+| Change | Verdict |
+|---|---|
+| The rig cuts and delays a direction, whoever dialled | Stricter. The old proxy let a dialled node's bytes through a cut, so seed 1 had accused a node that still had its majority. No limit or seed changed. `LinkTest` now holds the rig to it. |
+| The new rule "no empty receive while a message waits" was dropped | Rightly, but it left a gap. See below. |
+| `FairSharingTest`: beside a quiet tenant a flood must get a sixth of capacity, no longer 90% | **Weaker.** It is the documented [price of pacing](fair-sharing.md), and another test holds a lone flood to 95%. It now asks for the fifth that the manual states, within 10%. |
+| `JoinTest` ran `nodes drain --wait` instead of waiting | **Was weaker:** it would have passed had `join --replaces` drained nothing. The wait is back, and passes. |
+| The load model's test of forged calls went | Signatures are now checked before the gate, so the model cannot express it. `ForgedFloodTest` covers it over HTTP. |
+| "No such queue" no longer fails a recording at once | As strict: `ChangeCheck` reports it unless it overlaps a re-creation. |
+| Messages sent across a re-creation are excused from the checks of copies | Only the new, re-created queue has any. |
+| The wait for health passes over a node that another calls removed | Needed for replacing nodes. A dead member still fails it. |
+| `DeadLetterCheck` became `MoveCheck` | Keeps every rule. |
+| `DedupTableTest` allows 13 bytes a key, not 60 | Stricter. |
+| A test of `MessageIndex` went | With the unused method that it tested. |
+| The simulator balances by weight from seed 2,000,000 on | Lower seeds draw the same shapes. No limit changed. |
 
-| Change | Why the original was wrong | What the change let through | Now |
-|---|---|---|---|
-| The simulator's healthy clients retry `OVERLOADED` | A node must refuse early when its log is behind, and one 20 KB message fills half of a 32 KiB buffer. | Any call, refused for any reason, five times running. A leaking budget, or receives refused along with sends, would have passed. | Only a send is excused, and only if some log really was backed up during that try. |
-| Data-loss faults wait for known damage to be repaired | Three copies lost in turn are past the fault model. The product's slow repair was fixed in the same commit. | A repair that never ended just called off later faults, and the drain then freed the segment. | The wait stays. Known damage must be gone before the drain. |
-| The same change flipped bits on one node only | No failure asked for this part. | Different bodies rotting on different nodes, which is the usual state of old disks. | Undone. |
-| The checker lets a refused change, or a delete racing a purge, have taken effect | A node repeats a call whose answer it lost. The receipt was valid when the first try used it, so no promise breaks. | A wrongly refused change to 0 s excused itself, as the cause of the expiry. A refused delete excused one accepted after the purge. | A refusal is wrong if the receipt works afterwards, and excuses no later delete. Each has a test. |
-| The stream's count of fetches leaves out an evacuation's copies | They are not fetches. | Only a repeated fetch that lands during an evacuation. | Kept. The count is still exact. |
-| The stream's test of grouping asks for a third, not half | The share follows from the sizes of segments and bodies. | The limit was fitted to the result, so a quarter of the grouping could break unseen. | Every two survivors that leave one segment for another must be neighbours. |
-| The cluster's drain check waits for held sends | A send acknowledged after the drain was counted as lost. | Sends acknowledged earlier got ten more seconds to become receivable. | It drains at the original time for what was acknowledged by then, and again after the wait. |
+The rest followed a renamed method, a new field or a new column of output, or gained assertions.
 
-The drain check had kept three of its seven failing seeds, and those no longer failed the old check on
-the commit that added them. Eleven of 200 did, and they are kept too.
+## Empty receives
 
-## What is still excused
+The promise to include every acknowledged send is made of counts and listings. A receive may pass by a message that another receive has
+reserved, and that one may then fail. To wait for it would tie empty receives to other calls' writes, so the behaviour stays. The 16 cases
+were not traced, so that cause is still only read from the code.
 
-- A refused change to 0 s on a FIFO queue, if its receipt is never used again. From outside, that
-  cannot be told from a release that worked and was then repeated.
-- Back pressure on a send when the log that was backed up belongs to another shard's node.
+But the rule would also have caught a real bug: an empty answer from a stream replica that is behind. With the stream's barrier taken out
+of an empty receive, all 86 tests of the queue module passed. `ViewTest` now has one that fails.
+
+## What reading the product's changes found
+
+- **Nodes with different numbers of loops could not keep their links.** Two loops of the larger node dial the same loop of the smaller,
+  which took each new connection as its way back and parted the other, if its ID was the higher. Messages were dropped each time. A test
+  with two loops against one lost its third message. Now only a connection from the loop of the same number is a way back.
+- **A shard's notes of repeated attempts had no bound.** Two changes met: a router repeats a call that a shard refuses as busy, and a shard
+  notes each repeated receive for 60 s. So a busy shard could hold a minute of receives. That was reasoned, not seen in a heap. Receives
+  are no longer noted past 4,096 entries. Visibility changes always are, since a late one could shorten a lease.

@@ -34,6 +34,7 @@ class JoinTest {
 
       int joined = cluster.join(newDir, "--replaces", "1");
 
+      DevCluster.await("the join alone empties node 1", () -> replicasOn(cluster, 1) == 0);
       cluster.tideq("nodes", "drain", "1", "--wait");
       cluster.tideq("nodes", "remove", "1");
       assertThat(replicasOn(cluster, joined)).as("four shards and the catalog").isEqualTo(5);

@@ -90,7 +90,9 @@ class FairSharingTest {
 
     assertThat(quiet.refused).isZero();
     assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * aloneMillis);
-    assertThat(flood.done()).isGreaterThan(20 * CAPACITY / 6);
+    assertThat(flood.done())
+        .as("a fifth")
+        .isCloseTo(20 * CAPACITY / 5, Percentage.withPercentage(10));
   }
 
   @Test

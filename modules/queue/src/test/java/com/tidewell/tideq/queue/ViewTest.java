@@ -79,6 +79,20 @@ class ViewTest {
   }
 
   @Test
+  void receiveIsNotEmptyForASendThatItsStreamHasYetToHearOf() {
+    shards = new SimulatedShards(1);
+    var queue = shards.queue(STANDARD);
+    shards.steer(STATE, 1);
+    shards.steer(STREAM, 2);
+    shards.nodes.network().cut(2, 3);
+    queue.send("acknowledged");
+    shards.steer(STATE, 3);
+    shards.simulation.afterMillis(500, shards.nodes::heal);
+
+    assertThat(TestQueue.bodies(queue.receive(1, 30))).containsExactly("acknowledged");
+  }
+
+  @Test
   void deletedMessageIsNotLeftAmongTheDelayedByAStreamThatWasBehind() {
     shards = new SimulatedShards(1);
     var queue = shards.queue(SimulatedShards.STANDARD);

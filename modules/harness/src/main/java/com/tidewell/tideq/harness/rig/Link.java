@@ -40,6 +40,10 @@ final class Link implements Closeable {
     Thread.ofPlatform().daemon().start(this::accept);
   }
 
+  int port() {
+    return listener.getLocalPort();
+  }
+
   /** Breaks the connections, losing whatever is in transit. */
   void reset() {
     relays.forEach(Relay::close);
