@@ -19,6 +19,7 @@ Three nodes on 32 cores and one disk; a drain of 105,000 a second, and 10,000 a 
 | Runs of 16 KB or more read with `O_DIRECT` | 3.3 / 195 ms | 10 to 20 ms, but 50 to 290 ms every fifth second |
 | The same, with the JIT's speculation turned off (not kept) | 6.2 / 122 ms | 16 to 27 ms |
 | Spare segments freed 4 MB at a time | 3.7 / 26 ms | 12 to 41 ms, and no stalls |
+| The same again, on a later build | 5.4 / 48 ms | 10 to 23 ms, and three seconds of 42 to 80 |
 
 **Read-ahead.** A node serves the third of its log that it leads, but the disk's 8 MB of read-ahead fetched much of the rest: 900 MB a
 second for 430 MB of bodies, in a trial on shared cores. Short runs still go through the page cache, where their neighbours
@@ -33,4 +34,5 @@ stalls went when the deletion was spread out.
 The collector. Under the drain a node collects about once a second, for 14 to 17 ms, as each body is copied several times on the heap on
 its way from the disk to a client. One node is so paused for 1.5% of the time, which alone puts p99 near the length of a pause, and the goal
 is 8 ms. In the profile, system calls were 35% and the gateway 15%; reading the disk was 5%. Meeting the goal needs bodies that stay off
-the heap on the receive path, or pauses of a few milliseconds. Neither was tried.
+the heap on the receive path, or pauses of a few milliseconds. The first was not tried. One run with ZGC gave no figure: calls were refused
+during its fill, and the script then failed to parse the generator's output.

@@ -42,7 +42,9 @@ Three nodes of three loops on 12 cores that builds kept busy, one run each.
 That looked like success, but those nodes had three loops. With the seven that a node gets on 32 cores, the first run showed 13.8%
 (warm-up 40 s, measured 30 s, so with the compiler still at work). Wake-ups were back at 1,000 a second: a beat's polls were spread over
 more loops, and each loop has its own heartbeats. So waits of 10 s or more now end on a beat of 500 ms. The gain was too small to tell
-from noise: 4.8% before and 4.5% after on the shared cores, with different warm-ups, and 900 wake-ups a second. On 32 idle cores it was 7.3%.
+from noise: 4.8% before and 4.5% after on the shared cores, with different warm-ups, and 900 wake-ups a second. On 32 idle cores it was 7.3%,
+and 8.8% after a warm-up of 300 s, so the compiler is not the cause. The goal is missed there. Why the same loops cost more on idle cores
+was not profiled; waking a halted virtual CPU is the likely reason.
 
 What is left is a floor of about 60 wake-ups a second for each loop, by a count of its timers and heartbeats, and the requests themselves.
 Putting all nodes on one beat would merge some, but would also make a large cluster's heartbeats and elections coincide. It was not tried.
