@@ -43,6 +43,7 @@ public record NodeConfig(
   private static final int MIN_MEMORY_MB = 256;
   private static final int DEFAULT_MEMORY_MB = 4096;
   private static final int MAX_DEFAULT_THREADS = 8;
+  private static final double LOOPS_PER_CORE = 0.7;
 
   /** bin/tideq sizes a small node's heap from the same two figures. */
   private static final int SMALL_MEMORY_MB = 512;
@@ -193,7 +194,8 @@ public record NodeConfig(
             .filter(member -> machine.isPresent() && machine.get().equals(member.machine))
             .count();
     long wanted =
-        Math.ceilDiv(3L * Runtime.getRuntime().availableProcessors(), 4 * Math.max(1, sharers));
+        Math.round(
+            LOOPS_PER_CORE * Runtime.getRuntime().availableProcessors() / Math.max(1, sharers));
     return Math.clamp(Math.min(wanted, memoryBytes() / MIN_BYTES_PER_LOOP), 1, MAX_DEFAULT_THREADS);
   }
 

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * spare is never held up.
  */
 final class Pace {
-  static final long LONGEST_TURN_NANOS = 400_000;
+  static final long LONGEST_TURN_NANOS = 600_000;
   static final long WINDOW_NANOS = 100_000_000;
 
   /** The shares of a core between which the shortest turn grows from nothing to the longest. */
