@@ -86,6 +86,17 @@ connection, and a flood of 6,000 connections caused at most 1,500 refusals in a 
 long ones fit the collector's pauses. The short ones were not traced; a node with one core runs its checkpoints and its compiler there too.
 Both come with any load, and an idle cluster's p99 is only 3 to 5 ms, so the rest is work on the pauses or a still lower rate.
 
+**Is pacing worth its price?** We asked again once the collector's pauses were short, since it leaves most of a cluster idle. Three clusters
+ran `flood.sh` at once, one run each, beside builds.
+
+| The flooder keeps | Quiet p50: alone, flooded | Quiet p99: alone, flooded | Flood's messages/s |
+|---|---|---|---|
+| A fifth | 0.8, 1.2 ms | 8.5, 11 ms | 3,512 |
+| Half | 0.8, 3.3 ms | 7.2, 26 ms | 9,831 |
+| All that its turns give it | 0.8, 14 ms | 6.7, 63 ms | 16,272 |
+
+Only a fifth keeps a bystander within twice its p99, so it stays.
+
 The price is that a flooder's goodput fell from a half to a fifth. The load model's test that it keeps 90% beside a quiet tenant now asks for a sixth.
 
 ## What the tests found

@@ -33,13 +33,28 @@ The second epoll run also had a tenuring threshold of 1, which cannot explain a 
 | Turns of 0.8 ms, and 0.3 ms between syncs | 196 µs | 5.5 / 24.2 ms |
 | `Pace`: up to 0.4 ms, by the loop's share of a core (with a smaller heap) | 220 µs | 3.8 / 32.0 ms |
 
+**At 100,000 a second offered,** on all 32 cores of a quiet machine, once the collector's pauses were short. One run of 10 to 12 s each.
+
+| Loops a node, longest turn | Generator threads | CPU a message | Send p50 / p99 |
+|---|---|---|---|
+| 8, 0.6 ms | 12 | 191 µs | 15 / 72 ms |
+| 7, 0.8 ms | 12 | 181 µs | 11 / 51 ms |
+| 7, 0.8 ms, heap touched at the start | 12 | 178 and 174 µs | 8.8 / 53 and 8.3 / 43 ms |
+| 7, 0.4 ms, heap touched | 8 | 183 µs | 5.1 / 393 ms |
+| 7, 0.8 ms, heap touched | 8 | 163 µs | 6.3 / 382 ms |
+
+The second figure of the third row, and the rows above and at the end, had the JVM's own trap limits. With 24 loops and 12 generator threads
+the machine was 83% busy, and a trace showed tasks of a few microseconds taking 3 to 4 ms, several loops at a time: threads were waiting for
+a core, and so were the collector's. With 8 generator threads most of the p99 was the generator starting late; a like run at 85,000 showed no stall
+in the one node that was traced, and the cause was not found.
+
 ## Decisions
 - **epoll.** io_uring saves entries into the kernel, but the cost is inside them: a reply on loopback runs the whole TCP receive
   path in the sender's call, about 10 µs. It also needed reads stopped around moving a link to another loop, and is often disabled.
 - **O_DIRECT**, on the evidence of the storage benchmark (a fifth less CPU a record). End to end it made no difference.
 - **Symmetric loops.** Giving the shards loops of their own was no faster, and adds a number to tune.
-- **Turns of up to 0.4 ms, only on a busy loop.** The p99 is set by collector pauses, so it does not see the 2 ms that the median
-  loses. A loop under 45% of a core never pauses, which keeps the median under 1 ms at 10,000 messages a second.
+- **Turns of up to 0.6 ms, only on a busy loop,** between the 0.4 that was quickest and the 0.8 that was cheapest. **Seven loops to ten
+  cores,** so that a collection finds cores free. A loop under 45% of a core never pauses, which keeps the median under 1 ms at 10,000 messages a second.
 - **No wait in group commit.** Paced loops already wake the writer less often.
 
 ## Wrong guesses
