@@ -24,7 +24,7 @@ class PaceTest {
   @Test
   void aLoopPausesOnlyWhileItIsBusy() {
     assertThat(pauseAfterASecondAt(0.3, SHORT_TURN_NANOS)).isZero();
-    assertThat(pauseAfterASecondAt(0.9, SHORT_TURN_NANOS)).isBetween(290_000L, 300_000L);
+    assertThat(pauseAfterASecondAt(0.9, SHORT_TURN_NANOS)).isBetween(490_000L, 500_000L);
     assertThat(pauseAfterASecondAt(0.3, SHORT_TURN_NANOS)).isZero();
   }
 
