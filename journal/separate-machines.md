@@ -37,7 +37,7 @@ The tunnel took the same core with LZ4 as without, and nearly as much at 8,000 m
 bind. Longer turns did not help, probably because a client's packets cannot be merged and they are the larger part. Batches of
 10 can: on the same 27 nodes they carried 150,000 a second, against 63,732 unbatched.
 
-Not tried: sending a call straight to its shard's leader, by a queue URL that names it. That would spare two of a call's hops at any size.
+The second round of runs began from there: see [packets between nodes](packets-between-nodes.md). Before it, 3, 9 and 27 nodes carried 14,035, 29,335 and 63,732 a second.
 
 ## Runs that failed or misled
 
@@ -55,6 +55,21 @@ Not tried: sending a call straight to its shard's leader, by a queue URL that na
   and closed, so the run failed for want of answers.
 - Machines were scarce: we got 27 of 4 cores in all, and so could not try 81 nodes.
 
+In the second round:
+
+- With too few machines for generators, we put one on each node's machine. 27 nodes then carried 103,000 to 114,000 a second in a closed loop, but that
+  takes the clients' packets off the network, so it is not in the manual. At 85,000 offered with 100,000 idle polls, the slowest machine refused 2,600 calls in
+  200 s and its p99 reached 10 s. We stopped that run, unchecked, when more machines came, and chose the faster ones as nodes.
+- The node that lost power was meant to return in 15 s. Its copied `node.yaml` and keys had never been synced, so the cut emptied them, and it stayed away
+  for 4.5 minutes, through the zone's cut. It came back on the same machine; no machine was replaced.
+- 27 nodes were filled to about 950 million messages, 21 GB each. That reached the reserve, so sends were refused as they should be, and the peak and the wide queue
+  that were to run on top have no result. Two parts of that fill gave up, for [a reason that was not found](packets-between-nodes.md#bugs).
+- An earlier run of the wide queue on 27 nodes never began: our script stopped the nodes first. The one on 62 nodes cost 862 µs a message and was not profiled.
+- After growth, the traffic led stayed uneven for the 90 s of load that remained. A node was going silent at the time, from the bug in links, and the planner
+  waits for every node to be up. Whether that is the whole cause is not known.
+- The upgrade of the grown cluster was stopped after one zone, since both of its builds had that bug. The one in the manual is on 6 nodes.
+- We got at most 66 machines, and only for the last 20 minutes, so 81 nodes are still not measured.
+
 ## Which build
 
 | Runs | Commit |
@@ -65,3 +80,6 @@ Not tried: sending a call straight to its shard's leader, by a queue URL that na
 | 9 nodes, growth, the passing `cleanup-race` | `38b4f4d` with a draft of the late witness's fix |
 | 250 and 1,000 nodes | `8571ef7` |
 | 27 nodes | `fd51e82` |
+| Second round: throughput, the ten minutes, growth, and the upgrade's old build | `ec9c03f` with `12d8877` |
+| Second round: the rebuild, and the fill of 27 nodes | `b09c069` with `12d8877` |
+| Second round: 62 nodes, and the upgrade's new build | `6614c83` |
