@@ -32,7 +32,7 @@ the rate wandered by 5% on its own. So they show little, and we kept the middle 
 |---|---|---|---|
 | Nothing held or pooled | 28,000 a second | 88,000 | 108,000 to 110,000 |
 | 0.2 / 0.3 ms | 18,000 | 89,000 to 95,000 | 103,000 to 112,000 |
-| 0.4 / 0.5 ms, turns of 1 ms | Not read | 93,000 to 99,000 | 103,000 to 112,000 |
+| 0.4 / 0.5 ms, turns of 1 ms | Not read | 93,000 to 99,000 | 103,000 to 110,000 |
 | 0.8 / 1 ms, turns of 2 ms | 10,000 | | 112,000 to 114,000 |
 
 Holding took a fast machine from 61% busy to 46%, and left the rate where it was: the slowest machine set it, and a saturated loop
