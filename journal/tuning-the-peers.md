@@ -33,3 +33,16 @@ queues, on an otherwise idle 32-core virtual machine. `SERVER_SETTINGS` and `RAB
 Tuning mattered: Kafka gained 71% when flushing and 46% when not, and syncing NATS + KV 69%. All three gained by larger batches.
 Flushing Kafka pays for its rate with some 9 s of messages under way. The settings are chosen for rate, so the half-load
 latencies of Kafka include its linger, and a set-up for latency would show a lower rate and a lower latency.
+
+## The comparison after tuning
+
+[The full run](../docs/peers.md) cut the unbatched lead over the best syncing peer from 2.7-2.9 times to 2.1. Kafka did not repeat
+its trials: 24,888 flushing and 92,093 not. Short trials flatter, and the host may have been busier; the two were not told apart.
+
+- Tideq's JVMs need 20 s of warm-up, so every system got that. Default Kafka deletes nothing, and by arithmetic would then fill
+  the disk before its half-load phase, so that phase moved to a fresh cluster.
+- To fit the time, the NATS + KV and ElasticMQ rows ran only at saturation. The last row, batched ElasticMQ, was still cut off.
+- Default Kafka on one queue measured 1,183 a second after 2.4 million messages in the warm-up. It was not diagnosed or repeated,
+  and is not counted as a win for Tideq.
+- The whole ran as one job, so no row has its own host wait. That was a mistake: in the runs against `baseline` just after, one
+  commit ranged from 43,543 to 64,297 a second as the wait went from 234 s to 17 s.
