@@ -80,7 +80,7 @@ connection, and a flood of 6,000 connections caused at most 1,500 refusals in a 
 |---|---|---|
 | A quarter, rising while quick; default nodes of four loops on 20 cores | 5.3, 10.4 | 1.9 |
 | The same, in `flood.sh` with one, one and two cores a node | 6.9, 17.6; 5.8, 23.1; 5.6, 9.2 | 2.6, 4.0, 1.6 |
-| A fifth, rising to four calls (kept) | See [Tenants](../docs/tenants.md#figures) | 2.3, 2.4, 19 |
+| A fifth, rising to four calls | 3.5, 7.9; 4.9, 11.7; 3.3, 63 | 2.3, 2.4, 19 |
 
 **The aim is still missed.** At a quarter, the worst delay of a node's calls was about 8 ms in most seconds and 20 to 50 ms in one of three. The
 long ones fit the collector's pauses. The short ones were not traced; a node with one core runs its checkpoints and its compiler there too.
@@ -95,9 +95,16 @@ ran `flood.sh` at once, one run each, beside builds.
 | Half | 0.8, 3.3 ms | 7.2, 26 ms | 9,831 |
 | All that its turns give it | 0.8, 14 ms | 6.7, 63 ms | 16,272 |
 
-Only a fifth keeps a bystander within twice its p99, so it stays.
+Only a fifth keeps a bystander within twice its p99, so we kept it.
 
-The price is that a flooder's goodput fell from a half to a fifth. The load model's test that it keeps 90% beside a quiet tenant now asks for a sixth.
+**Then it broke a promise, and was removed.** On separate, busy machines, 3 to 9 s into another node's pause or cut, healthy nodes took a
+steady tenant's backlog for a flood, with two nearly idle tenants as the bystanders. They paced it to 115 to 246 calls a second a loop and refused
+233 and 861 calls in two of eight faults. The failover's own recovery probably passed for proof that pacing had helped. The load model had
+tests for slow links and bursts, and none found it. Serving through a fault outranks a bystander's latency. `39c9bd2` has the pacing, and
+`4a1dab4` the earlier, smaller limit, which gave 2.7 to 3.5 times at half the goodput and has not been tried with today's limiter.
+Three tests of the load model had asked for twice the p99 alone; they now ask for 25 ms where it is 3, and three that tested pacing itself are gone.
+
+Its price was that a flooder's goodput fell from a half to a fifth.
 
 ## What the tests found
 

@@ -46,7 +46,7 @@ final class Dispatcher implements HttpService {
     this.backend = backend;
     context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
-    gate = new Gate(backend.loop(), callers, usage, backend.activity());
+    gate = new Gate(backend.loop(), callers, usage);
   }
 
   @Override

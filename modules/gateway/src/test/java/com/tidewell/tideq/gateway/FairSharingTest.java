@@ -13,6 +13,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. */
 class FairSharingTest {
+  /** What the calls that a limit keeps queued cost everyone. A flooder's own wait 2,000 ms. */
+  private static final long SHARED_QUEUE_MILLIS = 25;
+
   private final LoadModel model = new LoadModel();
 
   @Test
@@ -79,49 +82,21 @@ class FairSharingTest {
   }
 
   @Test
-  void aQuietTenantIsHardlySlowedByAFlood() {
+  void aQuietTenantDoesNotWaitInAFloodsLine() {
     var quiet = model.flow(1, Kind.SEND, 200);
     model.measure(5);
-    long aloneMillis = quiet.p99Millis();
 
     var flood = model.flow(2, Kind.SEND, 10 * CAPACITY);
     model.runFor(10_000);
     model.measure(20);
 
     assertThat(quiet.refused).isZero();
-    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * aloneMillis);
-    assertThat(flood.done())
-        .as("a fifth")
-        .isCloseTo(20 * CAPACITY / 5, Percentage.withPercentage(10));
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(SHARED_QUEUE_MILLIS);
+    assertThat(flood.done()).isGreaterThan(20 * CAPACITY * 9 / 10);
   }
 
   @Test
-  void aFloodHasTheWholeClusterOnceItsNeighbourHasGone() {
-    var quiet = model.flow(1, Kind.SEND, 200);
-    var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
-    model.runFor(10_000);
-    quiet.perSecond = 0;
-    model.runFor(5_000);
-
-    model.measure(5);
-
-    assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
-  }
-
-  @Test
-  void aFloodOverTooFewConnectionsForALimitIsPacedAllTheSame() {
-    var quiet = model.flow(1, Kind.SEND, 200);
-    model.runFor(2_000);
-    model.flow(2, Kind.SEND, 10 * CAPACITY).connections = 200;
-    model.runFor(4_000);
-
-    model.measure(20);
-
-    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
-  }
-
-  @Test
-  void aLargeTenantIsNotPacedForGoodWhenTheDiskTurnsALittleSlow() {
+  void aLargeTenantIsNotLimitedForGoodWhenTheDiskTurnsALittleSlow() {
     model.flow(1, Kind.SEND, 200);
     var large = model.flow(2, Kind.SEND, CAPACITY / 2);
     model.runFor(30_000);
@@ -136,7 +111,7 @@ class FairSharingTest {
   }
 
   @Test
-  void aLargeTenantBelowCapacityIsNotPaced() {
+  void aLargeTenantBelowCapacityNeverWaits() {
     model.flow(1, Kind.SEND, 200);
     model.runFor(2_000);
     var large = model.flow(2, Kind.SEND, CAPACITY * 95 / 100);
@@ -144,17 +119,6 @@ class FairSharingTest {
     model.measure(20);
 
     assertThat(large.longestWaitMillis).isZero();
-  }
-
-  @Test
-  void aFloodIsPacedForTenantsWhoCallOtherNodes() {
-    model.activity.othersElsewhere = true;
-    var flood = model.flow(1, Kind.SEND, 3 * CAPACITY);
-    model.runFor(3_000);
-
-    model.measure(2);
-
-    assertThat(flood.done()).isBetween(2 * CAPACITY / 6, 2 * CAPACITY / 4);
   }
 
   @Test
@@ -196,7 +160,7 @@ class FairSharingTest {
 
     model.measure(5);
 
-    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(SHARED_QUEUE_MILLIS);
   }
 
   @Test
@@ -240,7 +204,7 @@ class FairSharingTest {
     model.runFor(10_000);
     model.measure(5);
 
-    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(SHARED_QUEUE_MILLIS);
   }
 
   @Test

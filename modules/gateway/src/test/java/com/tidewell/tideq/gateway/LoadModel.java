@@ -22,8 +22,6 @@ final class LoadModel {
 
   final ManualLoop loop = new ManualLoop();
 
-  final FakeActivity activity = new FakeActivity(loop);
-
   /** The delay that no load changes, such as a disk's. */
   long floorMillis = 3;
 
@@ -37,7 +35,7 @@ final class LoadModel {
   private final FakeTenants tenants = new FakeTenants();
   private final Usage usage = new Usage(16 << 20);
   private final Callers callers = new Callers(tenants, TestNode.SECRET, usage);
-  private final Gate gate = new Gate(loop, callers, usage, activity);
+  private final Gate gate = new Gate(loop, callers, usage);
   private final List<Flow> flows = new ArrayList<>();
   private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
 

@@ -11,9 +11,6 @@ final class Floor {
   /** A delay up to this far beyond twice the floor is ordinary. */
   private static final int ORDINARY_MILLIS = 2;
 
-  /** A delay this far beyond twice the best is more than batching adds short of saturation. */
-  private static final int LONG_MILLIS = 5;
-
   /** How much of the way to a lower delay, and to a higher one, the floor goes in a round. */
   private static final double FAST = 0.25;
 
@@ -28,22 +25,11 @@ final class Floor {
   private double usualMillis = FIRST_MILLIS;
   private long learningRounds;
 
-  /** The least usual delay, which a long spell of heavy load must not erase. */
-  private double bestMillis = Double.MAX_VALUE;
-
   /** Each probe that finds no queue puts the next one further off. */
   private double sinking = FAST;
 
   double millis() {
     return millis;
-  }
-
-  boolean isLong(double delayMillis) {
-    return delayMillis > 2 * bestMillis + LONG_MILLIS;
-  }
-
-  void acceptAsBest(double delayMillis) {
-    bestMillis = delayMillis;
   }
 
   boolean isOrdinary(double delayMillis) {
@@ -65,7 +51,7 @@ final class Floor {
           Math.max(SLOWLY, 1.0 / (++learningRounds + 10))
               * Math.min(delayMillis - usualMillis, usualMillis);
     }
-    bestMillis = Math.min(bestMillis, Math.max(usualMillis, delayMillis));
+
     if (!isSlow(upperMillis, usualMillis)) sinking = FAST;
     millis = Math.max(usualMillis, millis + sinking * (usualMillis - millis));
   }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.tenancy;
 
-import com.tidewell.tideq.api.Activity;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -50,9 +49,8 @@ public final class Gate {
   private final Callers callers;
   private final Usage usage;
   private final Limiter limiter;
-  private final Shield shield;
 
-  /** The shares that have calls waiting, in turn, but for one that the shield is holding. */
+  /** The shares that have calls waiting, in turn. */
   private final ArrayDeque<Share> turns = new ArrayDeque<>();
 
   /** The longest line, as of the last time that it grew. It makes the room for the others. */
@@ -61,12 +59,11 @@ public final class Gate {
   private boolean serving;
   private boolean ticking;
 
-  public Gate(Loop loop, Callers callers, Usage usage, Activity activity) {
+  public Gate(Loop loop, Callers callers, Usage usage) {
     this.loop = loop;
     this.callers = callers;
     this.usage = usage;
     limiter = new Limiter(loop);
-    shield = new Shield(activity, limiter);
   }
 
   /** Takes a call whose signature is good. Throws if its key has stopped working. */
@@ -79,7 +76,7 @@ public final class Gate {
     boolean isNext = share.waiting() == 0 && (turns.isEmpty() || share.busy < LIGHT_WEIGHT);
     if (caller.isAdmin()) {
       applicant.admit(pass);
-    } else if (isNext && hasRoomFor(share) && !shield.holds(share, now)) {
+    } else if (isNext && hasRoomFor(share)) {
       admit(pass, now);
     } else {
       join(pass, now);
@@ -110,7 +107,6 @@ public final class Gate {
     share.meter.begin(pass.sinceMillis, pass.caller.tenant.quotas().requestsPerSecond());
     share.busy += pass.weight;
     limiter.began(pass);
-    shield.began(share, pass.weight, pass.sinceMillis);
   }
 
   /**
@@ -126,11 +122,7 @@ public final class Gate {
   void released(Pass pass, boolean sample) {
     pass.caller.share.busy -= pass.weight;
     limiter.released(pass);
-    if (sample) {
-      long now = loop.nowMillis();
-      limiter.sample(pass, now);
-      shield.served(pass.caller.share, now);
-    }
+    if (sample) limiter.sample(pass, loop.nowMillis());
     if (!turns.isEmpty()) serveAtEndOfTurn();
   }
 
@@ -141,15 +133,12 @@ public final class Gate {
   }
 
   private void advance(long now) {
-    if (!limiter.isRoundOver(now)) return;
-    if (shield.isUp()) limiter.someoneWaits(now);
-    limiter.endRound(now);
-    shield.endRound(now);
+    if (limiter.isRoundOver(now)) limiter.endRound(now);
   }
 
   /** Until saturation is certain, nothing is refused that can still be served. */
   private boolean isSaturated() {
-    return shield.isUp() || limiter.phase() == Limiter.Phase.SATURATED;
+    return limiter.phase() == Limiter.Phase.SATURATED;
   }
 
   private long maxWaitMillis() {
@@ -189,21 +178,10 @@ public final class Gate {
     }
   }
 
-  /** Puts a share that has calls waiting among the turns, now or when the shield lets it. */
   private void takeTurn(Share share, long now) {
-    if (!shield.holds(share, now)) {
-      turns.add(share);
-      limiter.someoneWaits(now);
-      setTimer();
-      return;
-    }
-    loop.schedule(
-        shield.millisToWait(now),
-        () -> {
-          turns.add(share);
-          setTimer();
-          serveAtEndOfTurn();
-        });
+    turns.add(share);
+    limiter.someoneWaits(now);
+    setTimer();
   }
 
   /**
@@ -214,9 +192,7 @@ public final class Gate {
     long now = loop.nowMillis();
     while (!turns.isEmpty() && hasRoomFor(turns.peek())) {
       var share = turns.remove();
-      if (shield.holds(share, now) && !share.hasLate(now - maxWaitMillis())) {
-        takeTurn(share, now);
-      } else if (share.debt > 0) {
+      if (share.debt > 0) {
         share.debt--;
         turns.add(share);
       } else {

@@ -13,10 +13,8 @@ import com.tidewell.tideq.base.Loop;
  */
 final class Limiter {
   enum Phase {
-    /** No limit, and calls take their ordinary time. */
+    /** No limit. */
     CALM,
-    /** No limit, though calls are slower. */
-    BUSY,
     /** The limit has yet to shorten the delay. Until it has, saturation is only a guess. */
     PROBING,
     /** The probe has failed, so the limit doubles until it makes a queue. */
@@ -99,20 +97,6 @@ final class Limiter {
     return limit != UNLIMITED;
   }
 
-  /** Whether calls take long enough to trouble a quiet tenant, though perhaps not for a limit. */
-  boolean isLong() {
-    return floor.isLong(delayMillis);
-  }
-
-  double delayMillis() {
-    return delayMillis;
-  }
-
-  /** Less load has not made calls quicker than this. */
-  void acceptAsBest(double millis) {
-    floor.acceptAsBest(millis);
-  }
-
   /** About how long a call takes just now, up to a round. */
   long callMillis() {
     return Math.min((long) delayMillis + 1, ROUND_MILLIS);
@@ -149,7 +133,6 @@ final class Limiter {
     }
   }
 
-  /** Also if it is for the shield: without the limit, those calls would all come at once. */
   void someoneWaits(long nowMillis) {
     waitedMillis = nowMillis;
     if (!hasRoom(1)) boundMillis = nowMillis;
@@ -185,7 +168,7 @@ final class Limiter {
     boolean ownQueue = lag.explains(delayMillis);
     if (ownQueue) floor.doubt();
     switch (phase) {
-      case CALM, BUSY -> {
+      case CALM -> {
         boolean crowded = ownQueue && samples.count() * delayMillis / ROUND_MILLIS >= CROWD;
         floor.follow(delayMillis, upperMillis, !crowded);
         watch(crowded, nowMillis);
@@ -211,7 +194,7 @@ final class Limiter {
 
   private void watch(boolean crowded, long nowMillis) {
     boolean ordinary = floor.isOrdinary(delayMillis) && !crowded;
-    phase = ordinary ? Phase.CALM : Phase.BUSY;
+
     if (!crowded && !floor.isSlow(delayMillis)) {
       slowRounds = ordinary ? 0 : Math.max(0, slowRounds - 1);
     } else if (++slowRounds == SLOW_ROUNDS) {
@@ -264,6 +247,6 @@ final class Limiter {
 
   private void lift() {
     limit = UNLIMITED;
-    phase = Phase.BUSY;
+    phase = Phase.CALM;
   }
 }

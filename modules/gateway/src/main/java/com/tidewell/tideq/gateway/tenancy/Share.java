@@ -11,7 +11,6 @@ final class Share {
   /** This many of each kind may wait even when there is no room, so that neither is shut out. */
   private static final int SHORT_LINE = 8;
 
-  final long account;
   final Usage.Meter meter;
 
   /** The weight of its calls under way. */
@@ -23,15 +22,11 @@ final class Share {
   /** Its calls that are over a quota, and whose refusals are being held. */
   int throttled;
 
-  /** When to tell the node again that this tenant is calling. */
-  long nextNoteMillis = Long.MIN_VALUE;
-
   private final ArrayDeque<Pass> sends = new ArrayDeque<>(0);
   private final ArrayDeque<Pass> others = new ArrayDeque<>(0);
   private int aheadOfSend;
 
-  Share(long account, Usage.Meter meter) {
-    this.account = account;
+  Share(Usage.Meter meter) {
     this.meter = meter;
   }
 
@@ -54,10 +49,6 @@ final class Share {
   @Nullable Pass evict() {
     if (sends.size() > SHORT_LINE) return sends.removeLast();
     return others.size() > SHORT_LINE ? others.removeLast() : null;
-  }
-
-  boolean hasLate(long arrivedByMillis) {
-    return startsBy(sends, arrivedByMillis) || startsBy(others, arrivedByMillis);
   }
 
   /** Takes a call that arrived by then, if there is one. */
