@@ -28,7 +28,7 @@ G1 with a fixed young generation of 7/16 of the heap, and about six threads.
   one run. The heap starts at its full size.
 - A tenuring threshold of 1 at first left the median pause alone and made the long ones more frequent. See below.
 
-## From 11 to 47 ms down to 6
+## Shorter pauses
 At 80,000 messages a second a node collected twice a second for about 11 ms, and every fifth collection took 30 to 47 ms, in the
 checkpoint's rhythm. Each step below is one run at 45,000 to 65,000 a second on 20 cores, beside other work. So we went by the
 collector's own counts (`-Xlog:gc+age=trace,gc+phases=debug`), which that does not disturb.
@@ -49,6 +49,8 @@ collector's own counts (`-Xlog:gc+age=trace,gc+phases=debug`), which that does n
 - **Promoting into memory that was never touched is slow on a virtual machine:** copying 12 MB took up to 50 ms of the workers' time,
   against 10. That ends once the old generation has been collected and is used again. We do not touch the heap at the start, since
   every idle node would then hold 2 GB.
+- **The 6 ms need free cores.** In ten saturated minutes on 32 cores, without touching the heap, a node's 1,542 pauses had a median of 15 ms, and a tenth
+  were over 22. More calls were under way, so more survived, and the collector's threads competed with the other nodes' loops.
 
 ## The collectors again
 After the packing, one run each, offered 90,000 a second on a 32-core machine whose host was busy, so all were saturated.

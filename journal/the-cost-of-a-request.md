@@ -72,3 +72,10 @@ either way: the load average was 75 to 90 on 32 cores, and they vary by more tha
 ## What is left
 Writing the answers to their sockets was 12% of the first profile, more than anything that remains in this code.
 A client has one call at a time on a connection, so only io_uring could batch those writes; it was not tried.
+
+## The savings did not show in the total
+The escapes, the scratch memory and the collector together should have saved about 7% of a node. Yet `d500c28` was no cheaper than `4a1dab4`, which
+has none of them: 199 to 213 µs against 184 and 200, run alternately. The generator's own cost, which gauges the host, explains part of that gap.
+With the JVM's own trap limits two runs took 205 µs, between one at 213 with ours, so those are about 3%. The rest was not found. Two-way links, the
+leader's header, balancing and the new gate all came in between, and none was timed on its own: we went by shares of a profile on a busy machine, and
+compared whole builds only at the end.

@@ -25,8 +25,8 @@ raising it did little. Over epoll, Netty also guesses from each read whether mor
 | **1: code stops betting on a kind of surprise once it has met one** | 0.40, 0.53, 0.55 | 12.4, 12.8 |
 | 0: it never bets | 0.35 | 12.9, 13.1 |
 
-0 costs about 5% of the CPU, which is the figure that matters most, so 1 was chosen. Its own cost is within the noise at a fixed rate, and was
-not measured at saturation. Profiles recorded in a training run with a kill in it might give the best of both. That was only reasoned
+0 costs about 5% of the CPU, which is the figure that matters most, so 1 was chosen. Its own cost is within the noise at a fixed rate, and
+[about 3%](the-cost-of-a-request.md#the-savings-did-not-show-in-the-total) at saturation. Profiles recorded in a training run with a kill in it might give the best of both. That was only reasoned
 about: it needs a loaded cluster at build time.
 
 ## A silent leader
@@ -65,4 +65,4 @@ What is left is a cold JVM that compiles on the cores that the other nodes need.
 Three cuts at 60,000 a second each showed a stall of 7.1 to 7.3 s. The script dropped packets by the victim's ports alone, and client
 connections can share a source port with its links. At 5,000 a second the old rule gave 6.7 s in one run and refused two clients in
 the other. Matching both ports gave 0.8 s three times. Three more runs with the new rule, at 20,000 a second on 12
-cores that other work had overloaded, stalled for 1.8, 4.0 and 10.3 s, with 503s. The last was 5 s behind before the cut. A cut at 60,000 remains to be measured.
+cores that other work had overloaded, stalled for 1.8, 4.0 and 10.3 s, with 503s. The last was 5 s behind before the cut. On a quiet machine, a cut at 60,000 then stalled for 0.84 s.
