@@ -70,6 +70,50 @@ In the second round:
 - The upgrade of the grown cluster was stopped after one zone, since both of its builds had that bug. The one in the manual is on 6 nodes.
 - We got at most 66 machines, and only for the last 20 minutes, so 81 nodes are still not measured.
 
+## Checking availability on busy machines
+
+On `39c9bd2` the recordings were safe, but `--isolated` showed healthy nodes refusing calls: see [fair sharing](fair-sharing.md). We repeated
+the check on `d500c28`, which has no pacing, at `--rate 400`. Its refusals after 2 s did not return in any of 18 windows: nine pauses and cuts, in two clusters.
+
+**One of the nine still broke `KEEPS_SERVING`, and this is open.** Node 3's outgoing packets were cut 7 s after node 2 had resumed from a pause of 16 s.
+
+- In the cluster of three, node 2 was still so far behind that it logged itself as not answering, 13 s after it resumed. Every majority needed it.
+  3,519 calls hung for 2 s or more, to the end of the window. The checker counted one violation, as it reports a queue only if *all* its calls through a node hang.
+- In the cluster of four, node 1 answered 9 calls with a 503 within milliseconds, 11 s into the cut. The limiter never refuses at once, so
+  we suspect a memory budget, filled by held calls. The log gives only the code, and we did not trace it.
+- The second recording left 20 s or more between faults, and had neither. That is a gentler test, not a fix.
+
+Two more cuts of the first recording cannot be judged. In one our script had failed to restart node 1, so two nodes were out, and the 21 and 13 violations
+shown there are not counted. For the same reason its old disk was only a copy; the second recording has a true one. The other ended in a power cut after 6 s.
+
+Two earlier recordings on `4a1dab4`, of 257,416 to 333,488 sends a cluster, had passed with `--isolated`.
+
+### `random` at full size
+
+It has passed once, and only with a changed harness. Each run had an 8-core machine, with no idle time and a load average of about 20 to 40.
+
+| Harness | Seed | Result |
+|---|---|---|
+| As shipped, on `39c9bd2` | 9101; 9102 with five nodes | Node 1 "not ready" for 90 s; no change of the catalog for 90 s, with 20,000 of 20,000 files open |
+| As shipped, on `d500c28` | 9101 | The same. The harness held 19,994 files throughout, while 87 of 87 probes from outside it got 200. Its own probe could get no socket, which it reports as "not ready". |
+| Closing connections after their call when over 90% of the limit | Both | Still at the limit, so we stopped them. We had blamed idle connections, but so many calls are really under way: nothing bounds the workers that handle received messages. |
+| A semaphore in `Wire.call` at 90% of the limit | 9101 | Failed later. Node 3, restarted at 68 s, never caught up on one stream: its lag rose from 31,584 to 41,472 entries in 34 s. |
+| The same | 9102 with five nodes | Failed alike, with a lag of 11,805. |
+| The same, run again to watch the lag | 9101 | Passed. Each node wrote about 60 MB/s. After a restart the cluster took up to 83 s to be healthy, of the 90 allowed. |
+
+The last run does not cancel the two before it. **Whether a replica that stays behind is only short of CPU, or is stuck, is not known.** Neither of those runs
+of 9101 logged a snapshot's installation while we watched. The machines did not allow a higher limit on files. The semaphore is not in the harness.
+
+`stale-reads` missed its last goal on both builds, with 18,397 and 18,497, so pacing was not the cause. That is 8% under the earlier builds, and was not profiled.
+
+### The tests that changed with those builds
+
+- `FairSharingTest` now allows a quiet tenant a p99 of 25 ms. The model gives 24, 24 and 23 ms in the three tests, so the bound is tight. The flooder must keep
+  90% of capacity again, and keeps 98%.
+- Two of its tests were written for pacing and now prove little. `aFloodThatMetColdNodesIsGivenMoreOnceTheyAreWarm` asks for 10% of capacity and
+  gets 99%, and `aFlooderThatCutsItsConnectionsIsLetGo` has nothing left to be let go from but the limit.
+- `PaceTest` expects a pause of 490 to 500 µs, not 290 to 300, since the longest turn went from 0.4 to 0.6 ms. The range is as narrow as before.
+
 ## Which build
 
 | Runs | Commit |
