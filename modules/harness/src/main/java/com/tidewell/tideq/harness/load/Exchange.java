@@ -52,6 +52,12 @@ final class Exchange {
       @Nullable Invocation invocation) {
     Map<String, Object> request = new HashMap<>(members);
     request.put("QueueUrl", queue.url());
+    return wire.whenFree(node, () -> timeCall(queue, node, action, request, invocation));
+  }
+
+  /** The wait for a connection is not timed, as a longer span would excuse more. */
+  private Result timeCall(
+      TestQueue queue, int node, String action, Object request, @Nullable Invocation invocation) {
     long start = report.nowNanos();
     var result = wire.call(node, queue.tenant().key(), Actions.sqs(action), request, invocation);
     var call = new Call(queue.id(), node, start, report.nowNanos(), Outcome.UNKNOWN);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import com.sun.management.UnixOperatingSystemMXBean;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.Call;
@@ -30,9 +31,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -50,28 +52,31 @@ public final class Wire implements AutoCloseable {
 
   private static final Outcome TIMED_OUT = new Outcome.Unknown("timed out");
 
-  private record Pool(URI endpoint, Deque<Connection> idle) {}
+  private record Pool(URI endpoint, Deque<Connection> idle, Semaphore room) {}
 
   private final Client client;
   private final SSLSocketFactory tlsSockets;
   private final Map<Integer, Pool> pools = new TreeMap<>();
   private final Multiset<String> failures = ConcurrentHashMultiset.create();
   private final List<Integer> nodes;
-  private final AtomicInteger connections = new AtomicInteger();
-  private final long mostConnections =
-      ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-              .getMaxFileDescriptorCount()
-          * 9
-          / 10;
 
   public Wire(ClusterFile cluster) {
+    this(
+        cluster,
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount());
+  }
+
+  Wire(ClusterFile cluster, long mostOpenFiles) {
     // After each outage thousands of calls dial at once, and a TLS handshake is dear.
     boolean tls = cluster.nodes().getFirst().endpoint().getScheme().equals("https");
     int cores = Runtime.getRuntime().availableProcessors();
     client = new Client(tls ? cores : Math.clamp(cores / 4, 1, 4), cluster.trust());
     tlsSockets = cluster.trust().sslContext().getSocketFactory();
+    int share = Ints.saturatedCast(mostOpenFiles / 10 * 9 / cluster.nodes().size());
     for (ClusterFile.Node node : cluster.nodes()) {
-      pools.put(node.id(), new Pool(node.endpoint(), new ConcurrentLinkedDeque<>()));
+      var room = new Semaphore(share, /* fair= */ true);
+      pools.put(node.id(), new Pool(node.endpoint(), new ConcurrentLinkedDeque<>(), room));
     }
     nodes = List.copyOf(pools.keySet());
   }
@@ -111,11 +116,26 @@ public final class Wire implements AutoCloseable {
     var hello = new Call(key, Actions.sqs("ListQueues"), "{}".getBytes(StandardCharsets.UTF_8));
     while (pool.idle().size() < wanted) {
       List<Connection> some =
-          Stream.generate(() -> dial(pool))
+          Stream.generate(() -> client.connection(pool.endpoint()))
               .limit(Math.min(DIALS_AT_ONCE, wanted - pool.idle().size()))
               .toList();
       some.stream().map(one -> one.call(hello)).toList().forEach(CompletableFuture::join);
       pool.idle().addAll(some);
+    }
+  }
+
+  /**
+   * Makes a call of the workload once a connection to the node is free. The nodes have equal shares
+   * of nine tenths of the limit on open files, so one that hangs takes no calls from the others.
+   * The last tenth is for the harness's own probes, proxies and kills.
+   */
+  <T> T whenFree(int node, Supplier<T> call) {
+    Semaphore room = requireNonNull(pools.get(node)).room();
+    Wait.toAcquire(room);
+    try {
+      return call.get();
+    } finally {
+      room.release();
     }
   }
 
@@ -124,7 +144,7 @@ public final class Wire implements AutoCloseable {
     byte[] json = JsonMapper.shared().writeValueAsBytes(request);
     Pool pool = requireNonNull(pools.get(node));
     Connection idle = pool.idle().pollFirst();
-    Connection connection = idle == null ? dial(pool) : idle;
+    Connection connection = idle == null ? client.connection(pool.endpoint()) : idle;
     Outcome outcome = connection.call(new Call(key, target, json, TIMEOUT, invocation)).join();
     pool.idle().addFirst(connection);
     if (!(outcome instanceof Outcome.Answered answer && answer.isSuccess())) {
@@ -154,24 +174,6 @@ public final class Wire implements AutoCloseable {
               ? Optional.of(answer.json())
               : resultOf(action, outcome);
         });
-  }
-
-  /**
-   * Calls pile up at one node and then at another, so the pools together can grow to several times
-   * the calls under way. Near the limit on open files, another node's idle connection makes room.
-   */
-  private Connection dial(Pool pool) {
-    if (connections.incrementAndGet() > mostConnections) {
-      for (Pool other : pools.values()) {
-        Connection spare = other.equals(pool) ? null : other.idle().pollLast();
-        if (spare != null) {
-          spare.close();
-          connections.decrementAndGet();
-          break;
-        }
-      }
-    }
-    return client.connection(pool.endpoint());
   }
 
   /** The answer to a call that must not be refused, or nothing if it is worth another try. */

@@ -3,6 +3,7 @@ package com.tidewell.tideq.harness.support;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -25,6 +26,10 @@ public final class Wait {
 
   public static void toEnd(Thread thread) {
     block(thread::join);
+  }
+
+  public static void toAcquire(Semaphore semaphore) {
+    block(semaphore::acquire);
   }
 
   private static void block(Blocking call) {
