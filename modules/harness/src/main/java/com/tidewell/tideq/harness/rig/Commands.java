@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Runs other programs. */
@@ -12,6 +13,16 @@ final class Commands {
 
   static Path tideq() {
     return Path.of(System.getProperty("tideq.root", "."), "bin", "tideq").toAbsolutePath();
+  }
+
+  /**
+   * Kills the process, and waits for its end. Java reads {@code /proc} before it signals, and
+   * silently does nothing if it cannot open a file just then, so one try is not enough.
+   */
+  static void kill(Process process) {
+    while (process.isAlive()) {
+      process.destroyForcibly().onExit().completeOnTimeout(process, 1, TimeUnit.SECONDS).join();
+    }
   }
 
   /** Waits for the command, and throws with its output if it fails. */

@@ -97,9 +97,10 @@ public final class LocalCluster implements Closeable {
     }
   }
 
+  /** On platform threads, which do not queue behind the workload. */
   public void killAll() {
     nodes.stream()
-        .map(node -> Thread.startVirtualThread(node::kill))
+        .map(node -> Thread.ofPlatform().start(node::kill))
         .toList()
         .forEach(Uninterruptibles::joinUninterruptibly);
   }

@@ -96,7 +96,7 @@ public final class NodeProcess {
     if (running != null) {
       report.say("kill node %d", id);
       process = null;
-      running.destroyForcibly().onExit().join();
+      Commands.kill(running);
     }
   }
 
