@@ -6,6 +6,7 @@ import com.tidewell.tideq.storage.LogRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers batches of entries for a follower: from the heap, storage's cache, or the disk. */
 final class EntryReader {
   /** Bounds the reads that one lagging follower has under way. */
-  private static final int MAX_READS = 256;
+  private static final int MAX_READS = 2048;
 
   private final Group group;
   private final RaftLog log;
@@ -24,25 +25,28 @@ final class EntryReader {
   }
 
   /** The entries from that index on that are in memory; none if the first is not. */
-  List<Entry> fromMemory(long first) {
+  List<Entry> fromMemory(long first, Queue<Entry> readAhead) {
+    if (!readAhead.isEmpty() && readAhead.element().index() != first) readAhead.clear();
     var batch = new ArrayList<Entry>();
     long room = group.settings.batchBytes();
     for (long index = first; index <= log.lastIndex(); index++) {
-      var entry = log.window().held(index);
-      if (entry == null)
-        entry = parse(index, group.storage.readCached(log.window().location(index)));
+      var entry = readAhead.isEmpty() ? heldOrCached(index) : readAhead.element();
       if (entry == null) break;
       room -= entry.weightBytes();
       if (room < 0 && !batch.isEmpty()) break;
       batch.add(entry);
+      readAhead.poll();
     }
     return batch;
   }
 
-  /** Gives applied entries from that index on, up to the first that is damaged or freed. */
+  /**
+   * Gives applied entries from that index on, up to the first that is damaged or freed. A trip to
+   * the disk takes milliseconds on a busy node, so each brings half of what may be in flight.
+   */
   void fromDisk(long first, Consumer<List<Entry>> done) {
     var locations = new ArrayList<Location>();
-    long room = group.settings.batchBytes();
+    long room = group.settings.inFlightBytes() / 2;
     for (long index = first; index <= log.appliedIndex() && locations.size() < MAX_READS; index++) {
       var location = log.window().location(index);
       room -= location.length();
@@ -59,6 +63,13 @@ final class EntryReader {
             if (results.size() == locations.size()) done.accept(readablePrefix(results.values()));
           });
     }
+  }
+
+  private @Nullable Entry heldOrCached(long index) {
+    var held = log.window().held(index);
+    return held != null
+        ? held
+        : parse(index, group.storage.readCached(log.window().location(index)));
   }
 
   private static List<Entry> readablePrefix(Collection<@Nullable Entry> results) {

@@ -35,7 +35,7 @@ final class Followers {
     for (int node : membership.seats().keySet()) {
       if (node == group.self) continue;
       var known = find(node);
-      var follower = known != null ? known : new Progress(node, nextIndex);
+      var follower = known != null ? known : new Progress(node, nextIndex, new RightOfWay(group));
       follower.voter = membership.isVoter(node);
       adopted.add(follower);
     }
@@ -81,6 +81,14 @@ final class Followers {
   boolean isAnyDiskFull() {
     for (var follower : all) {
       if (follower.diskFull && isActive(follower)) return true;
+    }
+    return false;
+  }
+
+  /** Whether new entries must wait, so that a follower can catch up. */
+  boolean needRightOfWay(long lastIndex) {
+    for (var follower : all) {
+      if (!follower.rightOfWay.admitsAfter(lastIndex)) return true;
     }
     return false;
   }

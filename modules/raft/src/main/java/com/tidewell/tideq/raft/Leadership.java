@@ -73,6 +73,7 @@ final class Leadership {
     if (log.unappliedBytes() >= group.settings.pendingBytes()) return Failure.BUSY;
     if (Proposals.bytesOf(commands) >= BULK_BYTES && group.storage.isBackedUp())
       return Failure.BUSY;
+    if (followers.needRightOfWay(log.lastIndex())) return Failure.BUSY;
     long ticket = firstTicket;
     for (var command : commands) append(timeMillis, Entry.Kind.COMMAND, ticket++, command);
     return null;

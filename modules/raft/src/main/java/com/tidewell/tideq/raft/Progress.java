@@ -17,11 +17,15 @@ final class Progress {
   private record Batch(long lastIndex, long bytes) {}
 
   final int node;
+  final RightOfWay rightOfWay;
   boolean voter;
   Mode mode = Mode.STREAMING;
   long nextIndex;
   long neededIndex;
   boolean reading;
+
+  /** Entries that have come from the disk, and wait for room on the link. */
+  final ArrayDeque<Entry> readAhead = new ArrayDeque<>();
 
   /** Where the snapshot that it was last given ends, or -1. */
   long snapshotIndex = -1;
@@ -50,9 +54,10 @@ final class Progress {
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
 
-  Progress(int node, long nextIndex) {
+  Progress(int node, long nextIndex, RightOfWay rightOfWay) {
     this.node = node;
     this.nextIndex = nextIndex;
+    this.rightOfWay = rightOfWay;
   }
 
   /** Whether its word counts toward a commit or a barrier. */
@@ -99,6 +104,7 @@ final class Progress {
 
   void enter(Mode next) {
     mode = next;
+    readAhead.clear();
     inFlight.clear();
     inFlightBytes = 0;
   }

@@ -68,6 +68,9 @@ final class Replication {
       } else if (stuck || follower.mode == Mode.PROBING) {
         probe(follower);
       }
+      long backlog =
+          follower.mode == Mode.STREAMING ? log.appliedIndex() + 1 - follower.nextIndex : 0;
+      follower.rightOfWay.tick(log.lastIndex(), follower.syncedIndex, backlog);
     }
     feedSoon();
   }
@@ -89,7 +92,7 @@ final class Replication {
         offerSnapshot(follower, log.baseIndex());
         return;
       }
-      var batch = reader.fromMemory(follower.nextIndex);
+      var batch = reader.fromMemory(follower.nextIndex, follower.readAhead);
       if (batch.isEmpty()) readFromDisk(follower);
       else send(follower, batch);
     }
@@ -120,7 +123,7 @@ final class Replication {
               && follower.nextIndex == first
               && first > log.baseIndex()) {
             if (entries.isEmpty()) offerSnapshot(follower, first);
-            else send(follower, entries);
+            else follower.readAhead.addAll(entries);
           }
           feedSoon();
         });

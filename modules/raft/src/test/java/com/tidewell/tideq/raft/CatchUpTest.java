@@ -1,0 +1,108 @@
+package com.tidewell.tideq.raft;
+
+import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A follower that is behind, in a group whose writes never let up. */
+class CatchUpTest {
+  private static final int PADDING_BYTES = 100;
+
+  private int refused;
+
+  @Story
+  void followerGainsOnWritesThatOutrunOneAppendATripToTheDisk(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 256, 1 << 20), 0);
+    int follower = trio.follower(0);
+    trio.nodes.disk(trio.leader()).setLatency(10_000, 20_000);
+    missWrites(trio, follower, 5);
+
+    offer(trio, 5, 3_000);
+
+    assertThat(lag(trio, follower)).isLessThan(50);
+    assertThat(refused).isZero();
+  }
+
+  @Story
+  void followerGainsOnWritesThatSaturateEveryLink(long seed) {
+    var trio = overThinLinks(seed);
+    int follower = trio.follower(0);
+    missWrites(trio, follower, 10);
+    long usual = offer(trio, 10, 4_000);
+
+    for (int period = 0; period < 6; period++) {
+      assertThat(offer(trio, 10, 4_000)).isGreaterThan(usual * 7 / 10);
+    }
+
+    assertThat(lag(trio, follower)).isLessThan(100);
+    assertThat(offer(trio, 10, 4_000)).isGreaterThan(usual * 95 / 100);
+  }
+
+  @Story
+  void muchSlowerFollowerHoldsNothingBack(long seed) {
+    var trio = overThinLinks(seed);
+    int follower = trio.follower(0);
+    trio.nodes.network().delay(trio.leader(), follower, 250);
+
+    offer(trio, 2, 20_000);
+
+    assertThat(lag(trio, follower)).isGreaterThan(1_000);
+    assertThat(refused).isZero();
+  }
+
+  @Story
+  void distantFollowerThatKeepsPaceHoldsNothingBack(long seed) {
+    var trio = new Trio(seed);
+    trio.nodes.network().delay(trio.leader(), trio.follower(0), 300);
+
+    offer(trio, 2, 20_000);
+
+    assertThat(refused).isZero();
+  }
+
+  @Story
+  void followerThatDiesWhileCatchingUpHoldsNothingBack(long seed) {
+    var trio = overThinLinks(seed);
+    int follower = trio.follower(0);
+    missWrites(trio, follower, 10);
+    long usual = offer(trio, 10, 4_000);
+    offer(trio, 10, 4_000);
+
+    trio.nodes.crash(follower);
+    offer(trio, 10, 1_000);
+
+    assertThat(offer(trio, 10, 4_000)).isGreaterThan(usual * 95 / 100);
+  }
+
+  /** Each follower can take about 300 entries a second. */
+  private static Trio overThinLinks(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(4_000, 256, 2_000), 0);
+    int leader = trio.leader();
+    for (int node : trio.nodes.followers(Trio.GROUP)) trio.nodes.network().delay(leader, node, 40);
+    return trio;
+  }
+
+  private void missWrites(Trio trio, int follower, int perStep) {
+    trio.read(follower);
+    trio.nodes.crash(follower);
+    offer(trio, perStep, 3_000);
+    trio.nodes.restart(follower);
+  }
+
+  /** Proposes so many commands every 10 ms, and returns how many were applied meanwhile. */
+  private long offer(Trio trio, int perStep, int millis) {
+    var leader = trio.replica(trio.leader());
+    long before = leader.appliedIndex();
+    for (int i = 0; i < millis / 10 * perStep; i++) {
+      leader.propose(
+          Ledger.command(i, PADDING_BYTES),
+          NO_DEADLINE,
+          outcome -> refused += outcome instanceof Proposal.Failed ? 1 : 0);
+      if ((i + 1) % perStep == 0) trio.simulation.runFor(10);
+    }
+    return leader.appliedIndex() - before;
+  }
+
+  private static long lag(Trio trio, int follower) {
+    return trio.replica(trio.leader()).status().members().get(follower - 1).lagEntries();
+  }
+}
