@@ -7,12 +7,16 @@ source "$(dirname "$0")/lib/usage.sh"
 
 # Passes the generator's progress on, and counts from the line with which it begins to measure.
 count_writes() {
-  local line written stored
+  local line written stored threads began
   while IFS= read -r line; do
     echo "$line"
     if [[ $line == measuring* ]]; then
       written=$(written_bytes)
       stored=$(stored_mb)
+      threads=$(thread_usage)
+      began=$SECONDS
+    elif [[ $line == *"of a core"* ]]; then
+      thread_usage_since "$threads" $((SECONDS - began))
     fi
   done
   [[ -n ${written:-} ]] || die "the run ended before it measured."
