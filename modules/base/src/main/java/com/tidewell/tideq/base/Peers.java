@@ -5,9 +5,10 @@ import java.util.function.IntConsumer;
 /**
  * One loop's view of the network between nodes, which are numbered from 1.
  *
- * <p>A message may be lost, delayed, duplicated or overtaken, but is never changed. It is encoded
- * at once, and leaves at the end of the turn with all others for that node. A node may send to
- * itself. A message for a port on which nothing listens is dropped.
+ * <p>A message may be lost, delayed, duplicated or overtaken, but is never changed. It leaves at
+ * the end of the turn with all others for that node. Another thread may encode it by then, so it
+ * must be immutable, unless it is for a node-wide service. A node may send to itself. A message for
+ * a port on which nothing listens is dropped.
  */
 public interface Peers {
   /** Takes the messages for one port, on the loop that asked for them. It may keep the bytes. */

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.transport;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.base.Switchboard;
@@ -17,7 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>A loop replicates to a few peers, but forwards calls to all. In a large cluster each of those
  * links would carry one call a frame, so there the loops pool them: all calls and replies between
- * two nodes take the link of one loop.
+ * two nodes take the link of one loop. A loop that needs {@link Relief} sends on the others' links
+ * too.
  */
 final class LanePeers extends Switchboard.Line {
   /** With no more peers than this, or than loops, pooling would only leave some loops idle. */
@@ -26,14 +26,13 @@ final class LanePeers extends Switchboard.Line {
   private static final long NANOS_PER_CALL_FRAME = 200_000;
   private static final long NANOS_PER_OTHER_FRAME = 300_000;
 
-  private record Pooled(int node, int port, Bytes message) {}
-
   private final Mesh mesh;
   private final int lane;
   private final NettyLoop loop;
   private final Timetable calls;
   private final Timetable others;
   private final Timetable atOnce;
+  private final Relief relief = new Relief(this::othersLoad);
 
   /** Other loops look here for congestion. */
   private final Map<Integer, OutboundLink> bulk = new ConcurrentHashMap<>();
@@ -42,7 +41,7 @@ final class LanePeers extends Switchboard.Line {
   private final IntSet called = new IntOpenHashSet();
 
   /** What this turn has for the links of each other loop. */
-  private final List<List<Pooled>> outboxes = new ArrayList<>();
+  private final List<List<Runnable>> outboxes = new ArrayList<>();
 
   private boolean pools;
 
@@ -66,11 +65,11 @@ final class LanePeers extends Switchboard.Line {
   public void send(int node, int port, Encodable message) {
     if (node == self()) {
       sendToSelf(port, message);
-    } else if (Ports.isForCalls(port)) {
-      sendCall(node, port, message);
-    } else {
-      link(LinkKind.BULK, node).send(port, message, others);
+      return;
     }
+    var carrier = carrier(node, port);
+    if (carrier.lane == lane) sendOnOwnLink(node, port, message);
+    else handTo(carrier, () -> carrier.sendOnOwnLink(node, port, message));
   }
 
   @Override
@@ -81,7 +80,9 @@ final class LanePeers extends Switchboard.Line {
 
   @Override
   public boolean isCongested(int node) {
-    return isOwnLinkCongested(node) || (pools && poolFor(node).isOwnLinkCongested(node));
+    return isOwnLinkCongested(node)
+        || (pools && poolFor(node).isOwnLinkCongested(node))
+        || (isRelieved() && helperFor(node).isOwnLinkCongested(node));
   }
 
   OutboundLink link(LinkKind kind, int node) {
@@ -104,16 +105,21 @@ final class LanePeers extends Switchboard.Line {
     loop.execute(() -> mesh.switchboard().deliver(loop, self(), port, bytes));
   }
 
-  private void sendCall(int node, int port, Encodable message) {
-    if (!pools && called.add(node)) pools = called.size() > Math.max(FEW_PEERS, mesh.lanes());
-    int owner = pools ? poolFor(node).lane : lane;
-    if (owner == lane) {
-      link(LinkKind.BULK, node).send(port, message, calls);
-      return;
+  /** The loop whose link should carry the message. */
+  private LanePeers carrier(int node, int port) {
+    if (Ports.isForService(port)) return this;
+    if (Ports.isForCalls(port)) {
+      if (!pools && called.add(node)) pools = called.size() > Math.max(FEW_PEERS, mesh.lanes());
+      if (pools && poolFor(node).lane != lane) return poolFor(node);
     }
-    var outbox = outboxes.get(owner);
-    if (outbox.isEmpty()) loop.atEndOfTurn(() -> handOver(mesh.lane(owner)));
-    outbox.add(new Pooled(node, port, message.toBytes()));
+    if (!isRelieved()) return this;
+    var helper = helperFor(node);
+    var link = helper.bulk.get(node);
+    if (link != null && link.isOpen()) return helper;
+    // A link that is being opened would drop most of what so busy a loop sends.
+    if (outboxes.get(helper.lane).isEmpty())
+      handTo(helper, () -> helper.link(LinkKind.BULK, node).connect());
+    return this;
   }
 
   /** Both nodes pick the same loop if they have as many, so that one connection serves both. */
@@ -121,12 +127,32 @@ final class LanePeers extends Switchboard.Line {
     return mesh.lane(self() + node);
   }
 
-  private void handOver(LanePeers owner) {
-    var outbox = outboxes.set(owner.lane, new ArrayList<>());
-    owner.loop.execute(() -> outbox.forEach(owner::sendPooled));
+  private boolean isRelieved() {
+    return mesh.lanes() > 1 && relief.isNeededAt(loop.load());
   }
 
-  private void sendPooled(Pooled pooled) {
-    link(LinkKind.BULK, pooled.node()).send(pooled.port(), out -> out.raw(pooled.message()), calls);
+  private LanePeers helperFor(int node) {
+    return mesh.lane(lane + 1 + node % (mesh.lanes() - 1));
+  }
+
+  private double othersLoad() {
+    double sum = 0;
+    for (int other = 1; other < mesh.lanes(); other++) sum += mesh.loop(lane + other).load();
+    return sum / (mesh.lanes() - 1);
+  }
+
+  private void sendOnOwnLink(int node, int port, Encodable message) {
+    link(LinkKind.BULK, node).send(port, message, Ports.isForCalls(port) ? calls : others);
+  }
+
+  private void handTo(LanePeers other, Runnable task) {
+    var outbox = outboxes.get(other.lane);
+    if (outbox.isEmpty()) loop.atEndOfTurn(() -> handOver(other));
+    outbox.add(task);
+  }
+
+  private void handOver(LanePeers other) {
+    var outbox = outboxes.set(other.lane, new ArrayList<>());
+    other.loop.execute(() -> outbox.forEach(Runnable::run));
   }
 }

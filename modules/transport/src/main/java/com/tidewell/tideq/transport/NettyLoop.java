@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** A thread that takes turns: socket events, then tasks and timers, then end-of-turn work. */
@@ -22,6 +23,7 @@ public final class NettyLoop implements Loop {
   private final Thread thread;
   private final ManualIoEventLoop events;
   private final Consumer<Throwable> onFailure;
+  private final Pace pace;
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
@@ -31,7 +33,12 @@ public final class NettyLoop implements Loop {
    * @param onFailure takes whatever a task throws, and should stop the process
    */
   public NettyLoop(String name, Consumer<Throwable> onFailure) {
+    this(name, onFailure, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+  }
+
+  NettyLoop(String name, Consumer<Throwable> onFailure, LongSupplier cpuNanos) {
     this.onFailure = onFailure;
+    this.pace = new Pace(cpuNanos, System.nanoTime());
     this.thread = new FastThreadLocalThread(() -> guard(this::takeTurns), name);
     this.events = new ManualIoEventLoop(thread, Sockets.ioHandler());
     thread.setDaemon(true);
@@ -104,6 +111,11 @@ public final class NettyLoop implements Loop {
     var _ = events().register(registered);
   }
 
+  /** See {@link Pace#load}. */
+  double load() {
+    return pace.load();
+  }
+
   EventLoop events() {
     return events;
   }
@@ -114,8 +126,6 @@ public final class NettyLoop implements Loop {
   }
 
   private void takeTurns() {
-    var pace =
-        new Pace(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, System.nanoTime());
     while (!events.isTerminated()) {
       long startNanos = System.nanoTime();
       events.run(0);

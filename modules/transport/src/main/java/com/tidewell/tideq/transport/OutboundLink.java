@@ -58,7 +58,7 @@ final class OutboundLink {
   }
 
   void send(int port, Encodable message, Timetable timetable) {
-    if (channel == null) dial();
+    connect();
     if (channel == null || fullWhileOpening || unsentBytes() > MAX_UNSENT_BYTES) return;
     batch.add(port, message);
     if (batch.sizeBytes() >= Batch.FULL_BYTES) {
@@ -68,6 +68,15 @@ final class OutboundLink {
       booked.add(timetable);
       timetable.book(() -> depart(timetable));
     }
+  }
+
+  void connect() {
+    if (channel == null) dial();
+  }
+
+  /** Safe for any thread. */
+  boolean isOpen() {
+    return open != null;
   }
 
   /** Safe for any thread. */

@@ -23,12 +23,12 @@ final class Pace {
   private long windowStartNanos;
   private long windowStartCpuNanos;
   private long turnNanos;
+  private volatile double load;
 
-  /** {@code cpuNanos} gives the CPU time of the loop's thread. */
+  /** {@code cpuNanos} gives the CPU time of the loop's thread, which has yet to start. */
   Pace(LongSupplier cpuNanos, long nowNanos) {
     this.cpuNanos = cpuNanos;
     windowStartNanos = nowNanos;
-    windowStartCpuNanos = cpuNanos.getAsLong();
   }
 
   /** How long to pause after a turn, which includes its wait for input. */
@@ -38,12 +38,18 @@ final class Pace {
     return leftNanos < SHORTEST_PAUSE_NANOS ? 0 : leftNanos;
   }
 
+  /** The share of a core that the loop has used over the last second or so. Safe for any thread. */
+  double load() {
+    return load;
+  }
+
   private void adjust(long nowNanos) {
     long usedNanos = cpuNanos.getAsLong();
     double share = (double) (usedNanos - windowStartCpuNanos) / (nowNanos - windowStartNanos);
     long fitting = (long) (LONGEST_TURN_NANOS * Math.clamp((share - CALM) / (BUSY - CALM), 0, 1));
     // Longer turns lower the share, so a full step would swing to and fro.
     turnNanos = (turnNanos + fitting) / 2;
+    load = (3 * load + share) / 4;
     windowStartNanos = nowNanos;
     windowStartCpuNanos = usedNanos;
   }

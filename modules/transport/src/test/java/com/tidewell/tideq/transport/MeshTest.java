@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -156,6 +157,25 @@ class MeshTest {
     // Node 3 has now been dialled by the other loop too, whose link is the pool's for it.
     assertThat(peers.get(0).greetedBy).hasSize(1);
     assertThat(peers.get(1).greetedBy).hasSize(2);
+  }
+
+  @Test
+  void anOverworkedLoopSendsThroughAnIdleOneUntilItHasRested() throws Exception {
+    var two = network.start(2);
+    long startNanos = System.nanoTime();
+    var restsFromNanos = new AtomicLong(Long.MAX_VALUE);
+    network.lastLoopsCpuNanos =
+        () -> Math.min(System.nanoTime() - startNanos, restsFromNanos.get());
+    var one = network.start(1);
+
+    do one.sendThreadName(2);
+    while (!two.received.take().equals(Bytes.utf8("loop-0")));
+    restsFromNanos.set(System.nanoTime() - startNanos);
+    do one.sendThreadName(2);
+    while (!two.received.take().equals(Bytes.utf8("loop-1")));
+
+    assertThat(two.greetedBy).containsExactly(1, 1);
+    assertThat(one.lost).isEmpty();
   }
 
   @Test

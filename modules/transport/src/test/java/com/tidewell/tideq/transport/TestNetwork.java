@@ -3,6 +3,7 @@ package com.tidewell.tideq.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /** Nodes on real loopback sockets, which record what reaches them. */
 final class TestNetwork implements AutoCloseable {
@@ -27,6 +29,9 @@ final class TestNetwork implements AutoCloseable {
 
   final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   long idleMillis = 60_000;
+
+  /** The last loop of each node that starts reads its CPU time here. The others seem idle. */
+  LongSupplier lastLoopsCpuNanos = () -> 0;
 
   private final List<NettyLoop> running = new ArrayList<>();
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
@@ -68,7 +73,10 @@ final class TestNetwork implements AutoCloseable {
 
     private Node(int id, LinkSecurity security, int lanes) throws IOException {
       this.id = id;
-      while (loops.size() < lanes) loops.add(new NettyLoop("loop", failures::add));
+      for (int lane = 0; lane < lanes; lane++) {
+        LongSupplier cpuNanos = lane == lanes - 1 ? lastLoopsCpuNanos : () -> 0;
+        loops.add(new NettyLoop("loop-" + lane, failures::add, cpuNanos));
+      }
       running.addAll(loops);
       mesh = new Mesh(security, id, loops, this, addresses::get, idleMillis);
       Peers peers = mesh.peers(lanes - 1);
@@ -87,6 +95,12 @@ final class TestNetwork implements AutoCloseable {
 
     void sendFromLane(int lane, int to, Bytes message) {
       loops.get(lane).execute(() -> mesh.peers(lane).send(to, PORT, out -> out.raw(message)));
+    }
+
+    /** Has the last loop send the name of the thread that encodes the message. */
+    void sendThreadName(int to) {
+      Encodable name = out -> out.raw(Bytes.utf8(Thread.currentThread().getName()));
+      loops.getLast().execute(() -> mesh.peers(loops.size() - 1).send(to, PORT, name));
     }
 
     /** Sends again and again, as the layers above do, until the other hears something. */
