@@ -21,6 +21,9 @@ final class Following {
   private long leaderCommit;
   private long round;
 
+  /** Whether a round that it had answered has been repeated since the last tick. */
+  private boolean owesAck;
+
   Following(Core<?> core) {
     this.core = core;
     group = core.group;
@@ -35,6 +38,7 @@ final class Following {
     agreedIndex = 0;
     leaderCommit = 0;
     round = 0;
+    owesAck = false;
   }
 
   long agreedIndex() {
@@ -47,11 +51,17 @@ final class Following {
 
   void onHeartbeat(int leader, Heartbeat heartbeat) {
     if (heartbeat.round() >= round) core.anyDiskFull = heartbeat.anyDiskFull();
+    owesAck = heartbeat.round() <= round;
     round = Math.max(round, heartbeat.round());
     core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);
-    group.sendUrgent(leader, ack());
+    if (!owesAck) group.sendUrgent(leader, ack());
     learnCommit(heartbeat.commit());
     log.forgetUpTo(heartbeat.heldByAll());
+  }
+
+  void tick() {
+    if (owesAck && core.leader() != 0) group.sendUrgent(core.leader(), ack());
+    owesAck = false;
   }
 
   void onAppend(int leader, Append append) {

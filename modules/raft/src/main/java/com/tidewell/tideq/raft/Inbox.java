@@ -71,8 +71,12 @@ final class Inbox {
     core.log.boundWindow();
     saveIdleTime();
     var leadership = core.leadership();
-    if (leadership != null) leadership.tick();
-    else core.election.tick();
+    if (leadership != null) {
+      leadership.tick();
+    } else {
+      core.following.tick();
+      core.election.tick();
+    }
   }
 
   private void dispatch(int node, Message message) {

@@ -120,7 +120,7 @@ final class Leadership {
     handOver.tick();
     reconfiguration.tick();
     donor.tick();
-    rounds.begin();
+    rounds.tick();
   }
 
   /** Commits what a majority now holds, and moves on all that waited for it. */

@@ -42,13 +42,30 @@ final class Rounds {
   }
 
   void begin() {
+    beat(true);
+  }
+
+  /**
+   * Repeats the last round if nothing waits for another. Followers answer a repeat on their own
+   * next tick, in a write that they make anyway.
+   */
+  void tick() {
+    beat(
+        !reads.isEmpty()
+            || confirmed < begun
+            || followers.all().stream().anyMatch(follower -> follower.trust != Trust.TRUSTED));
+  }
+
+  private void beat(boolean awaited) {
     long commit = core.log.appliedIndex();
     // This disk counts too: after a crash, this replica asks its successor for what it lacks.
     long heldByAll = Math.min(core.log.syncedIndex(), followers.heldByAll());
-    core.anyDiskFull = core.group.storage.isFull() || followers.isAnyDiskFull();
+    boolean anyDiskFull = core.group.storage.isFull() || followers.isAnyDiskFull();
+    // Only its number tells a heartbeat with news from one that it has overtaken.
+    if (awaited || anyDiskFull != core.anyDiskFull) begun++;
+    core.anyDiskFull = anyDiskFull;
     var heartbeat =
-        new Heartbeat(
-            core.term(), ++begun, commit, heldByAll, core.clock.nowMillis(), core.anyDiskFull);
+        new Heartbeat(core.term(), begun, commit, heldByAll, core.clock.nowMillis(), anyDiskFull);
     for (var follower : followers.all()) core.group.sendUrgent(follower.node, heartbeat);
     core.log.forgetUpTo(heldByAll);
     advance();

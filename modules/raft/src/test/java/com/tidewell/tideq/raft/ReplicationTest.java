@@ -42,7 +42,10 @@ class ReplicationTest {
     int leader = trio.leader();
     trio.simulation.runFor(500);
     trio.sent.clear();
-    trio.simulation.runUntil(() -> !trio.sent.isEmpty());
+    trio.simulation.runUntil(() -> !trio.sent(Message.Heartbeat.class).isEmpty());
+    // Its round is answered at once, which leaves the group silent until the leader's next tick.
+    trio.simulation.runFor(5);
+    trio.replica(leader).barrier(_ -> {});
     trio.simulation.runFor(10);
     trio.sent.clear();
 

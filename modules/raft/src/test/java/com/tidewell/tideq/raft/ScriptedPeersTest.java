@@ -49,6 +49,36 @@ class ScriptedPeersTest {
     assertThat(puppets.ledger.values).containsExactly(20L);
   }
 
+  @Story
+  void newRoundIsAnsweredAtOnceAndRepeatsOnlyOnceATick(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, false));
+    assertThat(puppets.heard(2, Ack.class)).hasSize(1);
+
+    for (int repeat = 0; repeat < 10; repeat++) puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, false));
+    puppets.simulation.runFor(300);
+
+    assertThat(puppets.heard(2, Ack.class)).hasSizeBetween(2, 3);
+  }
+
+  @Story
+  void idleLeaderRepeatsItsRoundAndNoAnswerToThatPassesABarrier(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.electReal();
+    puppets.acknowledge(2, Trust.TRUSTED, 1);
+    var idle = puppets.heard(2, Heartbeat.class).getLast();
+    puppets.simulation.runFor(300);
+    assertThat(puppets.heard(2, Heartbeat.class).getLast().round()).isEqualTo(idle.round());
+    var passed = new ArrayList<Boolean>();
+
+    puppets.ledger.replica.barrier(passed::add);
+    puppets.say(2, new Ack(idle.term(), 2, Trust.TRUSTED, idle.round(), 1, 1, false));
+    assertThat(passed).isEmpty();
+    puppets.acknowledge(2, Trust.TRUSTED, 1);
+
+    assertThat(passed).containsExactly(true);
+  }
+
   /** Figure 8 of the Raft paper. */
   @Story
   void entryOfAnEarlierTermCommitsOnlyWithOneOfTheLeadersOwn(long seed) {

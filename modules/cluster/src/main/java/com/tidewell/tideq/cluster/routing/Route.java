@@ -72,6 +72,11 @@ final class Route {
     return lead.node;
   }
 
+  /** Whether all its calls are long polls, at a leader that it can reach. */
+  boolean isParked(long now) {
+    return prompt == 0 && lead.isUsable(now);
+  }
+
   boolean hasServedSince(long millis) {
     return servedMillis >= millis;
   }

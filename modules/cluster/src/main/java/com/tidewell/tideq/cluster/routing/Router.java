@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private static final long TICK_MILLIS = 50;
 
+  /** The beat on which an idle loop wakes anyway, for its heartbeats. */
+  private static final long PARKED_TICK_MILLIS = 100;
+
   /** After a longer pause, a held call may be older than its dedup key. */
   private static final long PAUSE_MILLIS = 10_000;
 
@@ -142,7 +145,8 @@ public final class Router {
     if (timerSet) return;
     timerSet = true;
     tickedMillis = now;
-    loop.onNextBeat(TICK_MILLIS, this::tick);
+    boolean parked = ticking.stream().allMatch(route -> route.isParked(now));
+    loop.onNextBeat(parked ? PARKED_TICK_MILLIS : TICK_MILLIS, this::tick);
   }
 
   private void tick() {

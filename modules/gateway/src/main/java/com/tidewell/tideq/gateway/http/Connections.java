@@ -45,7 +45,7 @@ public final class Connections {
     this.service = service;
     encoder = new ResponseEncoder(loop);
     awakeMillis = loop.nowMillis();
-    loop.schedule(SWEEP_MILLIS, this::sweep);
+    loop.onNextBeat(SWEEP_MILLIS, this::sweep);
   }
 
   public void accept(Channel channel) {
@@ -112,6 +112,6 @@ public final class Connections {
         .filter(connection -> connection.isOverdue(now))
         .toList()
         .forEach(Connection::expire);
-    loop.schedule(SWEEP_MILLIS, this::sweep);
+    loop.onNextBeat(SWEEP_MILLIS, this::sweep);
   }
 }
