@@ -149,7 +149,11 @@ final class Options {
       description = "Use FIFO queues, with this many message groups in each.")
   int fifoGroups;
 
-  @Option(names = "--delay", paramLabel = "SECONDS", description = "Delay every message.")
+  @Option(
+      names = "--delay",
+      paramLabel = "SECONDS",
+      description =
+          "Delay every message. A closed loop's --window must then exceed its rate times this.")
   int delaySeconds;
 
   @Option(

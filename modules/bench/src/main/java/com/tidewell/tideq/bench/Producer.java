@@ -155,22 +155,12 @@ final class Producer {
         tally.idBalance.add(Labels.checksum(Labels.firstId(session.options) + send * batch + i));
     }
     if (session.options.delaySeconds > 0) {
-      expectAfterDelay(queue);
+      Runnable due = () -> receiver.expect(queue, batch);
+      var _ = loop.schedule(due, session.options.delaySeconds, TimeUnit.SECONDS);
     } else if (session.options.receiveAfterAck) {
       receiver.expect(queue, batch);
     }
     sendWhatIsDue();
-  }
-
-  /** A message leaves the window while it is delayed, or the window would set the rate. */
-  private void expectAfterDelay(int queue) {
-    messagesUnderWay -= batch;
-    Runnable due =
-        () -> {
-          messagesUnderWay += batch;
-          receiver.expect(queue, batch);
-        };
-    var _ = loop.schedule(due, session.options.delaySeconds, TimeUnit.SECONDS);
   }
 
   private void messagesFinished(int messages) {
