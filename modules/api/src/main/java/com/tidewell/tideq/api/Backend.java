@@ -4,4 +4,9 @@ import com.tidewell.tideq.base.Loop;
 
 /** All that the gateway needs of the cluster. Each loop of a node has its own. */
 public record Backend(
-    Loop loop, Queues queues, Directory directory, Tenants tenants, Admin admin) {}
+    Loop loop,
+    Queues queues,
+    Directory directory,
+    Tenants tenants,
+    Admin admin,
+    Activity activity) {}

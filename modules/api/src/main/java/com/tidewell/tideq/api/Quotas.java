@@ -8,7 +8,7 @@ import com.tidewell.tideq.base.Encoder;
  * A tenant's limits.
  *
  * @param requestsPerSecond on each node
- * @param connections those with a call under way, on each node
+ * @param connections those kept open, and those with a call under way, on each node
  * @param queues in the cluster
  * @param storedMb in the cluster, counting one replica; 0 for no limit
  */

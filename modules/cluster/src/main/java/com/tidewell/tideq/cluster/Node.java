@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.control.Control;
+import com.tidewell.tideq.cluster.control.LaneActivity;
 import com.tidewell.tideq.cluster.control.LaneAdmin;
 import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
@@ -112,7 +113,8 @@ public final class Node {
               directory.queues(),
               directory,
               directory.tenants(),
-              new LaneAdmin(loop, catalog, index, control, directory.backups())));
+              new LaneAdmin(loop, catalog, index, control, directory.backups()),
+              new LaneActivity(loop, catalog.topology(), control)));
     }
     return new Node(catalog, hosting, control, backends, dedupBudget);
   }

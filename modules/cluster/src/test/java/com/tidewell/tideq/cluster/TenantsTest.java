@@ -42,6 +42,21 @@ class TenantsTest {
   }
 
   @Test
+  void nodeLearnsOfATenantThatCallsOnlyAnotherNodeUntilItStops() {
+    cluster.node(1).backend(0).activity().noteServed(ACCOUNT);
+    cluster.node(2).backend(0).activity().noteServed(ACCOUNT);
+    assertThat(servedOthers(1)).isFalse();
+
+    cluster.kill(5);
+    cluster.node(2).backend(0).activity().noteServed(8);
+    cluster.node(2).backend(1).activity().noteServed(ACCOUNT);
+    assertThat(servedOthers(1)).isTrue();
+
+    cluster.simulation.runFor(2_100);
+    assertThat(servedOthers(1)).isFalse();
+  }
+
+  @Test
   void revokedKeyIsGoneFromEveryNodeWithinASecond() {
     cluster.eventually(1_000, () -> nodesThatKnow("first") == 5);
     long version = tenants(5).version();
@@ -115,6 +130,10 @@ class TenantsTest {
 
   private Tenants.Details describe() {
     return cluster.on(3, node -> node.tenants().describe("acme"));
+  }
+
+  private boolean servedOthers(int id) {
+    return cluster.on(id, node -> node.activity().servedOthersThan(ACCOUNT));
   }
 
   private Tenants tenants(int node) {

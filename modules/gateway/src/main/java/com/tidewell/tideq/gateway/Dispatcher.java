@@ -24,6 +24,7 @@ import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Takes each request of one loop from its signature to its answer. Every request is answered. */
 final class Dispatcher implements HttpService {
@@ -46,7 +47,7 @@ final class Dispatcher implements HttpService {
     this.backend = backend;
     context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
-    gate = new Gate(backend.loop(), callers, usage);
+    gate = new Gate(backend.loop(), callers, usage, backend.activity());
   }
 
   @Override
@@ -173,6 +174,11 @@ final class Dispatcher implements HttpService {
     @Override
     public boolean isAbandoned() {
       return call.isAbandoned();
+    }
+
+    @Override
+    public void countConnection(AtomicInteger open, int max) {
+      call.countConnection(open, max);
     }
 
     @Override

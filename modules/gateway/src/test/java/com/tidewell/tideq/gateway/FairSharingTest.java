@@ -82,7 +82,7 @@ class FairSharingTest {
   }
 
   @Test
-  void aQuietTenantDoesNotWaitInAFloodsLine() {
+  void aQuietTenantDoesNotWaitInTheLineOfAFloodWithEndlessConnections() {
     var quiet = model.flow(1, Kind.SEND, 200);
     model.measure(5);
 
@@ -119,48 +119,6 @@ class FairSharingTest {
     model.measure(20);
 
     assertThat(large.longestWaitMillis).isZero();
-  }
-
-  @Test
-  void aFloodThatMetColdNodesIsGivenMoreOnceTheyAreWarm() {
-    model.flow(1, Kind.SEND, 100);
-    model.runFor(2_000);
-    model.servedPerMillis = 1;
-    var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
-    flood.connections = 1_000;
-    model.runFor(10_000);
-    model.servedPerMillis = CAPACITY / 1000;
-    model.runFor(5_000);
-
-    model.measure(5);
-
-    assertThat(flood.done()).isGreaterThan(5 * CAPACITY / 10);
-  }
-
-  @Test
-  void aFlooderThatCutsItsConnectionsIsLetGo() {
-    model.flow(1, Kind.SEND, 200);
-    model.runFor(2_000);
-    var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
-    model.runFor(4_000);
-    flood.connections = 20;
-    model.runFor(7_000);
-
-    model.measure(2);
-
-    assertThat(flood.longestWaitMillis).isZero();
-  }
-
-  @Test
-  void aFloodOfLongPollsIsHeldLikeAnyOther() {
-    var quiet = model.flow(1, Kind.SEND, 200);
-    model.runFor(2_000);
-    model.flow(2, Kind.POLL, 10 * CAPACITY).connections = 5_000;
-    model.runFor(10_000);
-
-    model.measure(5);
-
-    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(SHARED_QUEUE_MILLIS);
   }
 
   @Test
@@ -204,7 +162,7 @@ class FairSharingTest {
     model.runFor(10_000);
     model.measure(5);
 
-    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(SHARED_QUEUE_MILLIS);
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
   }
 
   @Test

@@ -173,6 +173,30 @@ class KeysAndQuotasTest {
   }
 
   @Test
+  void idleConnectionsCountAndOneTooManyIsClosedAfterItsAnswer() {
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1_000, 2, 100, 0)));
+    var first = node.connect();
+    assertThat(staysOpenAfterACall(first, TENANT)).isTrue();
+    assertThat(staysOpenAfterACall(node.connect(), TENANT)).isTrue();
+
+    assertThat(staysOpenAfterACall(node.connect(), TENANT)).isFalse();
+    assertThat(staysOpenAfterACall(first, TENANT)).isTrue();
+    first.close();
+    assertThat(staysOpenAfterACall(node.connect(), TENANT)).isTrue();
+  }
+
+  @Test
+  void aProxysConnectionCountsOnlyForTheTenantThatUsedItLast() {
+    node.tenants.change(TENANT, tenant -> tenant.with(new Quotas(1_000, 1, 100, 0)));
+    var shared = node.connect();
+    assertThat(staysOpenAfterACall(shared, TENANT)).isTrue();
+    assertThat(staysOpenAfterACall(shared, STRANGER)).isTrue();
+
+    assertThat(staysOpenAfterACall(node.connect(), TENANT)).isTrue();
+    assertThat(staysOpenAfterACall(shared, TENANT)).isFalse();
+  }
+
+  @Test
   void aFullTenantsQueueTakesNoSendsFromAnyoneButCanBeDrained() {
     node.call(
             "AddPermission",
@@ -202,5 +226,11 @@ class KeysAndQuotasTest {
     }
     socket.close();
     return answer;
+  }
+
+  private boolean staysOpenAfterACall(TestNode.Socket socket, AccessKey key) {
+    assertThat(socket.write(node.request(key, "AmazonSQS.ListQueues", "{}")).read().code())
+        .isEmpty();
+    return socket.channel().isOpen();
   }
 }

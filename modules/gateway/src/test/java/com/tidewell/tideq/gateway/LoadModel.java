@@ -12,15 +12,18 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A real {@link Gate} before a model of the cluster: one queue that serves ten calls a millisecond,
- * then a fixed delay. Arrivals wait for answers only if a flow has few connections.
+ * then a fixed delay. A call that finds all of its flow's connections busy waits at the client.
  */
 final class LoadModel {
   static final int CAPACITY = 10_000;
 
   final ManualLoop loop = new ManualLoop();
+
+  final FakeActivity activity = new FakeActivity(loop);
 
   /** The delay that no load changes, such as a disk's. */
   long floorMillis = 3;
@@ -35,7 +38,7 @@ final class LoadModel {
   private final FakeTenants tenants = new FakeTenants();
   private final Usage usage = new Usage(16 << 20);
   private final Callers callers = new Callers(tenants, TestNode.SECRET, usage);
-  private final Gate gate = new Gate(loop, callers, usage);
+  private final Gate gate = new Gate(loop, callers, usage, activity);
   private final List<Flow> flows = new ArrayList<>();
   private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
 
@@ -63,7 +66,7 @@ final class LoadModel {
 
     private final Caller caller;
     private final Kind kind;
-    private int thousandths;
+    private long thousandths;
     private int open;
 
     private Flow(Caller caller, Kind kind, int perSecond) {
@@ -74,6 +77,11 @@ final class LoadModel {
 
     int done() {
       return latencies.size();
+    }
+
+    /** The calls that are due and have found no connection. */
+    long backlog() {
+      return thousandths / 1000;
     }
 
     long p99Millis() {
@@ -103,10 +111,9 @@ final class LoadModel {
   void runFor(long millis) {
     for (long step = 0; step < millis; step++) {
       for (var flow : flows) {
-        for (flow.thousandths += flow.perSecond;
-            flow.thousandths >= 1000;
-            flow.thousandths -= 1000) {
-          if (flow.open >= flow.connections) continue;
+        flow.thousandths += flow.perSecond;
+        while (flow.backlog() > 0 && flow.open < flow.connections) {
+          flow.thousandths -= 1000;
           flow.open++;
           gate.arrive(flow.caller, new Arrival(flow, loop.nowMillis()));
         }
@@ -164,6 +171,9 @@ final class LoadModel {
     public boolean isAbandoned() {
       return false;
     }
+
+    @Override
+    public void countConnection(AtomicInteger open, int max) {}
 
     @Override
     public void discardBody() {}

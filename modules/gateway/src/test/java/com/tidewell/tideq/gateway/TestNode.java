@@ -30,7 +30,8 @@ final class TestNode {
   final FakeTenants tenants = new FakeTenants();
   final FakeShards shards = new FakeShards(catalog);
 
-  private final Backend backend = new Backend(loop, shards, catalog, tenants, catalog);
+  private final Backend backend =
+      new Backend(loop, shards, catalog, tenants, catalog, new FakeActivity(loop));
   private final Gateway gateway;
 
   TestNode() {

@@ -34,7 +34,7 @@ public final class Control {
   private final Hosting hosting;
   private final LongSupplier cpuMillis;
   private final LongSupplier roomBytes;
-
+  private final RecentTenants recentTenants = new RecentTenants();
   private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
 
   public Control(
@@ -71,7 +71,12 @@ public final class Control {
         Orders.ACCEPT_LOSS,
         (_, order, answer) ->
             acceptLoss(order.group(), accepted -> answer.accept(new Orders.Flag(accepted))));
-
+    exchange.serve(
+        Orders.SERVED_OTHERS,
+        (_, order, answer) ->
+            answer.accept(
+                new Orders.Flag(
+                    recentTenants.includeOthersThan(order.account(), home.nowMillis()))));
     exchange.start();
   }
 
@@ -89,6 +94,10 @@ public final class Control {
 
   SortedMap<String, Long> vitals() {
     return vitals.get();
+  }
+
+  RecentTenants recentTenants() {
+    return recentTenants;
   }
 
   long cpuMillis() {

@@ -21,6 +21,9 @@ final class Orders {
   static final Exchange.Method<ForGroup, Flag> ACCEPT_LOSS =
       new Exchange.Method<>(4, ForGroup::decode, Flag::decode);
 
+  static final Exchange.Method<ForAccount, Flag> SERVED_OTHERS =
+      new Exchange.Method<>(5, in -> new ForAccount(in.number()), Flag::decode);
+
   private Orders() {}
 
   /** Ignored by a node whose own copy shows another placement, so a late one does no harm. */
@@ -39,6 +42,13 @@ final class Orders {
 
     static ForGroup decode(Decoder in) {
       return new ForGroup(in.smallNumber());
+    }
+  }
+
+  record ForAccount(long account) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(account);
     }
   }
 

@@ -14,6 +14,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: reads a request, waits for its answer, writes that, and starts again. */
@@ -63,6 +64,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Null between bodies. */
   private @Nullable BodyFraming framing;
 
+  /** The number of open connections that includes this one. */
+  private @Nullable AtomicInteger tally;
+
   private @Nullable HttpCall call;
   private int maxBodyBytes;
   private boolean keepAlive;
@@ -109,6 +113,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     write(buffer, keepAlive ? Phase.IDLE : Phase.CLOSED);
   }
 
+  void countIn(AtomicInteger open, int max) {
+    uncount();
+    tally = open;
+    if (open.incrementAndGet() <= max) return;
+    uncount();
+    keepAlive = false;
+  }
+
   boolean isEncrypted() {
     return channel.pipeline().get(SslHandler.class) != null;
   }
@@ -145,6 +157,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     call = null;
     phase = Phase.CLOSED;
     connections.forget(this);
+    uncount();
     if (!taking) dropUnread();
     channel.close();
     if (abandoned != null) abandoned.abandon();
@@ -261,6 +274,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       enter(next);
       takeUnread();
     }
+  }
+
+  private void uncount() {
+    if (tally != null) tally.decrementAndGet();
+    tally = null;
   }
 
   private void dropUnread() {

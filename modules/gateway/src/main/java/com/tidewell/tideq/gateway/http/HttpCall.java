@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its head to its answer. */
@@ -85,6 +86,15 @@ public final class HttpCall {
   /** Keeps the connection open that much longer for the answer. */
   public void extendDeadline(long millis) {
     if (!abandoned) connection.extendDeadline(millis);
+  }
+
+  /**
+   * Counts the connection there, and nowhere else, for as long as it is open. If that makes too
+   * many, the answer closes it instead. A proxy's next call on it may be anyone's, so neither
+   * refusing the call nor closing an idle connection would be safe.
+   */
+  public void countConnection(AtomicInteger open, int max) {
+    if (!abandoned) connection.countIn(open, max);
   }
 
   /** Gives the memory back early, for a call that is going to be refused. */

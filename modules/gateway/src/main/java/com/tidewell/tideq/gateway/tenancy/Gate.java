@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.api.Activity;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits one loop's calls. Below saturation it checks quotas and nothing more. Past the {@link
  * Limiter}'s limit calls wait, unparsed, in a line for each tenant, and the lines take turns. So
- * only a tenant that asks for more than its share ever waits long enough to be refused.
+ * only a tenant that asks for more than its share ever waits long enough to be refused. A flooder's
+ * calls pass the {@link Shield} first.
  *
  * <p>No refusal is sent at once. A connection carries one call at a time, so holding the answer is
  * what keeps a client that retries without a pause from filling the loop with refusals.
@@ -34,8 +36,6 @@ public final class Gate {
    */
   private static final int STUCK_TURNS = 4;
 
-  private static final int OVERHEAD_BYTES = 1 << 10;
-
   private final SqsException overloaded =
       SqsError.UNAVAILABLE.because(
           "The cluster is saturated, and this tenant is asking for more than its share. The call had no effect. Try again shortly.");
@@ -49,6 +49,9 @@ public final class Gate {
   private final Callers callers;
   private final Usage usage;
   private final Limiter limiter;
+  private final Bystanders bystanders;
+  private final Shield shield;
+  private final Suspicion suspicion;
 
   /** The shares that have calls waiting, in turn. */
   private final ArrayDeque<Share> turns = new ArrayDeque<>();
@@ -59,34 +62,37 @@ public final class Gate {
   private boolean serving;
   private boolean ticking;
 
-  public Gate(Loop loop, Callers callers, Usage usage) {
+  public Gate(Loop loop, Callers callers, Usage usage, Activity activity) {
     this.loop = loop;
     this.callers = callers;
     this.usage = usage;
     limiter = new Limiter(loop);
+    bystanders = new Bystanders(activity);
+    shield = new Shield(loop, usage, bystanders, pass -> enter(pass, loop.nowMillis()));
+    suspicion = new Suspicion(shield);
   }
 
   /** Takes a call whose signature is good. Throws if its key has stopped working. */
   public void arrive(Caller caller, Applicant applicant) {
     checkStanding(caller);
     long now = loop.nowMillis();
-    advance(now);
     var pass = new Pass(this, caller, applicant, now);
-    var share = caller.share;
-    boolean isNext = share.waiting() == 0 && (turns.isEmpty() || share.busy < LIGHT_WEIGHT);
     if (caller.isAdmin()) {
       applicant.admit(pass);
-    } else if (isNext && hasRoomFor(share)) {
-      admit(pass, now);
+      return;
+    }
+    applicant.countConnection(caller.share.meter.connections, caller.tenant.quotas().connections());
+    if (shield.isUpAgainst(caller.share)) {
+      shield.hold(pass);
     } else {
-      join(pass, now);
+      enter(pass, now);
     }
   }
 
   /** Runs the refusal of a call that is nobody's. It joins no line, whatever key it names. */
   public void turnAway(Runnable refusal) {
     // Only a round lifts the limit, and on an idle loop no other call ends one.
-    advance(loop.nowMillis());
+    limiter.advance(loop.nowMillis());
     if (limiter.isLimiting()) {
       loop.schedule(MAX_WAIT_MILLIS, refusal);
     } else {
@@ -105,8 +111,10 @@ public final class Gate {
   void began(Pass pass) {
     var share = pass.caller.share;
     share.meter.begin(pass.sinceMillis, pass.caller.tenant.quotas().requestsPerSecond());
+    if (share.busy == 0) share.habit.wake(pass.sinceMillis);
     share.busy += pass.weight;
     limiter.began(pass);
+    suspicion.began(share, pass.weight);
   }
 
   /**
@@ -120,9 +128,15 @@ public final class Gate {
   }
 
   void released(Pass pass, boolean sample) {
-    pass.caller.share.busy -= pass.weight;
+    long now = loop.nowMillis();
+    var share = pass.caller.share;
+    share.busy -= pass.weight;
+    share.habit.count(pass, !limiter.isLimiting() && !shield.isUpAgainst(share), now);
     limiter.released(pass);
-    if (sample) limiter.sample(pass, loop.nowMillis());
+    if (sample) {
+      limiter.sample(pass, now);
+      bystanders.served(share, now);
+    }
     if (!turns.isEmpty()) serveAtEndOfTurn();
   }
 
@@ -132,8 +146,16 @@ public final class Gate {
     loop.atEndOfTurn(this::serveLines);
   }
 
-  private void advance(long now) {
-    if (limiter.isRoundOver(now)) limiter.endRound(now);
+  private void enter(Pass pass, long now) {
+    limiter.advance(now);
+    pass.sinceMillis = now;
+    var share = pass.caller.share;
+    boolean isNext = share.waiting() == 0 && (turns.isEmpty() || share.busy < LIGHT_WEIGHT);
+    if (isNext && hasRoomFor(share)) {
+      admit(pass, now);
+    } else {
+      join(pass, now);
+    }
   }
 
   /** Until saturation is certain, nothing is refused that can still be served. */
@@ -163,11 +185,14 @@ public final class Gate {
 
   private void join(Pass pass, long now) {
     var share = pass.caller.share;
-    boolean first = share.waiting() == 0;
+    if (share.waiting() == 0) {
+      turns.add(share);
+      limiter.someoneWaits(now);
+      setTimer();
+    }
     pass.isSend = pass.applicant.looksLikeSend();
     share.add(pass);
-    usage.addWaiting(bytesOf(pass));
-    if (first) takeTurn(share, now);
+    usage.addWaiting(pass.waitingBytes);
     if (longest == null || share.waiting() > longest.waiting()) longest = share;
     while (!usage.hasRoomToWait() && isSaturated()) {
       var evicted = longest.evict();
@@ -176,12 +201,6 @@ public final class Gate {
       applicant.discardBody();
       loop.schedule(MAX_WAIT_MILLIS, () -> applicant.refuse(overloaded));
     }
-  }
-
-  private void takeTurn(Share share, long now) {
-    turns.add(share);
-    limiter.someoneWaits(now);
-    setTimer();
   }
 
   /**
@@ -229,7 +248,8 @@ public final class Gate {
     ticking = false;
     if (turns.isEmpty()) return;
     limiter.someoneWaits(now);
-    advance(now);
+    limiter.advance(now);
+    if (longest != null) suspicion.watch(longest, isSaturated(), now);
     var expired = new ArrayList<Pass>();
     long arrivedByMillis = now - maxWaitMillis();
     for (var share : turns) {
@@ -242,7 +262,7 @@ public final class Gate {
   }
 
   private Pass leaving(Pass pass) {
-    usage.addWaiting(-bytesOf(pass));
+    usage.addWaiting(-pass.waitingBytes);
     return pass;
   }
 
@@ -256,9 +276,5 @@ public final class Gate {
           share.throttled--;
           pass.applicant.refuse(reason);
         });
-  }
-
-  private static int bytesOf(Pass pass) {
-    return OVERHEAD_BYTES + pass.applicant.bodyBytes();
   }
 }

@@ -138,11 +138,9 @@ final class Limiter {
     if (!hasRoom(1)) boundMillis = nowMillis;
   }
 
-  boolean isRoundOver(long nowMillis) {
-    return nowMillis >= roundEndMillis;
-  }
-
-  void endRound(long nowMillis) {
+  /** Ends the round, if its time is up. */
+  void advance(long nowMillis) {
+    if (nowMillis < roundEndMillis) return;
     if (isLimiting() && nowMillis - waitedMillis > CALM_MILLIS) lift();
     boolean lively = samples.count() >= QUEUED;
     if (backlogReturning) {

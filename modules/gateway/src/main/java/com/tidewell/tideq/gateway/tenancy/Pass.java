@@ -5,11 +5,16 @@ public final class Pass {
   /** A body of this size costs about as much again as a call without one. */
   private static final int BYTES_PER_WEIGHT = 16 << 10;
 
+  private static final int OVERHEAD_BYTES = 1 << 10;
+
   final Caller caller;
   final Applicant applicant;
   final int weight;
 
-  /** When it arrived, and later when it began. */
+  /** The memory that it takes while it waits. */
+  final int waitingBytes;
+
+  /** When it arrived, then when it passed the shield, and then when it began. */
   long sinceMillis;
 
   boolean isSend;
@@ -28,6 +33,7 @@ public final class Pass {
     this.caller = caller;
     this.applicant = applicant;
     weight = 1 + applicant.bodyBytes() / BYTES_PER_WEIGHT;
+    waitingBytes = OVERHEAD_BYTES + applicant.bodyBytes();
     sinceMillis = nowMillis;
   }
 

@@ -11,7 +11,9 @@ final class Share {
   /** This many of each kind may wait even when there is no room, so that neither is shut out. */
   private static final int SHORT_LINE = 8;
 
+  final long account;
   final Usage.Meter meter;
+  final Habit habit = new Habit();
 
   /** The weight of its calls under way. */
   int busy;
@@ -22,11 +24,15 @@ final class Share {
   /** Its calls that are over a quota, and whose refusals are being held. */
   int throttled;
 
+  /** When to tell the node again that this tenant is calling. */
+  long nextNoteMillis = Long.MIN_VALUE;
+
   private final ArrayDeque<Pass> sends = new ArrayDeque<>(0);
   private final ArrayDeque<Pass> others = new ArrayDeque<>(0);
   private int aheadOfSend;
 
-  Share(Usage.Meter meter) {
+  Share(long account, Usage.Meter meter) {
+    this.account = account;
     this.meter = meter;
   }
 

@@ -24,6 +24,11 @@ public final class Usage {
     return waitingBytes.get() < maxWaitingBytes;
   }
 
+  /** The {@link Shield} leaves half of the room, or it would get waiting calls refused. */
+  boolean hasRoomToHold() {
+    return waitingBytes.get() < maxWaitingBytes / 2;
+  }
+
   void addWaiting(long bytes) {
     waitingBytes.addAndGet(bytes);
   }
@@ -32,6 +37,9 @@ public final class Usage {
   static final class Meter {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+    /** The open connections whose last call was this tenant's. */
+    final AtomicInteger connections = new AtomicInteger();
 
     /** When the calls so far would have been made, had they kept to the rate. */
     private final AtomicLong paidUntilNanos = new AtomicLong(Long.MIN_VALUE / 2);

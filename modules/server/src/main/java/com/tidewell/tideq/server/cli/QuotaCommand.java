@@ -22,10 +22,7 @@ final class QuotaCommand extends Subcommand {
       @Parameters(paramLabel = "TENANT") String tenant,
       @Option(names = "--requests-per-second", paramLabel = "N", description = "On each node.")
           @Nullable Integer requestsPerSecond,
-      @Option(
-              names = "--connections",
-              paramLabel = "N",
-              description = "With a call under way, on each node.")
+      @Option(names = "--connections", paramLabel = "N", description = "Kept open, on each node.")
           @Nullable Integer connections,
       @Option(names = "--queues", paramLabel = "N", description = "In the cluster.")
           @Nullable Integer queues,
