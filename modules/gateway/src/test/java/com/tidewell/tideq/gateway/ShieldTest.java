@@ -74,20 +74,23 @@ class ShieldTest {
   }
 
   @Test
-  void aFloodThatMetColdNodesIsMeasuredAgainAfterFiveMinutes() {
+  void aBacklogThatOutgrowsThePaceIsWorkedOffAfterFiveMinutesAndALaterFloodIsSlowedAgain() {
+    var tenant = flood(2, Kind.SEND);
     model.runFor(2_000);
-    model.servedPerMillis = 4;
-    var flood = flood(2, Kind.SEND);
-    flood.connections = 1_000;
-    model.runFor(10_000);
-    model.servedPerMillis = CAPACITY / 1000;
-    model.measure(5);
-    assertThat(flood.done()).isLessThan(5 * CAPACITY / 10);
+    tenant.perSecond = CAPACITY / 2;
+    model.measure(290);
+    assertThat(tenant.backlog()).isGreaterThan(60 * CAPACITY);
 
-    model.runFor(300_000);
-    model.measure(5);
+    model.runFor(260_000);
+    assertThat(tenant.backlog()).isZero();
+    assertThat(tenant.refused).isZero();
 
-    assertThat(flood.done()).isCloseTo(5 * CAPACITY / 5, withPercentage(10));
+    tenant.perSecond = 0;
+    model.runFor(60_000);
+    tenant.perSecond = 10 * CAPACITY;
+    model.runFor(5_000);
+    model.measure(5);
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
   }
 
   @Test
@@ -163,7 +166,7 @@ class ShieldTest {
       int perSecond, int stallMillis, int connections) {
     var steady = model.flow(2, Kind.SEND, perSecond);
     steady.connections = connections;
-    model.runFor(30_000);
+    model.runFor(4_000);
     model.stalled = true;
     steady.perSecond = perSecond * 3 / 2;
     model.runFor(stallMillis);

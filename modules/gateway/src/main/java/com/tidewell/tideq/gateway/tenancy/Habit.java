@@ -1,15 +1,17 @@
 package com.tidewell.tideq.gateway.tenancy;
 
 /**
- * A tenant's usual rate on one loop, over the last ten calm seconds. Troubled times are left out: a
- * flood must not raise it, and an outage that blocks the tenant's connections must not lower it.
+ * A tenant's usual rate on one loop: the highest that it has kept up for two calm seconds, fading
+ * over ten. Troubled times are left out. A flood must not raise it, and an outage that blocks the
+ * tenant's connections must not lower it.
  */
 final class Habit {
-  private static final long PERIOD_MILLIS = 500;
+  private static final long PERIOD_MILLIS = 1_000;
   private static final double MEMORY_MILLIS = 10_000;
   private static final long STUCK_MILLIS = 250;
 
   private double weightPerMillis;
+  private double lastCalmPerMillis;
   private long periodStartMillis = Long.MIN_VALUE / 2;
   private int periodWeight;
   private boolean troubled;
@@ -34,9 +36,11 @@ final class Habit {
 
   private void endPeriod(long nowMillis) {
     double millis = nowMillis - periodStartMillis;
-    if (!troubled)
-      weightPerMillis -=
-          Math.expm1(-millis / MEMORY_MILLIS) * (periodWeight / millis - weightPerMillis);
+    if (!troubled) {
+      double keptUp = Math.min(lastCalmPerMillis, periodWeight / millis);
+      weightPerMillis = Math.max(keptUp, weightPerMillis * Math.exp(-millis / MEMORY_MILLIS));
+      lastCalmPerMillis = periodWeight / millis;
+    }
     periodStartMillis = nowMillis;
     periodWeight = 0;
     troubled = false;

@@ -27,6 +27,9 @@ final class Share {
   /** When to tell the node again that this tenant is calling. */
   long nextNoteMillis = Long.MIN_VALUE;
 
+  /** Until then the {@link Shield} leaves it alone. */
+  long sparedUntilMillis = Long.MIN_VALUE;
+
   private final ArrayDeque<Pass> sends = new ArrayDeque<>(0);
   private final ArrayDeque<Pass> others = new ArrayDeque<>(0);
   private int aheadOfSend;

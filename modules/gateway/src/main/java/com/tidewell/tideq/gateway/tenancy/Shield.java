@@ -37,8 +37,13 @@ final class Shield {
   /** The shield goes once it has held few calls for this long. */
   private static final long CALM_MILLIS = 2_000;
 
-  /** Then the rate is measured again, since the cluster and the flooder's calls may change. */
+  /**
+   * Then the tenant is spared until it lets up. A backlog that grows faster than the pace would
+   * otherwise never be worked off.
+   */
   private static final long LONGEST_MILLIS = 300_000;
+
+  private static final long LET_UP_MILLIS = 10_000;
 
   /** How much unused time the flooder may make up for. A loop's timers are no more exact. */
   private static final long BURST_MILLIS = 3;
@@ -79,6 +84,10 @@ final class Shield {
 
   /** Goes up against a tenant that has saturated the cluster at that rate, if that can help. */
   void raise(Share suspect, double saturatedPerMillis, long nowMillis) {
+    if (nowMillis < suspect.sparedUntilMillis) {
+      suspect.sparedUntilMillis = nowMillis + LET_UP_MILLIS;
+      return;
+    }
     if (!bystanders.exist(suspect, nowMillis) || !usage.hasRoomToHold()) return;
     double owed = TIMES_USUAL * suspect.habit.weightPerMillis();
     double needed = (double) suspect.waiting() / MAX_HOLD_MILLIS;
@@ -111,7 +120,7 @@ final class Shield {
     long now = loop.nowMillis();
     ticking = true;
     if (held.size() >= Suspicion.LONG_LINE) crowdedMillis = now;
-    if (flooder != null && !isNeededAgainst(flooder, now)) flooder = null;
+    if (flooder != null) review(flooder, now);
     paidUntilMillis = Math.max(paidUntilMillis, (double) now - BURST_MILLIS);
     while (!held.isEmpty() && (paidUntilMillis <= now || isOverdue(held.peek(), now))) {
       var pass = held.remove();
@@ -129,9 +138,10 @@ final class Shield {
     return nowMillis - pass.sinceMillis >= MAX_HOLD_MILLIS;
   }
 
-  private boolean isNeededAgainst(Share share, long nowMillis) {
-    return nowMillis - crowdedMillis <= CALM_MILLIS
-        && nowMillis - raisedMillis <= LONGEST_MILLIS
-        && bystanders.exist(share, nowMillis);
+  private void review(Share share, long nowMillis) {
+    boolean expired = nowMillis - raisedMillis > LONGEST_MILLIS;
+    if (expired) share.sparedUntilMillis = nowMillis + LET_UP_MILLIS;
+    if (expired || nowMillis - crowdedMillis > CALM_MILLIS || !bystanders.exist(share, nowMillis))
+      flooder = null;
   }
 }
