@@ -1,5 +1,6 @@
 package com.tidewell.tideq.base;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,15 +16,21 @@ public final class Switchboard {
   private final Map<Integer, Listener> ports = new ConcurrentHashMap<>();
   private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
 
-  /** Delivers at once if the listener is on the caller's loop, which saves a hand-over. */
-  public void deliver(Loop caller, int fromNode, int port, Bytes message) {
+  /**
+   * Delivers at once if the listener is on the caller's loop, which saves a hand-over.
+   *
+   * @return whether the message now waits for another loop
+   */
+  @CanIgnoreReturnValue
+  public boolean deliver(Loop caller, int fromNode, int port, Bytes message) {
     var listener = ports.get(port);
-    if (listener == null) return;
+    if (listener == null) return false;
     if (listener.loop.equals(caller)) {
       listener.receiver.receive(fromNode, message);
-    } else {
-      listener.loop.execute(() -> deliver(listener.loop, fromNode, port, message));
+      return false;
     }
+    listener.loop.execute(() -> deliver(listener.loop, fromNode, port, message));
+    return true;
   }
 
   public void linkLost(int node) {

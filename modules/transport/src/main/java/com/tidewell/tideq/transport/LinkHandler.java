@@ -25,6 +25,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   private final Mesh mesh;
   private final End end;
+  private final Intake intake;
   private final Frames frames = new Frames();
   private final Bytes ownChallenge = LinkSecurity.newChallenge();
   private @Nullable Bytes peersChallenge;
@@ -39,6 +40,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   LinkHandler(Mesh mesh, End end) {
     this.mesh = mesh;
     this.end = end;
+    intake = new Intake(mesh.loops());
   }
 
   void onChallenge(Channel channel) {}
@@ -65,9 +67,11 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
         part(channel);
         return;
       }
+      int passedOn = 0;
       for (var parcel : contents.parcels()) {
-        mesh.switchboard().deliver(loop, from, parcel.port(), parcel.message());
+        if (mesh.switchboard().deliver(loop, from, parcel.port(), parcel.message())) passedOn++;
       }
+      if (passedOn > 0) intake.passedOn(channel, loop, passedOn, frame.length());
     });
   }
 

@@ -112,6 +112,10 @@ public final class Mesh {
     return loops.size();
   }
 
+  List<NettyLoop> loops() {
+    return loops;
+  }
+
   LanePeers lane(int lane) {
     return lanes.get(Math.floorMod(lane, loops.size()));
   }

@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -19,6 +20,11 @@ import java.util.random.RandomGenerator;
 /** A thread that takes turns: socket events, then tasks and timers, then end-of-turn work. */
 public final class NettyLoop implements Loop {
   private static final long ORIGIN_NANOS = System.nanoTime();
+
+  /**
+   * A turn takes on no new tasks after this long, or loops that feed it could keep it from ending.
+   */
+  private static final long TASK_SLICE_NANOS = 10_000_000;
 
   private final Thread thread;
   private final ManualIoEventLoop events;
@@ -128,10 +134,19 @@ public final class NettyLoop implements Loop {
   private void takeTurns() {
     while (!events.isTerminated()) {
       long startNanos = System.nanoTime();
-      events.run(0);
+      events.run(0, TASK_SLICE_NANOS);
+      if (System.nanoTime() - startNanos >= TASK_SLICE_NANOS) finishWaitingTasks();
       while (!endOfTurn.isEmpty()) endOfTurn.remove().run();
       long pauseNanos = pace.pauseNanos(startNanos, System.nanoTime());
       if (pauseNanos > 0) LockSupport.parkNanos(pauseNanos);
     }
+  }
+
+  /** Input is not limited to a slice, so tasks would pile up if they were. */
+  private void finishWaitingTasks() {
+    if (events.isShuttingDown()) return;
+    var reached = new AtomicBoolean();
+    events.execute(() -> reached.set(true));
+    while (!reached.get()) events.runNonBlockingTasks(TASK_SLICE_NANOS);
   }
 }

@@ -10,15 +10,18 @@ import com.tidewell.tideq.base.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Nodes on real loopback sockets, which record what reaches them. */
 final class TestNetwork implements AutoCloseable {
@@ -101,6 +104,16 @@ final class TestNetwork implements AutoCloseable {
     void sendThreadName(int to) {
       Encodable name = out -> out.raw(Bytes.utf8(Thread.currentThread().getName()));
       loops.getLast().execute(() -> mesh.peers(loops.size() - 1).send(to, PORT, name));
+    }
+
+    /** Whether the first loop's link to that node is free of congestion, or comes to be in time. */
+    boolean findsRoomFor(int to, Duration patience) throws InterruptedException {
+      var congested = (Supplier<Boolean>) () -> mesh.peers(0).isCongested(to);
+      for (long waited = 0; waited < patience.toMillis(); waited++) {
+        if (!CompletableFuture.supplyAsync(congested, loops.getFirst()).join()) return true;
+        Thread.sleep(1);
+      }
+      return false;
     }
 
     /** Sends again and again, as the layers above do, until the other hears something. */

@@ -1,0 +1,88 @@
+package com.tidewell.tideq.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.base.Bytes;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A loop that is given work by others faster than it can do it. */
+@Timeout(60)
+class SlowLoopTest {
+  private static final Bytes MESSAGE = Bytes.wrap(new byte[64 << 10]);
+
+  /** 128 MB: far more than the kernel and the link hold between them. */
+  private static final int TOO_MANY = 2_048;
+
+  private final TestNetwork network = new TestNetwork();
+
+  @AfterEach
+  void stop() {
+    network.close();
+  }
+
+  @Test
+  void itHoldsBackTheSenderOfALinkThatAnotherLoopReadsAndLosesNothing() throws Exception {
+    var one = network.startWithOneLoop(1);
+    var two = network.start(2);
+    one.send(2, MESSAGE);
+    two.received.take();
+    var stall = new CountDownLatch(1);
+    two.loops.getLast().execute(() -> Uninterruptibles.awaitUninterruptibly(stall));
+
+    int sent = 0;
+    for (; sent < TOO_MANY && one.findsRoomFor(2, Duration.ofMillis(300)); sent++) {
+      one.send(2, MESSAGE);
+    }
+    stall.countDown();
+
+    assertThat(sent).isLessThan(TOO_MANY);
+    for (int i = 0; i < sent; i++) assertThat(two.received.take()).isEqualTo(MESSAGE);
+  }
+
+  @Test
+  void itEndsItsTurnsAndRunsItsTimersThoughItsTasksNeverRunOut() throws Exception {
+    var loop = network.startWithOneLoop(1).loops.getFirst();
+    var turnEnded = new CompletableFuture<Boolean>();
+    var timerRan = new CompletableFuture<Boolean>();
+    var watch = CompletableFuture.allOf(turnEnded, timerRan).orTimeout(10, TimeUnit.SECONDS);
+
+    loop.execute(() -> {
+      loop.atEndOfTurn(() -> turnEnded.complete(true));
+      loop.schedule(1, () -> timerRan.complete(true));
+      keepBusy(loop, watch);
+    });
+
+    assertThat(watch).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void aTurnStillDoesEveryTaskThatWasWaiting() throws Exception {
+    var loop = network.startWithOneLoop(1).loops.getFirst();
+    var done = new AtomicInteger();
+    var doneInTurn = new CompletableFuture<Integer>();
+
+    loop.execute(() -> {
+      loop.atEndOfTurn(() -> doneInTurn.complete(done.get()));
+      for (int i = 0; i < 50; i++) {
+        loop.execute(() -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+          done.incrementAndGet();
+        });
+      }
+    });
+
+    assertThat(doneInTurn.get()).isEqualTo(50);
+  }
+
+  private static void keepBusy(NettyLoop loop, CompletableFuture<?> until) {
+    if (!until.isDone()) loop.execute(() -> keepBusy(loop, until));
+  }
+}
