@@ -9,6 +9,7 @@ import com.tidewell.tideq.transport.tls.PeerTls;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,15 @@ public final class NodeTls {
       certificate = nodeDir.resolve(config.certificateFile());
       key = nodeDir.resolve(requireNonNull(config.keyFile()));
     }
-    clients = config.usesClientTls() ? new ClientTls(certificate, key) : null;
+    clients =
+        config.usesClientTls() ? new ClientTls(certificate, key, handshakeThreads(config)) : null;
+  }
+
+  /** Fewer than the loops, so that on busy cores those get most of the time. */
+  private static Executor handshakeThreads(NodeConfig config) {
+    return Executors.newFixedThreadPool(
+        Math.ceilDiv(config.loopCount(), 2),
+        Thread.ofPlatform().name("handshakes-", 0).daemon().factory());
   }
 
   /** Writes the files with which a new node proves who it is, and knows its peers. */

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 
 /** TLS on the client port. */
@@ -25,8 +26,14 @@ public final class ClientTls {
           + ADVICE;
 
   private final LiveContext context;
+  private final Executor handshakes;
 
-  public ClientTls(Path certificateFile, Path keyFile) throws IOException {
+  /**
+   * A handshake's arithmetic runs on that executor. After an outage all clients dial at once, and
+   * on a loop their handshakes would hold up its shards for seconds.
+   */
+  public ClientTls(Path certificateFile, Path keyFile, Executor handshakes) throws IOException {
+    this.handshakes = handshakes;
     context =
         new LiveContext(
             certificateFile,
@@ -37,7 +44,9 @@ public final class ClientTls {
 
   /** Call it on a new connection, before adding the handlers that read from it. */
   public void secure(Channel channel) {
-    channel.pipeline().addLast(context.current().newHandler(channel.alloc()), new Failures());
+    channel
+        .pipeline()
+        .addLast(context.current().newHandler(channel.alloc(), handshakes), new Failures());
   }
 
   /**

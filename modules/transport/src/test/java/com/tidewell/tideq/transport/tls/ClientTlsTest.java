@@ -17,7 +17,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.interfaces.ECPrivateKey;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -33,6 +38,7 @@ class ClientTlsTest {
   @TempDir private Path dir;
 
   private final NettyLoop loop = new NettyLoop("echo", Throwable::printStackTrace);
+  private final ExecutorService handshakes = Executors.newSingleThreadExecutor();
   private Authority authority;
   private Identity first;
   private ClientTls tls;
@@ -43,7 +49,7 @@ class ClientTlsTest {
     authority = Authority.create();
     first = authority.issue(1, List.of("localhost"));
     install(first);
-    tls = new ClientTls(certificateFile(), keyFile());
+    tls = new ClientTls(certificateFile(), keyFile(), handshakes);
     var listener =
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -58,6 +64,7 @@ class ClientTlsTest {
   @AfterEach
   void stop() {
     loop.close();
+    handshakes.shutdownNow();
   }
 
   @Test
@@ -71,6 +78,22 @@ class ClientTlsTest {
       assertShows(renewed);
       old.getOutputStream().write(7);
       assertThat(old.getInputStream().read()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void handshakesWaitForTheirOwnThreadWhileTheLoopServes() throws Exception {
+    try (var old = connect()) {
+      var busy = handshakes.submit(() -> new CompletableFuture<>().get());
+      var newcomer = new FutureTask<>(this::connect);
+      Thread.startVirtualThread(newcomer);
+
+      assertThat(newcomer).failsWithin(Duration.ofMillis(500));
+      old.getOutputStream().write(7);
+      assertThat(old.getInputStream().read()).isEqualTo(7);
+
+      busy.cancel(true);
+      newcomer.get().close();
     }
   }
 
@@ -117,7 +140,7 @@ class ClientTlsTest {
   void aNodeDoesNotStartWithAnotherCertificatesKey() throws Exception {
     install(new Identity(first.certificate(), authority.identity().key()));
 
-    assertThatThrownBy(() -> new ClientTls(certificateFile(), keyFile()))
+    assertThatThrownBy(() -> new ClientTls(certificateFile(), keyFile(), handshakes))
         .hasMessageContainingAll(keyFile().toString(), "does not belong");
   }
 
