@@ -19,9 +19,12 @@ public interface Queues {
   /**
    * For a call that a client made that long ago. Its age comes off the time in which it may take
    * effect, so a resend that had to wait here cannot outlast the first attempt's dedup key.
+   *
+   * @param pinnedBytes the memory that the caller holds until it has the answer. Calls that would
+   *     pin too much of it for shards that do not answer fail early, as NO_ROOM_TO_WAIT.
    */
   default <R extends Reply> CompletableFuture<R> call(
-      Queue queue, Part part, Call<R> call, long ageMillis) {
+      Queue queue, Part part, Call<R> call, long ageMillis, long pinnedBytes) {
     return call(queue, part, call);
   }
 

@@ -14,5 +14,7 @@ public enum Refusal {
   /** No majority answered in time. The call may or may not have taken effect. */
   UNAVAILABLE,
   DEDUP_WINDOW_FULL,
-  TOO_MANY_QUEUES
+  TOO_MANY_QUEUES,
+  /** The shard does not answer, and too much waits for it. The call may have taken effect. */
+  NO_ROOM_TO_WAIT
 }

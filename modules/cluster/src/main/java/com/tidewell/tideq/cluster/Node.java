@@ -34,6 +34,9 @@ public final class Node {
   /** The part of the node's memory that held calls may take. */
   private static final int HELD_CALLS_DIVISOR = 8;
 
+  /** Calls to shards that do not answer may pin half of what the gateway has for all calls. */
+  private static final int STALLED_CALLS_DIVISOR = 32;
+
   /** A fifth of the default memory holds the keys of over 200,000 sends a second. */
   private static final int DEDUP_DIVISOR = 5;
 
@@ -81,6 +84,7 @@ public final class Node {
     var tenantIndex = new TenantIndex(catalog.tables());
     var posts = Post.connect(loops, peers, catalog.topology().lanes(loops.size()));
     long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / loops.size();
+    long stalledBytes = spec.memoryBytes() / STALLED_CALLS_DIVISOR / loops.size();
     var dedupBudget =
         new DedupBudget(Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES));
     var sizes = ShardSizes.of(spec.memoryBytes() / spec.shardsPerNode(), dedupBudget);
@@ -88,7 +92,7 @@ public final class Node {
     var hosts = new ArrayList<LaneHost>();
     var directories = new ArrayList<LaneDirectory>();
     for (var post : posts) {
-      var router = new Router(post, catalog.topology(), heldBytes);
+      var router = new Router(post, catalog.topology(), heldBytes, stalledBytes);
       post.loop().execute(router::start);
       hosts.add(new LaneHost(post, router, raft, catalog, index, sizes));
       directories.add(new LaneDirectory(post.loop(), catalog, index, tenantIndex, router));

@@ -169,7 +169,7 @@ class FailoverTest {
     var _ = cluster.call(GATEWAY, queue, cluster.sendOf("young"));
     var old =
         cluster.begin(
-            GATEWAY, node -> node.queues().call(queue, part, cluster.sendOf("old"), 9_000));
+            GATEWAY, node -> node.queues().call(queue, part, cluster.sendOf("old"), 9_000, 0));
 
     assertThat(cluster.refusal(old)).isEqualTo(Refusal.UNAVAILABLE);
     cluster.simulation.runFor(20_000);

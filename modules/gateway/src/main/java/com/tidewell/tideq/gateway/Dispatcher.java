@@ -72,10 +72,14 @@ final class Dispatcher implements HttpService {
               SqsError.REQUEST_TOO_LARGE.because(
                   "The request is too large. A message or batch may hold 1048576 bytes.");
           case TOO_SLOW -> SqsError.REQUEST_TIMEOUT.because("The request took too long to arrive.");
-          case OVERLOADED -> Refusals.explain(Refusal.OVERLOADED);
+          case OVERLOADED ->
+              SqsError.UNAVAILABLE.because(
+                  "The node's memory for unanswered calls is full. Try again shortly.");
         };
     traffic.failed(error.error());
-    return Protocol.of(headers).failure(error, HttpCall.newId());
+    var id = HttpCall.newId();
+    failures.failed(() -> id, error, null);
+    return Protocol.of(headers).failure(error, id);
   }
 
   private Response readiness() {
@@ -210,8 +214,7 @@ final class Dispatcher implements HttpService {
     // A worker that stops hangs up on its long poll, and that is no failure of ours.
     if (!(cause instanceof CancellationException)) {
       traffic.failed(error.error());
-      failures.failed(
-          call, error.error(), error.error() == SqsError.INTERNAL_FAILURE ? cause : null);
+      failures.failed(call::id, error, error.error() == SqsError.INTERNAL_FAILURE ? cause : null);
     }
     call.respond(protocol.failure(error, call.id()));
   }

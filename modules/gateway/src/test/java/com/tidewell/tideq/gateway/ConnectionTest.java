@@ -101,12 +101,20 @@ class ConnectionTest {
     var refusal = second.read();
     assertThat(refusal.status()).isEqualTo(503);
     assertThat(refusal.head()).contains("Retry-After: 1", "x-amz-retry-after: 1000");
+    assertThat(refusal.body()).contains("memory for unanswered calls");
     assertThat(node.shards.held).hasSize(1);
 
     node.shards.holding = false;
     node.shards.held.getFirst().complete(new Reply.Sent(List.of(1L)));
     assertThat(first.read().status()).isEqualTo(200);
     assertThat(second.write(large).read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void theRouterIsToldWhatACallPinsHoweverWellItsBodyCompresses() {
+    node.call("SendMessage", SEND.replace("hello", "x".repeat(100_000)));
+
+    assertThat(node.shards.pinnedBytes).isBetween(200_000L, 210_000L);
   }
 
   @Test

@@ -37,6 +37,9 @@ final class FakeShards implements Queues {
   /** How old the latest call was said to be. */
   long ageMillis;
 
+  /** How much memory the latest call was said to pin. */
+  long pinnedBytes;
+
   private final FakeCatalog catalog;
   private final Map<Part, List<Message>> stored = new HashMap<>();
   private final Map<Part, Integer> delivered = new HashMap<>();
@@ -82,8 +85,9 @@ final class FakeShards implements Queues {
 
   @Override
   public <R extends Reply> CompletableFuture<R> call(
-      Queue queue, Part part, Call<R> call, long ageMillis) {
+      Queue queue, Part part, Call<R> call, long ageMillis, long pinnedBytes) {
     this.ageMillis = ageMillis;
+    this.pinnedBytes = pinnedBytes;
     return call(queue, part, call);
   }
 

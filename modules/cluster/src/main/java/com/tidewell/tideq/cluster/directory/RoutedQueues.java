@@ -29,14 +29,16 @@ final class RoutedQueues implements Queues {
 
   @Override
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
-    return call(queue, part, call, 0);
+    return call(queue, part, call, 0, 0);
   }
 
   @Override
   public <R extends Reply> CompletableFuture<R> call(
-      Queue queue, Part part, Call<R> call, long ageMillis) {
+      Queue queue, Part part, Call<R> call, long ageMillis, long pinnedBytes) {
     var pending = new Pending<R>(queue, part.shard());
-    pending.id = router.call(part, queue.version(), call, ageMillis, Job.PATIENCE_MILLIS, pending);
+    pending.id =
+        router.call(
+            part, queue.version(), call, ageMillis, pinnedBytes, Job.PATIENCE_MILLIS, pending);
     return pending;
   }
 

@@ -4,8 +4,12 @@ package com.tidewell.tideq.cluster.routing;
 final class Budget {
   private long freeBytes;
 
-  Budget(long bytes) {
-    freeBytes = bytes;
+  /** How much more of their callers' memory the calls of stalled shards may pin. */
+  private long freeForStalledBytes;
+
+  Budget(long heldBytes, long stalledBytes) {
+    freeBytes = heldBytes;
+    freeForStalledBytes = stalledBytes;
   }
 
   /**
@@ -19,5 +23,14 @@ final class Budget {
 
   void giveBack(int bytes) {
     freeBytes += bytes;
+  }
+
+  boolean hasRoomForStalled(long pinnedBytes) {
+    return pinnedBytes <= freeForStalledBytes;
+  }
+
+  /** Gives back if negative. */
+  void addStalled(long pinnedBytes) {
+    freeForStalledBytes -= pinnedBytes;
   }
 }

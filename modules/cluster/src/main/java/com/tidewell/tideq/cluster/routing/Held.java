@@ -18,6 +18,10 @@ final class Held {
   final long startMillis;
   final long giveUpMillis;
   final int bytes;
+
+  /** What its caller holds meanwhile. */
+  final long pinnedBytes;
+
   private final int fullWaitMillis;
   private final long arrivedMillis;
 
@@ -28,6 +32,9 @@ final class Held {
 
   /** The route's {@code epoch} when the latest attempt was sent. */
   int epoch;
+
+  /** When the latest attempt was sent. */
+  long sentMillis;
 
   /** When to send it again. */
   long dueMillis;
@@ -40,12 +47,14 @@ final class Held {
       Consumer<Reply> done,
       long nowMillis,
       long ageMillis,
+      long pinnedBytes,
       long patienceMillis) {
     this.id = id;
     this.subject = subject;
     this.version = version;
     this.call = call;
     this.done = done;
+    this.pinnedBytes = pinnedBytes;
     startMillis = nowMillis;
     arrivedMillis = nowMillis - ageMillis;
     fullWaitMillis = Deadlines.waitMillis(call);
@@ -72,6 +81,11 @@ final class Held {
     return bytes > OVERHEAD_BYTES;
   }
 
+  /** Since when a shard that has the latest attempt has had no reason to keep its answer. */
+  long answerableMillis() {
+    return sentMillis + waitLeftMillis(sentMillis);
+  }
+
   int waitLeftMillis(long nowMillis) {
     return (int) Math.max(0, startMillis + fullWaitMillis - nowMillis);
   }
@@ -91,6 +105,7 @@ final class Held {
               attempts > 0 || receive.replay());
     }
     attempts++;
+    sentMillis = nowMillis;
     long ageMillis = Math.max(0, nowMillis - arrivedMillis - fullWaitMillis);
     return new Request(subject, version, Deadlines.of(lastSeen, ageMillis, attempt), attempt);
   }

@@ -6,6 +6,7 @@ import com.tidewell.tideq.cluster.catalog.Topology;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that one router holds for one shard.
@@ -24,6 +25,9 @@ final class Route {
   /** Only a lost message needs this. It doubles, so that a slow shard is not buried. */
   private static final long RESEND_MILLIS = 1_000;
 
+  /** Calls that reach a slow shard closer together than this may be answered in any order. */
+  private static final long REORDER_MILLIS = 500;
+
   private static final long BACK_OFF_MILLIS = 25;
 
   /**
@@ -31,8 +35,12 @@ final class Route {
    */
   private static final long BUSY_MILLIS = 2_000;
 
+  /** After this long without an answer, calls must leave memory for those to other shards. */
+  private static final long STALL_MILLIS = 500;
+
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
+  private static final Reply NO_ROOM_TO_WAIT = new Reply.Refused(Refusal.NO_ROOM_TO_WAIT);
 
   private final int shard;
   private final Post post;
@@ -42,6 +50,10 @@ final class Route {
   private final Lead lead = new Lead();
   private final Long2ObjectLinkedOpenHashMap<Held> calls = new Long2ObjectLinkedOpenHashMap<>();
   private long bytes;
+  private long pinnedBytes;
+
+  /** Whether {@link #pinnedBytes} count against the budget for stalled shards. */
+  private boolean stalled;
 
   /** How many calls should be answered promptly, and since when there have been any. */
   private int prompt;
@@ -49,6 +61,9 @@ final class Route {
   private long promptSinceMillis;
   private long probedMillis = Lead.NEVER;
   private long servedMillis = Lead.NEVER;
+
+  /** When the latest of the attempts that have been answered was sent. */
+  private long answeredSentMillis = Lead.NEVER;
 
   /** The node last probed on its own. Asking it once a tick keeps stale hints from looping. */
   private int guess;
@@ -81,18 +96,20 @@ final class Route {
     return servedMillis >= millis;
   }
 
-  /** Returns false if there is no room. */
-  boolean hold(Held call) {
-    if (!budget.take(call.bytes, bytes)) return false;
+  /** Returns why not, or null. */
+  @Nullable Refusal hold(Held call) {
+    if (stalled && !mayWait(call)) return Refusal.NO_ROOM_TO_WAIT;
+    if (!budget.take(call.bytes, bytes)) return Refusal.OVERLOADED;
     long now = call.startMillis;
     bytes += call.bytes;
+    pin(call.pinnedBytes);
     calls.put(call.id, call);
     if (!call.parks() && prompt++ == 0) promptSinceMillis = now;
     send(call, now);
     if (!lead.isUsable(now) && guess == 0) {
       probeGuess(lead.node != 0 ? lead.node : topology.placement(shard).preferred(), now);
     }
-    return true;
+    return null;
   }
 
   void cancel(long id) {
@@ -133,8 +150,10 @@ final class Route {
     if (now >= dueMillis) attendToCalls(now);
     if (calls.isEmpty()) {
       lead.stopProbing();
+      setStalled(false);
       return false;
     }
+    watchForStall(now);
     boolean quiet =
         prompt > 0 && now - Math.max(lead.heardMillis, promptSinceMillis) > QUIET_MILLIS;
     if (quiet || !lead.isUsable(now) || lead.ignoredMillis(now) > QUIET_MILLIS) {
@@ -148,17 +167,47 @@ final class Route {
   }
 
   void giveUpAll() {
-    List.copyOf(calls.values()).forEach(this::giveUp);
+    List.copyOf(calls.values()).forEach(call -> giveUp(call, UNAVAILABLE));
+  }
+
+  /** When a stall begins, the newest calls make way until the rest fit. */
+  private void watchForStall(long now) {
+    boolean unanswered =
+        prompt > 0 && now - Math.max(servedMillis, promptSinceMillis) > STALL_MILLIS;
+    boolean wasStalled = stalled;
+    setStalled(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
+    if (!stalled || wasStalled) return;
+    for (var call : List.copyOf(calls.values()).reversed()) {
+      if (budget.hasRoomForStalled(0) || calls.size() <= 1) return;
+      if (call.pinnedBytes > 0) giveUp(call, NO_ROOM_TO_WAIT);
+    }
+  }
+
+  /** One call may always wait, or nothing would show that the stall is over. */
+  private boolean mayWait(Held call) {
+    return calls.isEmpty() || call.pinnedBytes == 0 || budget.hasRoomForStalled(call.pinnedBytes);
+  }
+
+  private void setStalled(boolean stalls) {
+    if (stalls != stalled) budget.addStalled(stalls ? pinnedBytes : -pinnedBytes);
+    stalled = stalls;
+  }
+
+  private void pin(long moreBytes) {
+    pinnedBytes += moreBytes;
+    if (stalled) budget.addStalled(moreBytes);
   }
 
   private void answered(FromShard.Answered answer, long now) {
     var call = calls.get(answer.id());
     if (call == null) return;
     boolean latest = answer.attempt() == call.attempts;
+    if (latest) answeredSentMillis = Math.max(answeredSentMillis, call.sentMillis);
     if (!latest && call.needsLatestAnswer()) return;
     boolean busy = answer.reply().equals(OVERLOADED) && now - call.startMillis < BUSY_MILLIS;
     if (!busy && !(answer.reply() instanceof Reply.Retry)) {
       servedMillis = now;
+      setStalled(false);
       release(call);
       call.done.accept(answer.reply());
     } else if (latest && call.attempts == 1 && !busy) {
@@ -169,19 +218,30 @@ final class Route {
     }
   }
 
+  /**
+   * Repeating every overdue call would multiply the load on a shard that is only slow. So one is
+   * repeated a tick, and the others once an answer has overtaken them.
+   */
   private void attendToCalls(long now) {
     dueMillis = Long.MAX_VALUE;
     var late = new ArrayList<Held>();
+    boolean repeatedOne = false;
     for (var call : calls.values()) {
       if (now >= call.giveUpMillis) {
         late.add(call);
-      } else if (now >= call.dueMillis) {
+      } else if (now < call.dueMillis) {
+        postpone(call, call.dueMillis);
+      } else if (call.sentTo == 0
+          || answeredSentMillis > call.answerableMillis() + REORDER_MILLIS) {
+        send(call, now);
+      } else if (!repeatedOne) {
+        repeatedOne = true;
         send(call, now);
       } else {
-        postpone(call, call.dueMillis);
+        postpone(call, now);
       }
     }
-    late.forEach(this::giveUp);
+    late.forEach(call -> giveUp(call, UNAVAILABLE));
   }
 
   private void send(Held call, long now) {
@@ -208,17 +268,18 @@ final class Route {
     dueMillis = Math.min(dueMillis, call.dueMillis);
   }
 
-  private void giveUp(Held call) {
+  private void giveUp(Held call, Reply refusal) {
     // An earlier callback may have cancelled it.
     if (!calls.containsKey(call.id)) return;
     cancel(call.id);
-    call.done.accept(UNAVAILABLE);
+    call.done.accept(refusal);
   }
 
   private void release(Held call) {
     calls.remove(call.id);
     if (!call.parks()) prompt--;
     bytes -= call.bytes;
+    pin(-call.pinnedBytes);
     budget.giveBack(call.bytes);
   }
 

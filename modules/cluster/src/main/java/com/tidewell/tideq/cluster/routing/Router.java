@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.base.Loop;
@@ -27,8 +26,6 @@ public final class Router {
   /** After a longer pause, a held call may be older than its dedup key. */
   private static final long PAUSE_MILLIS = 10_000;
 
-  private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
-
   private final Post post;
   private final Loop loop;
   private final Topology topology;
@@ -45,11 +42,11 @@ public final class Router {
   private long tickedMillis;
   private long lastId;
 
-  public Router(Post post, Topology topology, long maxHeldBytes) {
+  public Router(Post post, Topology topology, long maxHeldBytes, long maxStalledBytes) {
     this.post = post;
     this.loop = post.loop();
     this.topology = topology;
-    budget = new Budget(maxHeldBytes);
+    budget = new Budget(maxHeldBytes, maxStalledBytes);
     routes = new Route[topology.shards()];
   }
 
@@ -69,25 +66,37 @@ public final class Router {
   @CanIgnoreReturnValue
   public long call(
       Part part, long version, Call<?> call, long patienceMillis, Consumer<Reply> done) {
-    return call(part, version, call, 0, patienceMillis, done);
+    return call(part, version, call, 0, 0, patienceMillis, done);
   }
 
-  /** For a call that has already spent some of its life in this node. */
+  /** For a client's call, which has spent time in this node and pins memory while it waits. */
   @CanIgnoreReturnValue
   public long call(
       Part part,
       long version,
       Call<?> call,
       long ageMillis,
+      long pinnedBytes,
       long patienceMillis,
       Consumer<Reply> done) {
     long now = loop.nowMillis();
     var route = route(part.shard());
     long id = ++lastId;
     dropAllIfPaused(now);
-    if (!route.hold(
-        new Held(id, part.subject(), version, call, done, now, ageMillis, patienceMillis))) {
-      loop.atEndOfTurn(() -> done.accept(OVERLOADED));
+    var refusal =
+        route.hold(
+            new Held(
+                id,
+                part.subject(),
+                version,
+                call,
+                done,
+                now,
+                ageMillis,
+                pinnedBytes,
+                patienceMillis));
+    if (refusal != null) {
+      loop.atEndOfTurn(() -> done.accept(new Reply.Refused(refusal)));
     } else if (!route.ticking) {
       route.ticking = true;
       ticking.add(route);

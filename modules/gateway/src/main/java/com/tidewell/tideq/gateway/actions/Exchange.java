@@ -175,7 +175,7 @@ public final class Exchange implements Queues {
     pass.reachesShard();
     called = queue;
     long ageMillis = call instanceof Call.Send ? elapsedMillis() : 0;
-    var reply = context.backend().queues().call(queue, part, call, ageMillis);
+    var reply = context.backend().queues().call(queue, part, call, ageMillis, http.heldBytes());
     if (!(call instanceof Call.Receive receive)) return reply;
     http.onAbandon(() -> reply.cancel(false));
     if (receive.waitMillis() == 0) return reply;

@@ -34,7 +34,12 @@ public final class Refusals {
           SqsError.UNAVAILABLE.because(
               "The queue's shard has taken as many sends in 5 minutes as its memory allows."
                   + " Receives and deletes still work.");
-      case OVERLOADED -> SqsError.UNAVAILABLE.because("The node is overloaded. Try again shortly.");
+      case OVERLOADED ->
+          SqsError.UNAVAILABLE.because("The queue's shard is overloaded. Try again shortly.");
+      case NO_ROOM_TO_WAIT ->
+          SqsError.UNAVAILABLE.because(
+              "The queue's shard does not answer, and too many calls wait for it."
+                  + " The call may or may not have taken effect.");
       case STALE_ROUTE ->
           SqsError.UNAVAILABLE.because("The queue is being changed. Try again shortly.");
       case UNAVAILABLE ->

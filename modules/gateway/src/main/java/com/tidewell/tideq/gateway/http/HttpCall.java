@@ -73,6 +73,11 @@ public final class HttpCall {
     return Bytes.wrap(body, 0, size);
   }
 
+  /** What the call counts as in the node's budget until it is answered. */
+  public long heldBytes() {
+    return heldBytes;
+  }
+
   /** Whether the connection has closed, so that nobody will read the answer. */
   public boolean isAbandoned() {
     return abandoned;

@@ -1,0 +1,106 @@
+package com.tidewell.tideq.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What the calls to a shard that is slow or down cost everyone else. */
+class SlowShardTest {
+  /** A test node's 64 MB leave each loop 1 MB for stalled shards. */
+  private static final int FIT = 100;
+
+  private static final int PINNED_BYTES = (1 << 20) / FIT;
+
+  @Test
+  void callsToShardsThatAreDownLeaveMemoryForTheOthers() {
+    var cluster = new TestCluster(3, 5, 8);
+    var queues = cluster.queueOnEachShard(5);
+    cluster.kill(1, 2);
+    cluster.simulation.runFor(3_000);
+    var dead = queues.stream().filter(queue -> !hasMajority(cluster, queue)).toList();
+    var healthy = queues.stream().filter(queue -> hasMajority(cluster, queue)).toList();
+    assertThat(dead).hasSizeGreaterThan(1);
+    var stuck = new ArrayList<CompletableFuture<Reply.Sent>>();
+
+    for (var queue : dead) stuck.addAll(send(cluster, 5, queue, 2 * FIT));
+    cluster.simulation.runFor(1_000);
+    for (var queue : dead) stuck.addAll(send(cluster, 5, queue, 2 * FIT));
+    cluster.simulation.runFor(10);
+
+    assertThat(stuck.stream().filter(call -> !call.isDone()).count())
+        .isBetween((long) FIT, (long) FIT + dead.size());
+    assertThat(cluster.refusal(stuck.getLast())).isEqualTo(Refusal.NO_ROOM_TO_WAIT);
+    send(cluster, 5, healthy.getFirst(), 2 * FIT).forEach(cluster::finish);
+  }
+
+  @Test
+  void aShardThatIsBackIsNoLongerLimited() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    cluster.kill(1, 2);
+    var held = send(cluster, 4, queue, FIT);
+    cluster.simulation.runFor(1_000);
+
+    cluster.start(1, 2);
+
+    held.forEach(cluster::finish);
+    send(cluster, 4, queue, 3 * FIT).forEach(cluster::finish);
+  }
+
+  @Test
+  void callsThatAreOnlyLateAreNotAllSentAgain() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    cluster.simulation.runFor(5_000);
+    cluster.send(4, queue, "first");
+    var stream = cluster.node(cluster.leader(0)).replicas().get(Groups.stream(0));
+    long entriesBefore = stream.appliedIndex();
+    for (int replica = 1; replica <= 3; replica++) cluster.network.delay(replica, 4, 1_400);
+
+    send(cluster, 4, queue, FIT).forEach(cluster::finish);
+    cluster.simulation.runFor(3_000);
+
+    assertThat(stream.appliedIndex() - entriesBefore).isLessThan(FIT + 20);
+  }
+
+  @Test
+  void callsThatWereLostAreAllSentAgainSoon() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    cluster.simulation.runFor(5_000);
+    cluster.send(4, queue, "first");
+    cluster.network.isolate(4);
+    var lost = send(cluster, 4, queue, FIT);
+    cluster.simulation.runFor(100);
+    cluster.network.heal();
+
+    cluster.simulation.runUntil(1_300, () -> lost.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(lost).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private static boolean hasMajority(TestCluster cluster, Queue queue) {
+    return cluster.hosts(TestCluster.shardOf(queue)).size() > 1;
+  }
+
+  private static List<CompletableFuture<Reply.Sent>> send(
+      TestCluster cluster, int via, Queue queue, int count) {
+    var part = queue.parts().getFirst();
+    return cluster.on(
+        via,
+        node ->
+            CompletableFuture.completedFuture(
+                Stream.generate(() ->
+                        node.queues().call(queue, part, cluster.sendOf("job"), 0, PINNED_BYTES))
+                    .limit(count)
+                    .toList()));
+  }
+}
