@@ -1,9 +1,9 @@
 package com.tidewell.tideq.gateway;
 
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Quotas;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.gateway.tenancy.Applicant;
-import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Callers;
 import com.tidewell.tideq.gateway.tenancy.Gate;
 import com.tidewell.tideq.gateway.tenancy.Pass;
@@ -64,13 +64,13 @@ final class LoadModel {
     int admitted;
     long longestWaitMillis;
 
-    private final Caller caller;
+    private final String keyId;
     private final Kind kind;
     private long thousandths;
     private int open;
 
-    private Flow(Caller caller, Kind kind, int perSecond) {
-      this.caller = caller;
+    private Flow(String keyId, Kind kind, int perSecond) {
+      this.keyId = keyId;
       this.kind = kind;
       this.perSecond = perSecond;
     }
@@ -90,11 +90,15 @@ final class LoadModel {
   }
 
   Flow flow(int account, Kind kind, int perSecond) {
-    var key = new AccessKey("KEY" + account, "secret", account);
+    var key = keyOf(account);
     tenants.put(key, Scope.ALL);
-    var flow = new Flow(callers.known(key.id()), kind, perSecond);
+    var flow = new Flow(key.id(), kind, perSecond);
     flows.add(flow);
     return flow;
+  }
+
+  void limitConnections(int account, int connections) {
+    tenants.change(keyOf(account), tenant -> tenant.with(new Quotas(1_000_000, connections, 1, 0)));
   }
 
   /** Runs, and counts only this time. */
@@ -115,7 +119,7 @@ final class LoadModel {
         while (flow.backlog() > 0 && flow.open < flow.connections) {
           flow.thousandths -= 1000;
           flow.open++;
-          gate.arrive(flow.caller, new Arrival(flow, loop.nowMillis()));
+          gate.arrive(callers.known(flow.keyId), new Arrival(flow, loop.nowMillis()));
         }
       }
       for (int i = 0; i < servedPerMillis && !stalled && !queued.isEmpty(); i++) {
@@ -124,6 +128,10 @@ final class LoadModel {
       }
       loop.runFor(1);
     }
+  }
+
+  private static AccessKey keyOf(int account) {
+    return new AccessKey("KEY" + account, "secret", account);
   }
 
   private final class Arrival implements Applicant {

@@ -50,6 +50,18 @@ class ShieldTest {
   }
 
   @Test
+  void aQuotaOfConnectionsCountsWaitingCallsAndSoBringsAFloodOfEndlessOnesWithinReach() {
+    var flood = model.flow(2, Kind.SEND, 10 * CAPACITY);
+    model.limitConnections(2, 2_000);
+    model.runFor(5_000);
+
+    model.measure(5);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+    assertThat(flood.done()).isBetween(5 * CAPACITY / 6, 5 * CAPACITY / 5);
+  }
+
+  @Test
   void aFloodHasTheWholeClusterOnceItsNeighbourHasGone() {
     var flood = flood(2, Kind.SEND);
     model.runFor(10_000);

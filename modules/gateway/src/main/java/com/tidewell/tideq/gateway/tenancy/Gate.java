@@ -81,8 +81,11 @@ public final class Gate {
       applicant.admit(pass);
       return;
     }
-    applicant.countConnection(caller.share.meter.connections, caller.tenant.quotas().connections());
-    if (shield.isUpAgainst(caller.share)) {
+    int maxConnections = caller.tenant.quotas().connections();
+    applicant.countConnection(caller.share.meter.connections, maxConnections);
+    if (pass.countCall() > maxConnections) {
+      throttle(pass, overConnections);
+    } else if (shield.isUpAgainst(caller.share)) {
       shield.hold(pass);
     } else {
       enter(pass, now);
@@ -110,7 +113,7 @@ public final class Gate {
 
   void began(Pass pass) {
     var share = pass.caller.share;
-    share.meter.begin(pass.sinceMillis, pass.caller.tenant.quotas().requestsPerSecond());
+    share.meter.charge(pass.sinceMillis, pass.caller.tenant.quotas().requestsPerSecond());
     if (share.busy == 0) share.habit.wake(pass.sinceMillis);
     share.busy += pass.weight;
     limiter.began(pass);
@@ -172,11 +175,8 @@ public final class Gate {
   }
 
   private void admit(Pass pass, long now) {
-    var meter = pass.caller.share.meter;
-    if (meter.isOverRate(now)) {
+    if (pass.caller.share.meter.isOverRate(now)) {
       throttle(pass, overRate);
-    } else if (meter.calls() >= pass.caller.tenant.quotas().connections()) {
-      throttle(pass, overConnections);
     } else {
       pass.begin(now);
       pass.applicant.admit(pass);
@@ -197,9 +197,8 @@ public final class Gate {
     while (!usage.hasRoomToWait() && isSaturated()) {
       var evicted = longest.evict();
       if (evicted == null) return;
-      var applicant = leaving(evicted).applicant;
-      applicant.discardBody();
-      loop.schedule(MAX_WAIT_MILLIS, () -> applicant.refuse(overloaded));
+      leaving(evicted).applicant.discardBody();
+      loop.schedule(MAX_WAIT_MILLIS, () -> evicted.refuse(overloaded));
     }
   }
 
@@ -229,7 +228,7 @@ public final class Gate {
     // An answer can bring a pipelined call in, so the turns must be in order before one is given.
     if (share.waiting() > 0) (refused ? turns.reversed() : turns).add(share);
     if (refused) {
-      pass.applicant.refuse(overloaded);
+      pass.refuse(overloaded);
     } else {
       share.debt = pass.weight * (limiter.isBeyond(share.busy) ? STUCK_TURNS : 1) - 1;
       admit(pass, now);
@@ -256,7 +255,7 @@ public final class Gate {
       for (Pass late; (late = share.takeLate(arrivedByMillis)) != null; ) expired.add(late);
     }
     turns.removeIf(share -> share.waiting() == 0);
-    expired.forEach(pass -> leaving(pass).applicant.refuse(overloaded));
+    expired.forEach(pass -> leaving(pass).refuse(overloaded));
     serveAtEndOfTurn();
     setTimer();
   }
@@ -269,6 +268,7 @@ public final class Gate {
   /** Each refusal that is held makes the next wait a millisecond more, which bounds their rate. */
   private void throttle(Pass pass, SqsException reason) {
     var share = pass.caller.share;
+    pass.end(false);
     pass.applicant.discardBody();
     loop.schedule(
         Math.min(QUOTA_HOLD_MILLIS + share.throttled++, MAX_WAIT_MILLIS),

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.gateway.wire.SqsException;
+
 /** One call's way through the {@link Gate}. */
 public final class Pass {
   /** A body of this size costs about as much again as a call without one. */
@@ -41,10 +43,20 @@ public final class Pass {
     return caller;
   }
 
+  /** Counts the call as the tenant's until it ends, and says how many that makes on this node. */
+  int countCall() {
+    metered = true;
+    return caller.share.meter.calls.incrementAndGet();
+  }
+
+  void refuse(SqsException reason) {
+    end(false);
+    applicant.refuse(reason);
+  }
+
   /** Charges the tenant. */
   void begin(long nowMillis) {
     sinceMillis = nowMillis;
-    metered = true;
     busy = true;
     gate.began(this);
   }
@@ -74,7 +86,7 @@ public final class Pass {
   /** Safe to repeat. */
   public void end(boolean succeeded) {
     release(timed && succeeded && !parked);
-    if (metered) caller.share.meter.end();
+    if (metered) caller.share.meter.calls.decrementAndGet();
     metered = false;
   }
 

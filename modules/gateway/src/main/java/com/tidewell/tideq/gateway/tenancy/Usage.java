@@ -41,28 +41,20 @@ public final class Usage {
     /** The open connections whose last call was this tenant's. */
     final AtomicInteger connections = new AtomicInteger();
 
+    /** Its calls that are under way or waiting. */
+    final AtomicInteger calls = new AtomicInteger();
+
     /** When the calls so far would have been made, had they kept to the rate. */
     private final AtomicLong paidUntilNanos = new AtomicLong(Long.MIN_VALUE / 2);
-
-    private final AtomicInteger calls = new AtomicInteger();
 
     boolean isOverRate(long nowMillis) {
       return paidUntilNanos.get() - nowMillis * NANOS_PER_MILLI >= NANOS_PER_SECOND;
     }
 
-    int calls() {
-      return calls.get();
-    }
-
-    void begin(long nowMillis, int requestsPerSecond) {
+    void charge(long nowMillis, int requestsPerSecond) {
       long costNanos = NANOS_PER_SECOND / requestsPerSecond;
       paidUntilNanos.accumulateAndGet(
           nowMillis * NANOS_PER_MILLI, (paid, now) -> Math.max(paid, now) + costNanos);
-      calls.incrementAndGet();
-    }
-
-    void end() {
-      calls.decrementAndGet();
     }
   }
 }
