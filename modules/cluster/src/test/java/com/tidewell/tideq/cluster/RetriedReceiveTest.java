@@ -88,6 +88,23 @@ class RetriedReceiveTest {
   }
 
   @Test
+  void slowGatewayThatRepeatsTheFirstAttemptDoesNotEndTheRetry() {
+    start(1);
+    int gateway = leader % 3 + 1;
+    cluster.finish(poll(gateway, 6, 0, false).reply);
+    cluster.network.cut(gateway, leader);
+    var _ = poll(gateway, 7, 0, false);
+    cluster.simulation.runFor(100);
+    cluster.network.heal();
+    var retry = poll(leader, 7, 20_000, true);
+    cluster.simulation.runFor(2_000);
+
+    cluster.send(leader, queue, "job");
+
+    assertThat(bodies(cluster.finish(retry.reply))).containsExactly("job");
+  }
+
+  @Test
   void lateEmptyAnswerDoesNotHideWhatTheRepeatClaimed() {
     start(1);
     int gateway = leader % 3 + 1;

@@ -68,7 +68,7 @@ class SlowShardTest {
     send(cluster, 4, queue, FIT).forEach(cluster::finish);
     cluster.simulation.runFor(3_000);
 
-    assertThat(stream.appliedIndex() - entriesBefore).isLessThan(FIT + 20);
+    assertThat(stream.appliedIndex() - entriesBefore).isLessThan(FIT + 5);
   }
 
   @Test

@@ -28,6 +28,7 @@ final class Route {
   /** Calls that reach a slow shard closer together than this may be answered in any order. */
   private static final long REORDER_MILLIS = 500;
 
+  private static final long TRIAL_GAP_MILLIS = 500;
   private static final long BACK_OFF_MILLIS = 25;
 
   /**
@@ -64,6 +65,9 @@ final class Route {
 
   /** When the latest of the attempts that have been answered was sent. */
   private long answeredSentMillis = Lead.NEVER;
+
+  /** Before this, no call is repeated merely because nothing comes back. */
+  private long trialMillis = Lead.NEVER;
 
   /** The node last probed on its own. Asking it once a tick keeps stale hints from looping. */
   private int guess;
@@ -203,6 +207,7 @@ final class Route {
     if (call == null) return;
     boolean latest = answer.attempt() == call.attempts;
     if (latest) answeredSentMillis = Math.max(answeredSentMillis, call.sentMillis);
+    if (!call.parks()) trialMillis = now + TRIAL_GAP_MILLIS;
     if (!latest && call.needsLatestAnswer()) return;
     boolean busy = answer.reply().equals(OVERLOADED) && now - call.startMillis < BUSY_MILLIS;
     if (!busy && !(answer.reply() instanceof Reply.Retry)) {
@@ -219,13 +224,12 @@ final class Route {
   }
 
   /**
-   * Repeating every overdue call would multiply the load on a shard that is only slow. So one is
-   * repeated a tick, and the others once an answer has overtaken them.
+   * Repeating every overdue call would multiply the load on a shard that is only slow. So a call is
+   * repeated once a later one's answer has overtaken it, or as the one trial in a silence.
    */
   private void attendToCalls(long now) {
     dueMillis = Long.MAX_VALUE;
     var late = new ArrayList<Held>();
-    boolean repeatedOne = false;
     for (var call : calls.values()) {
       if (now >= call.giveUpMillis) {
         late.add(call);
@@ -234,8 +238,8 @@ final class Route {
       } else if (call.sentTo == 0
           || answeredSentMillis > call.answerableMillis() + REORDER_MILLIS) {
         send(call, now);
-      } else if (!repeatedOne) {
-        repeatedOne = true;
+      } else if (now >= trialMillis) {
+        trialMillis = now + TRIAL_GAP_MILLIS;
         send(call, now);
       } else {
         postpone(call, now);

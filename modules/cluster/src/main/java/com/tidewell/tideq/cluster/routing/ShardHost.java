@@ -25,10 +25,17 @@ public final class ShardHost {
 
   /** A receive or a visibility change that the engine has not answered. */
   private static final class Waiting {
+    /** Whether it came as a client's retry, and not as a router's repeat. */
+    final boolean isRetry;
+
     ToShard.Ask latest;
     Runnable cancel = () -> {};
 
     Waiting(ToShard.Ask ask) {
+      isRetry =
+          ask.attempt() == 1
+              && ask.request().call() instanceof Call.Receive receive
+              && receive.replay();
       latest = ask;
     }
   }
@@ -143,14 +150,17 @@ public final class ShardHost {
    * one could otherwise claim messages that nobody gets.
    */
   private boolean admit(Waiting waiting, Call.Receive receive) {
+    if (receive.isWatch()) return true;
     long key = attemptKey(waiting.latest, receive);
     if (!receive.replay() && retried.contains(key)) return false;
     var twin = receives.put(key, waiting);
-    if (receive.replay()) {
-      if (twin != null) dismiss(twin.latest, UNAVAILABLE);
-      boolean byClient = waiting.latest.attempt() == 1;
-      if (byClient && retried.add(key) && retried.size() > MOST_RETRIED) retried.removeFirstLong();
+    if (twin != null && twin.isRetry && !waiting.isRetry) {
+      receives.put(key, twin);
+      return false;
     }
+    if (twin != null && receive.replay()) dismiss(twin.latest, UNAVAILABLE);
+    if (waiting.isRetry && retried.add(key) && retried.size() > MOST_RETRIED)
+      retried.removeFirstLong();
     return true;
   }
 
