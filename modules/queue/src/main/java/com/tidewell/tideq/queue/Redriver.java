@@ -6,9 +6,9 @@ import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.state.WriteOutcome;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Redriver {
   private static final int MAX_PER_SECOND = 500;
-  private static final int BATCHES_PER_SECOND = 10;
+  private static final long SHORTEST_BATCH_MILLIS = 100;
+  private static final long LONGEST_BATCH_MILLIS = 1_000;
   private static final int BATCH_BYTES = 4 << 20;
   private static final long WAIT_MILLIS = 50;
 
@@ -29,7 +30,9 @@ final class Redriver {
   private final Stores stores;
   private final Views views;
   private final Mover mover;
-  private final LongSet running = new LongOpenHashSet();
+
+  /** When each running task last picked a batch, by subject. */
+  private final Long2LongMap pickedMillis = new Long2LongOpenHashMap();
 
   Redriver(Stores stores, Views views, Mover mover) {
     this.stores = stores;
@@ -38,8 +41,10 @@ final class Redriver {
   }
 
   void notice(QueueView view) {
-    if (view.profile().activeRedrive() != null && running.add(view.subject()))
+    if (view.profile().activeRedrive() != null && !pickedMillis.containsKey(view.subject())) {
+      pickedMillis.put(view.subject(), stores.loop().nowMillis());
       stepAfter(0, view.subject());
+    }
   }
 
   /** The barriers keep a stream that lags from passing for an empty queue. */
@@ -56,7 +61,7 @@ final class Redriver {
     var view = stores.isLeader() ? views.get(subject) : null;
     var task = view == null ? null : view.profile().activeRedrive();
     if (view == null || task == null) {
-      running.remove(subject);
+      pickedMillis.remove(subject);
     } else if (!current || view.departures() != null) {
       stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
     } else if (task.status() == Status.CANCELLING) {
@@ -70,9 +75,7 @@ final class Redriver {
 
   private void pickBatch(QueueView view, Redrive task) {
     view.catchUpWithTime();
-    long max =
-        Math.min(
-            task.toMove() - task.moved(), (long) Math.ceil(perSecond(task) / BATCHES_PER_SECOND));
+    long max = Math.min(task.toMove() - task.moved(), takeAllowance(view.subject(), task));
     var picked = max <= 0 ? LongList.of() : view.order().pick((int) max);
     if (picked.isEmpty()) {
       boolean more = max > 0 && view.order().hasMoreToSearch();
@@ -93,6 +96,17 @@ final class Redriver {
         view.subject(),
         entries,
         bodies -> begin(view, task, candidates, bodies, () -> picked.forEach(view::unreserve)));
+  }
+
+  /** A batch makes up for the time that the last one took, or slow commits would set the pace. */
+  private long takeAllowance(long subject, Redrive task) {
+    long nowMillis = stores.loop().nowMillis();
+    long millis = Math.min(nowMillis - pickedMillis.put(subject, nowMillis), LONGEST_BATCH_MILLIS);
+    return Math.max(leastBatch(task), (long) (perSecond(task) * millis / 1000));
+  }
+
+  private static long leastBatch(Redrive task) {
+    return (long) Math.ceil(perSecond(task) * SHORTEST_BATCH_MILLIS / 1000);
   }
 
   /** The count is written in the same turn as the moves, so the two share a log entry. */
@@ -119,7 +133,8 @@ final class Redriver {
   }
 
   private void save(long subject, Redrive task, @Nullable Status status, int moved) {
-    long pauseMillis = moved == 0 ? WAIT_MILLIS : (long) (moved * 1000L / perSecond(task));
+    long unpaid = Math.min(moved, leastBatch(task));
+    long pauseMillis = moved == 0 ? WAIT_MILLIS : (long) (unpaid * 1000L / perSecond(task));
     stores.updateProfile(
         subject,
         profile -> profile.withRedriveChanged(task.id(), status, moved),

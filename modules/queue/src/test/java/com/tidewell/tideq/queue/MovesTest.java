@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -194,6 +195,19 @@ class MovesTest {
         .allMatch(m -> m.origin() == null && m.receiveCount() == 1 && m.redrivenWallMillis() != 0);
     assertThat(other.drain()).isEqualTo(numbered("b", 150));
     assertThat(dead.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  @Test
+  void redriveKeepsItsRateWhenCommitsAreSlow() {
+    createQueues(1, STANDARD, 1);
+    deadLetter(source, numbered("m", 1000));
+    shards.nodes.network().setWeather(new Weather(40_000, 50_000, 0, 0, 0, 0));
+    long startMillis = shards.simulation.nowMillis();
+
+    dead.call(new Call.StartRedrive(7, null, 100, 0));
+
+    assertThat(awaitRedrive().moved()).isEqualTo(1000);
+    assertThat(shards.simulation.nowMillis() - startMillis).isBetween(9_900L, 13_000L);
   }
 
   @Test
