@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 /** Answers other replicas' requests for bodies. */
 final class BodyServer {
   /** How many batches' worth may be in reading at a time. */
-  private static final int MAX_BATCHES = 4;
+  static final int MAX_BATCHES = 4;
 
   private final StreamContext context;
   private long readingBytes;

@@ -13,7 +13,10 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotBodies {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotBodies.class);
-  private static final int BATCHES_IN_FLIGHT = 2;
+
+  /** All that a donor reads at a time. Each takes 40 to 100 ms between busy nodes. */
+  private static final int BATCHES_IN_FLIGHT = BodyServer.MAX_BATCHES;
+
   private static final long PAUSE_MILLIS = 20;
   private static final long FIRST_TIMEOUT_MILLIS = 1_000;
   private static final long MAX_TIMEOUT_MILLIS = 16_000;
