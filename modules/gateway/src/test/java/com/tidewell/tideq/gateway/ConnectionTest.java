@@ -53,6 +53,25 @@ class ConnectionTest {
   }
 
   @Test
+  void anOverworkedLoopSendsOneClientAwayAtATimeAndNoneThatHasMoreToAsk() {
+    node.shards.holding = true;
+    var send = node.request("SendMessage", SEND);
+    var sockets =
+        List.of(
+            node.connect().write(send + HEALTH),
+            node.connect().write(send),
+            node.connect().write(send));
+    node.loop.overworked = true;
+
+    node.shards.held.forEach(held -> held.complete(new Reply.Sent(List.of(1L))));
+
+    assertThat(sockets).allSatisfy(socket -> assertThat(socket.read().status()).isEqualTo(200));
+    assertThat(sockets)
+        .extracting(socket -> socket.channel().isOpen())
+        .containsExactly(true, false, true);
+  }
+
+  @Test
   void aChunkedBodyIsPutTogether() {
     var head =
         TestNode.head("/")

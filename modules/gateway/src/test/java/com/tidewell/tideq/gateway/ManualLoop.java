@@ -17,6 +17,8 @@ final class ManualLoop implements Loop {
   private final RandomGenerator random = new SplittableRandom(1);
   private long nowMillis;
 
+  boolean overworked;
+
   void runFor(long millis) {
     long end = nowMillis + millis;
     while (!timers.isEmpty() && timers.peek().atMillis() <= end) {
@@ -57,6 +59,11 @@ final class ManualLoop implements Loop {
   @Override
   public void atEndOfTurn(Runnable task) {
     task.run();
+  }
+
+  @Override
+  public boolean isOverworked() {
+    return overworked;
   }
 
   @Override

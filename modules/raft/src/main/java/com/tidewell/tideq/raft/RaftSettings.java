@@ -43,7 +43,8 @@ public record RaftSettings(
     long share = heapBytes / Math.max(1, groups) / 2;
     int entries =
         Integer.highestOneBit(Math.clamp(share / LogWindow.BYTES_PER_ENTRY, 1 << 10, 1 << 20));
-    long pending = Math.clamp(share, 1 << 20, 32 << 20);
+    // Only every second group, a shard's stream, fills its buffer with bodies.
+    long pending = Math.clamp(2 * share, 1 << 20, 32 << 20);
     int spare = Math.clamp(heapBytes / 2 / LogWindow.BYTES_PER_ENTRY, 0, 1 << 26);
     return withWindow(entries, spare, windowBytes).withBuffers(pending, batchBytes, pending / 2);
   }

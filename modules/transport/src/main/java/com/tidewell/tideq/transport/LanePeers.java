@@ -16,8 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>A loop replicates to a few peers, but forwards calls to all. In a large cluster each of those
  * links would carry one call a frame, so there the loops pool them: all calls and replies between
- * two nodes take the link of one loop. A loop that needs {@link Relief} sends on the others' links
- * too.
+ * two nodes take the link of one loop. An overworked loop sends on the others' links too.
  */
 final class LanePeers extends Switchboard.Line {
   /** With no more peers than this, or than loops, pooling would only leave some loops idle. */
@@ -32,7 +31,6 @@ final class LanePeers extends Switchboard.Line {
   private final Timetable calls;
   private final Timetable others;
   private final Timetable atOnce;
-  private final Relief relief = new Relief(this::othersLoad);
 
   /** Other loops look here for congestion. */
   private final Map<Integer, OutboundLink> bulk = new ConcurrentHashMap<>();
@@ -82,7 +80,7 @@ final class LanePeers extends Switchboard.Line {
   public boolean isCongested(int node) {
     return isOwnLinkCongested(node)
         || (pools && poolFor(node).isOwnLinkCongested(node))
-        || (isRelieved() && helperFor(node).isOwnLinkCongested(node));
+        || (loop.isOverworked() && helperFor(node).isOwnLinkCongested(node));
   }
 
   OutboundLink link(LinkKind kind, int node) {
@@ -112,7 +110,7 @@ final class LanePeers extends Switchboard.Line {
       if (!pools && called.add(node)) pools = called.size() > Math.max(FEW_PEERS, mesh.lanes());
       if (pools && poolFor(node).lane != lane) return poolFor(node);
     }
-    if (!isRelieved()) return this;
+    if (!loop.isOverworked()) return this;
     var helper = helperFor(node);
     var link = helper.bulk.get(node);
     if (link != null && link.isOpen()) return helper;
@@ -127,18 +125,8 @@ final class LanePeers extends Switchboard.Line {
     return mesh.lane(self() + node);
   }
 
-  private boolean isRelieved() {
-    return mesh.lanes() > 1 && relief.isNeededAt(loop.load());
-  }
-
   private LanePeers helperFor(int node) {
     return mesh.lane(lane + 1 + node % (mesh.lanes() - 1));
-  }
-
-  private double othersLoad() {
-    double sum = 0;
-    for (int other = 1; other < mesh.lanes(); other++) sum += mesh.loop(lane + other).load();
-    return sum / (mesh.lanes() - 1);
   }
 
   private void sendOnOwnLink(int node, int port, Encodable message) {

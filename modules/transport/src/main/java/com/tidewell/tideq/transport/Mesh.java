@@ -56,6 +56,7 @@ public final class Mesh {
     this.idleMillis = idleMillis;
     this.self = self;
     this.loops = loops;
+    loops.forEach(loop -> loop.join(loops));
     this.greeter = greeter;
     this.addresses = addresses;
     lanes = IntStream.range(0, loops.size()).mapToObj(lane -> new LanePeers(this, lane)).toList();

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +31,8 @@ public final class NettyLoop implements Loop {
   private final ManualIoEventLoop events;
   private final Consumer<Throwable> onFailure;
   private final Pace pace;
+  private final Overwork overwork = new Overwork(this::othersLoad);
+  private volatile List<NettyLoop> crew = List.of();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
@@ -90,6 +93,12 @@ public final class NettyLoop implements Loop {
     return random;
   }
 
+  /** Safe for any thread. */
+  @Override
+  public boolean isOverworked() {
+    return overwork.isPresent();
+  }
+
   /** Closes the loop's connections and ends its thread. */
   public void close() {
     events.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -117,9 +126,9 @@ public final class NettyLoop implements Loop {
     var _ = events().register(registered);
   }
 
-  /** See {@link Pace#load}. */
-  double load() {
-    return pace.load();
+  /** Tells it of all the node's loops. Until then it has nobody to leave work to. */
+  void join(List<NettyLoop> loops) {
+    crew = loops;
   }
 
   EventLoop events() {
@@ -131,6 +140,11 @@ public final class NettyLoop implements Loop {
     return () -> future.cancel(false);
   }
 
+  private double othersLoad() {
+    var others = crew.stream().filter(loop -> !loop.equals(this));
+    return others.mapToDouble(loop -> loop.pace.load()).average().orElse(Double.POSITIVE_INFINITY);
+  }
+
   private void takeTurns() {
     while (!events.isTerminated()) {
       long startNanos = System.nanoTime();
@@ -138,6 +152,7 @@ public final class NettyLoop implements Loop {
       if (System.nanoTime() - startNanos >= TASK_SLICE_NANOS) finishWaitingTasks();
       while (!endOfTurn.isEmpty()) endOfTurn.remove().run();
       long pauseNanos = pace.pauseNanos(startNanos, System.nanoTime());
+      overwork.judge(pace.load());
       if (pauseNanos > 0) LockSupport.parkNanos(pauseNanos);
     }
   }

@@ -10,9 +10,11 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class AcceptorTest {
   private static final int CLIENTS = 100;
@@ -37,6 +39,33 @@ class AcceptorTest {
       assertThat(firstTurn.get(30, TimeUnit.SECONDS)).isEqualTo(CLIENTS);
     } finally {
       loop.close();
+      for (var socket : sockets) socket.close();
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void anOverworkedLoopGetsNoConnections() throws Exception {
+    long startNanos = System.nanoTime();
+    var busy =
+        new NettyLoop("busy", Throwable::printStackTrace, () -> System.nanoTime() - startNanos);
+    var loops = List.of(busy, new NettyLoop("idle", Throwable::printStackTrace, () -> 0));
+    busy.join(loops);
+    var served = new LinkedBlockingQueue<Integer>();
+    var sockets = new ArrayList<Socket>();
+    var listener =
+        Acceptor.listen(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            loops,
+            (_, index) -> served.add(index));
+    try {
+      while (!busy.isOverworked()) busy.events().submit(() -> {}).sync();
+
+      connectAll((InetSocketAddress) listener.localAddress(), sockets);
+
+      for (int client = 0; client < CLIENTS; client++) assertThat(served.take()).isEqualTo(1);
+    } finally {
+      loops.forEach(NettyLoop::close);
       for (var socket : sockets) socket.close();
     }
   }

@@ -107,7 +107,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void respond(Response response) {
-    keepAlive &= !connections.isWindingDown();
+    if (connections.isWindingDown() || (unread == null && connections.shedsOne()))
+      keepAlive = false;
     var buffer = connections.encoder().encode(channel.alloc(), response, keepAlive, answerHasBody);
     call = null;
     write(buffer, keepAlive ? Phase.IDLE : Phase.CLOSED);

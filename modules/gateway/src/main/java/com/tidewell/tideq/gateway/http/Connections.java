@@ -20,6 +20,9 @@ public final class Connections {
   /** Time enough to drain the kernel's backlog of connections. */
   private static final long TURN_AWAY_MILLIS = 1_000;
 
+  /** Each client that is sent away may cost another loop a TLS handshake. */
+  private static final long SHED_GAP_MILLIS = 10;
+
   /** How many connections are looked at to find an idle one that can make room. */
   private static final int EVICTION_TRIES = 64;
 
@@ -34,6 +37,7 @@ public final class Connections {
   private final LinkedHashMap<Connection, Integer> open = new LinkedHashMap<>();
 
   private long awakeMillis;
+  private long nextShedMillis;
   private @Nullable Runnable whenEmpty;
   private long turnAwayUntilMillis = Long.MIN_VALUE;
 
@@ -63,6 +67,13 @@ public final class Connections {
   public void windDown(Runnable done) {
     whenEmpty = done;
     if (open.isEmpty()) done.run();
+  }
+
+  /** Whether to send a client away after its answer. Its next connection goes to another loop. */
+  boolean shedsOne() {
+    if (!loop.isOverworked() || awakeMillis < nextShedMillis) return false;
+    nextShedMillis = awakeMillis + SHED_GAP_MILLIS;
+    return true;
   }
 
   boolean isWindingDown() {
