@@ -7,16 +7,17 @@ source "$(dirname "$0")/lib/usage.sh"
 
 # Passes the generator's progress on, and counts from the line with which it begins to measure.
 count_writes() {
-  local line written stored threads began
+  local line written stored threads seconds
   while IFS= read -r line; do
     echo "$line"
     if [[ $line == measuring* ]]; then
       written=$(written_bytes)
       stored=$(stored_mb)
       threads=$(thread_usage)
-      began=$SECONDS
-    elif [[ $line == *"of a core"* ]]; then
-      thread_usage_since "$threads" $((SECONDS - began))
+      # It stops early, since the generator then closes all its polls.
+      seconds=$((${line//[!0-9]/} - 2))
+      sleep "$seconds"
+      thread_usage_since "$threads" "$seconds"
     fi
   done
   [[ -n ${written:-} ]] || die "the run ended before it measured."
