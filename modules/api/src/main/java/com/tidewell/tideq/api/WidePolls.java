@@ -32,7 +32,11 @@ public final class WidePolls {
     }
   }
 
-  private record Route(Part firstPart, long version) {}
+  private record Route(Part firstPart, long version) {
+    static Route of(Queue queue) {
+      return new Route(queue.parts().getFirst(), queue.version());
+    }
+  }
 
   private static final class Poll {
     final CompletableFuture<Optional<Turn>> turn = new CompletableFuture<>();
@@ -49,8 +53,15 @@ public final class WidePolls {
 
   /** Gives a turn, or none once the wait is over. Cancel the future to leave. */
   public CompletableFuture<Optional<Turn>> await(Queue queue, long waitMillis) {
-    var route = new Route(queue.parts().getFirst(), queue.version());
-    return rooms.computeIfAbsent(route, _ -> new Room(route, queue)).enter(waitMillis);
+    return rooms
+        .computeIfAbsent(Route.of(queue), route -> new Room(route, queue))
+        .enter(waitMillis);
+  }
+
+  /** How many polls wait here for a turn at this queue. */
+  public int waiting(Queue queue) {
+    var room = rooms.get(Route.of(queue));
+    return room == null ? 0 : room.polls.size();
   }
 
   private final class Room {

@@ -89,6 +89,21 @@ class WideQueueTest {
   }
 
   @Test
+  void aPollStaysLongerAtItsPartForEachThatWatchesThemAll() {
+    for (int i = 0; i < MESSAGES; i++) node.call("ReceiveMessage", "{'QueueUrl':'wide'}");
+    var poll = node.request("ReceiveMessage", "{'QueueUrl':'wide','WaitTimeSeconds':20}");
+    for (int i = 0; i < 3; i++) {
+      node.connect().write(poll);
+      node.loop.runFor(100);
+    }
+
+    assertThat(node.shards.callsOf(Call.Receive.class))
+        .filteredOn(receive -> !receive.isWatch() && receive.waitMillis() > 0)
+        .extracting(Call.Receive::waitMillis)
+        .containsExactly(5, 25, 45);
+  }
+
+  @Test
   void aLongPollThatFindsNothingAsksEveryPartBeforeItSaysSo() {
     for (int i = 0; i < MESSAGES; i++) node.call("ReceiveMessage", "{'QueueUrl':'wide'}");
     var socket =

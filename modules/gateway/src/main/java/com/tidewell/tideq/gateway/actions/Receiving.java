@@ -20,8 +20,16 @@ import java.util.stream.IntStream;
 final class Receiving {
   private static final int QUEUES_OWN = -1;
 
-  /** A long poll stays this long at a part of a wide queue. On a busy one, that is all it takes. */
+  /** A long poll stays this long at a part of a wide queue, before it waits for a turn. */
   private static final int STAY_MILLIS = 5;
+
+  /**
+   * A message costs one call if it meets a poll at its part, and three or more by a turn. So a new
+   * poll stays longer for each that is waiting for a turn: those cover the other parts meanwhile.
+   */
+  private static final int STAY_MILLIS_PER_WAITING = 20;
+
+  private static final int LONGEST_STAY_MILLIS = 500;
 
   private final Exchange exchange;
   private final int max;
@@ -85,7 +93,14 @@ final class Receiving {
   private CompletableFuture<Result> ask(Queue queue, int first) {
     if (waitLeftMillis(queue) == 0) return askInTurn(queue, first, 0);
     var part = partAt(queue, attempt + first);
-    return stayAt(queue, part).thenCompose(reply -> answerOrWait(queue, part, reply));
+    return exchange
+        .call(queue, part, call(queue, firstStayMillis(queue)))
+        .thenCompose(reply -> answerOrWait(queue, part, reply));
+  }
+
+  private int firstStayMillis(Queue queue) {
+    int covered = STAY_MILLIS_PER_WAITING * exchange.context().widePolls().waiting(queue);
+    return Math.min(Math.min(STAY_MILLIS + covered, LONGEST_STAY_MILLIS), waitLeftMillis(queue));
   }
 
   private CompletableFuture<Result> answerOrWait(Queue queue, Part asked, Reply.Messages reply) {
@@ -97,13 +112,10 @@ final class Receiving {
   }
 
   private CompletableFuture<Result> take(Queue queue, WidePolls.Turn turn) {
-    return stayAt(queue, turn.part())
+    return exchange
+        .call(queue, turn.part(), call(queue, STAY_MILLIS))
         .whenComplete((reply, _) -> turn.end(reply != null && reply.messages().isEmpty()))
         .thenCompose(reply -> answerOrWait(queue, turn.part(), reply));
-  }
-
-  private CompletableFuture<Reply.Messages> stayAt(Queue queue, Part part) {
-    return exchange.call(queue, part, call(queue, STAY_MILLIS));
   }
 
   /** A receive is empty only after every part was. */
