@@ -125,6 +125,27 @@ class BalancingTest {
   }
 
   @Test
+  void tradesFollowAGrowthWithoutARest() {
+    var cluster =
+        new TestCluster(
+            86,
+            108,
+            IntStream.rangeClosed(1, 3).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var busy =
+        cluster.queueOnEachShard(1).stream()
+            .filter(queue -> TestCluster.shardOf(queue) < 12)
+            .toList();
+    load(cluster, busy, _ -> 15, 25);
+    for (int id = 4; id <= 6; id++) cluster.join(1, id, "zone" + id % 3);
+
+    cluster.eventually(
+        120_000, () -> loads(cluster).stream().allMatch(node -> node.replicas() <= 55));
+    assertThat(loads(cluster)).anyMatch(node -> node.replicaTraffic() > 150);
+    cluster.eventually(
+        30_000, () -> loads(cluster).stream().allMatch(node -> node.replicaTraffic() <= 110));
+  }
+
+  @Test
   void backlogsAreSpreadOverTheDisks() {
     var cluster =
         new TestCluster(

@@ -13,6 +13,7 @@ import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Planner;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -33,7 +34,7 @@ public final class Steward {
   private static final long SURVEY_MILLIS_PER_NODE = 10;
 
   /** Replicas are traded for their weights during at most a quarter of the time. */
-  private static final int REST_PER_MOVE = 3;
+  private static final int REST_PER_TRADE = 3;
 
   private static final long MOST_REST_MILLIS = 3_600_000;
 
@@ -49,6 +50,10 @@ public final class Steward {
   private final Scales scales;
   private @Nullable Findings findings;
   private long surveyDueMillis;
+
+  /** Whether the moves that were begun last were trades. */
+  private boolean trading;
+
   private long stillMillis;
   private long exchangeDueMillis;
 
@@ -73,7 +78,7 @@ public final class Steward {
       start();
       return;
     }
-    restAfterMoves();
+    restAfterTrades();
     boolean surveyDue = findings == null || home.nowMillis() >= surveyDueMillis;
     if (!surveyDue && moving().isEmpty()) {
       start();
@@ -98,12 +103,12 @@ public final class Steward {
     }
   }
 
-  private void restAfterMoves() {
+  private void restAfterTrades() {
     long now = home.nowMillis();
-    if (findings == null || moving().isEmpty()) {
+    if (findings == null || !trading || moving().isEmpty()) {
       stillMillis = now;
     } else {
-      exchangeDueMillis = now + Math.min(MOST_REST_MILLIS, REST_PER_MOVE * (now - stillMillis));
+      exchangeDueMillis = now + Math.min(MOST_REST_MILLIS, REST_PER_TRADE * (now - stillMillis));
     }
   }
 
@@ -153,7 +158,15 @@ public final class Steward {
             home.nowMillis() >= exchangeDueMillis);
     var changes =
         Planner.plan(topology.members(), topology.placements(), findings().health(), loads);
+    var moves = changes.values().stream().filter(Placement::isMoving).toList();
+    if (!moves.isEmpty()) trading = areTrades(moves);
     write(round, asOf, changes, () -> round.succeed(true));
+  }
+
+  /** Each node that gives a replica also takes one. */
+  private static boolean areTrades(List<Placement> moves) {
+    return moves.stream()
+        .allMatch(move -> moves.stream().anyMatch(other -> other.joining() == move.leaving()));
   }
 
   /** Asks every replica that is up, since only they know which of them leads. */

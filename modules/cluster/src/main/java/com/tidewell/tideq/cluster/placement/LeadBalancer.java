@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Invariant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,11 @@ final class LeadBalancer {
 
   /** What a chain must take off its first node, in percent of the average node. */
   private static final int LEAST_GAIN_PERCENT = 4;
+
+  /** While some node leads less than this percentage of the average, smaller gains count too. */
+  private static final int UNDERUSED_PERCENT = 90;
+
+  private static final int LEAST_GAIN_FOR_UNDERUSED_PERCENT = 1;
 
   /** One lead's change of hands, and the one before it in the chain. */
   private record Link(int shard, int weight, int to, @Nullable Link before) {
@@ -82,12 +88,7 @@ final class LeadBalancer {
       if (shards != null) shards.add(shard);
     });
     var totals = nodes.stream().mapToInt(traffic::count).summaryStatistics();
-    // With many leads a node, a gain of most of one average shard is as fine as it gets.
-    int gain =
-        Math.clamp(
-            Math.round(totals.getAverage() * LEAST_GAIN_PERCENT / 100),
-            1,
-            Weight.AVERAGE.traffic());
+    int gain = leastGain(totals);
     for (int source :
         led.keySet().stream()
             .sorted(Comparator.comparingInt(node -> -traffic.count(node)))
@@ -99,6 +100,14 @@ final class LeadBalancer {
       if (end != null) return true;
     }
     return false;
+  }
+
+  private static int leastGain(IntSummaryStatistics traffic) {
+    boolean underused = traffic.getMin() < traffic.getAverage() * UNDERUSED_PERCENT / 100;
+    int percent = underused ? LEAST_GAIN_FOR_UNDERUSED_PERCENT : LEAST_GAIN_PERCENT;
+    // With many leads a node, a gain of most of one average shard is as fine as it gets.
+    return Math.clamp(
+        Math.round(traffic.getAverage() * percent / 100), 1, Weight.AVERAGE.traffic());
   }
 
   /** The last link of a short chain that leaves no node of it above the ceiling. */

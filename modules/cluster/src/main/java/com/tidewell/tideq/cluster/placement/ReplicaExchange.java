@@ -18,6 +18,9 @@ final class ReplicaExchange {
   /** A replica is costly to move, so a node is left alone up to this much over the average. */
   private static final double TOLERANCE = 1.1;
 
+  /** Under this share of the average traffic, a node gets a trade with any that is heavier. */
+  private static final double UNDERUSED = 0.9;
+
   /** In average nodes. A node whose one shard outweighs it gains nothing by trading crumbs. */
   private static final double LEAST_MOVED = 0.02;
 
@@ -68,9 +71,9 @@ final class ReplicaExchange {
         byNode.keySet().stream().sorted(Comparator.comparingDouble(this::strain)).toList();
     var trades = new ArrayList<Trade>();
     for (int heavy : Iterables.limit(lightestFirst.reversed(), MOST_SOURCES)) {
-      if (strain(heavy) <= TOLERANCE) break;
       lightestFirst.stream()
           .filter(light -> light != heavy && free.containsKey(light))
+          .filter(light -> strain(heavy) > TOLERANCE || isUnderused(light))
           .filter(light -> !offers(heavy, light).isEmpty())
           .limit(MOST_PARTNERS)
           .flatMap(light -> tradesBetween(heavy, light).stream())
@@ -121,6 +124,10 @@ final class ReplicaExchange {
   /** The worse of the node's traffic and bytes, against the average node's. */
   private double strain(int node) {
     return Math.max(weight(node).traffic() / meanTraffic, weight(node).bytes() / meanBytes);
+  }
+
+  private boolean isUnderused(int node) {
+    return weight(node).traffic() < UNDERUSED * meanTraffic;
   }
 
   private Weight weight(int node) {

@@ -106,6 +106,25 @@ class WeightedPlannerTest {
     }
   }
 
+  @Test
+  void growthFromNineNodesToTwentySevenSeldomLeavesOneUnderused() {
+    int underused = 0;
+    for (int seed = 0; seed < 40; seed++) {
+      var placements = first(members(9, 3, 9), 108);
+      var loads = zipf(seed, 27, 108, true);
+      settle(members(9, 3, 9), placements, ALL_WELL, loads);
+      settle(members(27, 3, 27), placements, ALL_WELL, loads);
+
+      int[] led = new int[27];
+      placements.forEach(
+          (shard, placement) -> led[placement.preferred() - 1] += loads.weight(shard).traffic());
+      var traffic = IntStream.of(led).summaryStatistics();
+      if (traffic.getMin() < 0.85 * traffic.getAverage()) underused++;
+    }
+    // With four leads a node, some sets of weights leave no better chain.
+    assertThat(underused).isLessThanOrEqualTo(4);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {27, 243})
   void shardThatOutweighsANodeGetsALeaderToItself(int nodes) {
