@@ -175,7 +175,7 @@ public final class Catalog {
 
   /** Runs a replica of the catalog here. Call it on the home loop. */
   public Replica<?> host(GroupHost host) {
-    server = new CatalogServer(host, this::elsewhere);
+    server = new CatalogServer(host, topology.shards(), this::elsewhere);
     server.start();
     return server.replica();
   }

@@ -143,14 +143,14 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   /**
    * The next page for a copy, or the first of a reload if the copy has fallen behind the horizon.
    */
-  Answer.Changes changes(Question.Poll poll) {
+  Answer.Changes changes(Question.Poll poll, int pageBytes) {
     boolean lost = Math.max(poll.since(), poll.reloadAt()) < horizon;
     long since = lost ? 0 : poll.since();
     long reloadAt = lost ? revision : poll.reloadAt();
     var page = new ArrayList<Entry>();
     long bytes = 0;
     for (var entry : byRevision.tailSet(new Entry(Bytes.EMPTY, since + 1, Bytes.EMPTY))) {
-      if (bytes > PAGE_BYTES && entry.revision() != page.getLast().revision()) {
+      if (bytes > pageBytes && entry.revision() != page.getLast().revision()) {
         return new Answer.Changes(since, reloadAt, page.getLast().revision(), false, page);
       }
       page.add(entry);

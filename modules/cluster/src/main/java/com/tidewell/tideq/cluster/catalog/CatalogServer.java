@@ -16,22 +16,32 @@ final class CatalogServer {
   /** How long a poll waits for a change, at most. */
   static final long PARK_MILLIS = 5_000;
 
+  /** Every node may ask for a page at once, and the answers wait in this node's heap. */
+  private static final int PAGE_BYTES_TIMES_SHARDS = 32 << 20;
+
   private record Parked(Question.Poll poll, Consumer<Answer> answer) {}
 
   private final CatalogMachine machine = new CatalogMachine();
   private final Replica<Answer.Confirmed> replica;
   private final Loop loop;
   private final Supplier<Answer> elsewhere;
+  private final int pageBytes;
 
   /** At most one for each node. */
   private final Map<Integer, Parked> parked = new LinkedHashMap<>();
 
   private long announcedRevision;
 
-  CatalogServer(GroupHost host, Supplier<Answer> elsewhere) {
+  CatalogServer(GroupHost host, int shards, Supplier<Answer> elsewhere) {
+    pageBytes = pageBytes(shards);
     this.loop = host.loop();
     this.elsewhere = elsewhere;
     this.replica = host.start(machine);
+  }
+
+  /** The number of shards stands for the number of nodes that the cluster may grow to. */
+  static int pageBytes(int shards) {
+    return Math.min(CatalogMachine.PAGE_BYTES, PAGE_BYTES_TIMES_SHARDS / shards);
   }
 
   void start() {
@@ -120,6 +130,6 @@ final class CatalogServer {
         machine.revision() == asked.poll.since() && machine.revision() >= asked.poll.reloadAt();
     boolean useful = hasNews(asked.poll) || (level && replica.leader() != 0);
     asked.answer.accept(
-        useful && !awaitsRestoration() ? machine.changes(asked.poll) : elsewhere.get());
+        useful && !awaitsRestoration() ? machine.changes(asked.poll, pageBytes) : elsewhere.get());
   }
 }

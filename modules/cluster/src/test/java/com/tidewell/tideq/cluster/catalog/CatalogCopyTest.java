@@ -64,7 +64,7 @@ class CatalogCopyTest {
 
   @CanIgnoreReturnValue
   private boolean takePage() {
-    var page = machine.changes(copy.nextPoll(false));
+    var page = machine.changes(copy.nextPoll(false), CatalogMachine.PAGE_BYTES);
     copy.take(page);
     simulation.<Boolean>await(done -> copy.whenDurable(() -> done.accept(true)));
     return page.complete();
@@ -72,6 +72,16 @@ class CatalogCopyTest {
 
   private void catchUp() {
     while (!takePage()) {}
+  }
+
+  @Test
+  void pagesForAThousandNodesAtOnceFitTheSmallestHeap() {
+    for (long account = 1; account <= 5_000; account++) put(account, "x".repeat(60) + account);
+
+    var page = machine.changes(copy.nextPoll(false), CatalogServer.pageBytes(4_000));
+
+    assertThat(page.complete()).isFalse();
+    assertThat(1_000L * page.toBytes().length()).isLessThan(10 << 20);
   }
 
   @Test
