@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Invariant;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -42,6 +43,9 @@ public final class Planner {
 
   /** The nodes that can take a replica now, the emptiest first. */
   private List<Member> targets = List.of();
+
+  /** The first of those in each failure domain. */
+  private List<Member> firstTargets = List.of();
 
   private Planner(
       List<Member> current,
@@ -160,6 +164,10 @@ public final class Planner {
   /** Moves a replica to the emptiest node that may have it, and holds at most so many. */
   @CanIgnoreReturnValue
   private boolean move(int shard, Placement placement, int from, int mostReplicas) {
+    // Where zones differ in size, the emptiest nodes are in one that has a replica of every shard.
+    if (firstTargets.stream()
+        .takeWhile(target -> replicas.count(target.id()) <= mostReplicas)
+        .noneMatch(target -> isAloneInDomain(shard, from, target))) return false;
     Placement best = null;
     for (var target : targets) {
       int load = replicas.count(target.id());
@@ -177,11 +185,17 @@ public final class Planner {
   /** Whether the node has room for the shard, and would be alone in its failure domain there. */
   private boolean fits(int shard, int from, int to) {
     var target = members.get(to);
-    if (target == null || !isServing(to) || !loads.hasRoom(to, shard)) return false;
+    return target != null
+        && isServing(to)
+        && loads.hasRoom(to, shard)
+        && to != from
+        && isAloneInDomain(shard, from, target);
+  }
+
+  private boolean isAloneInDomain(int shard, int from, Member target) {
     for (int node : placement(shard).replicas()) {
       var other = members.get(node);
-      if (node == to
-          || (node != from && other != null && domains.of(other).equals(domains.of(target))))
+      if (node != from && other != null && domains.of(other).equals(domains.of(target)))
         return false;
     }
     return true;
@@ -223,6 +237,8 @@ public final class Planner {
             .filter(member -> isServing(member.id()) && moves.count(member.id()) < MOVES_PER_NODE)
             .sorted(Comparator.comparingInt(member -> replicas.count(member.id())))
             .toList();
+    var seen = new HashSet<String>();
+    firstTargets = targets.stream().filter(target -> seen.add(domains.of(target))).toList();
   }
 
   /** Many nodes at once, or a whole zone, are likelier to come back than to be gone. */

@@ -69,11 +69,12 @@ final class ReplicaExchange {
   List<Trade> trades() {
     var lightestFirst =
         byNode.keySet().stream().sorted(Comparator.comparingDouble(this::strain)).toList();
+    var underused = byNode.keySet().stream().filter(this::isUnderused).limit(MOST_SOURCES).toList();
     var trades = new ArrayList<Trade>();
     for (int heavy : Iterables.limit(lightestFirst.reversed(), MOST_SOURCES)) {
-      lightestFirst.stream()
+      var partners = strain(heavy) > TOLERANCE ? lightestFirst : underused;
+      partners.stream()
           .filter(light -> light != heavy && free.containsKey(light))
-          .filter(light -> strain(heavy) > TOLERANCE || isUnderused(light))
           .filter(light -> !offers(heavy, light).isEmpty())
           .limit(MOST_PARTNERS)
           .flatMap(light -> tradesBetween(heavy, light).stream())
