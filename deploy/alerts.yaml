@@ -102,35 +102,31 @@ groups:
           summary: "{{ $labels.instance }} has damage that it has not repaired"
           runbook: docs/operations.md#tideqlogisdamaged
       - alert: TideqQueueMetricsAreMissing
-        expr: max(up{job="tideq-queues"}) == 0 and max(up{job="tideq"}) == 1
+        expr: max(up{job="tideq"}) == 1 unless max(up{job="tideq-queues"}) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "No node gives its per-queue metrics, so the alerts below cannot name queues"
+          summary: "No node gives its per-queue metrics, so no alert about a queue can fire"
           runbook: docs/operations.md#tideqqueuemetricsaremissing
-      # A queue's series may begin above zero, which increase() would miss. So these use the shards' totals,
-      # and name the queues by a plain difference.
+      # One alert for each queue, so that it can be routed by tenant, and silenced without hiding the others.
       - alert: TideqLeasesLapse
-        expr: sum(increase(tideq_lapsed_leases_total[15m])) > 100
+        expr: sum by (tenant, queue) (increase(tideq_queue_lapsed_leases_total[15m])) > 100
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Workers keep taking messages without deleting them"
-          queues: '{{ range query "topk(5, sum by (tenant, queue) (tideq_queue_lapsed_leases_total - (tideq_queue_lapsed_leases_total offset 15m or 0 * tideq_queue_lapsed_leases_total))) > 0" }}{{ .Labels.tenant }}/{{ .Labels.queue }} {{ end }}'
+          summary: "Workers of {{ $labels.tenant }}/{{ $labels.queue }} keep taking messages without deleting them"
           runbook: docs/operations.md#tideqleaseslapse
       - alert: TideqReceiptsAreRefused
-        expr: sum(increase(tideq_refused_receipts_total[15m])) > 10
+        expr: sum by (tenant, queue) (increase(tideq_queue_refused_receipts_total[15m])) > 10
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Workers finish jobs that were already handed to others"
-          queues: '{{ range query "topk(5, sum by (tenant, queue) (tideq_queue_refused_receipts_total - (tideq_queue_refused_receipts_total offset 15m or 0 * tideq_queue_refused_receipts_total))) > 0" }}{{ .Labels.tenant }}/{{ .Labels.queue }} {{ end }}'
+          summary: "Workers of {{ $labels.tenant }}/{{ $labels.queue }} finish jobs that were already handed to others"
           runbook: docs/operations.md#tideqreceiptsarerefused
       - alert: TideqMessagesNearRetention
-        expr: sum(tideq_nearing_retention_messages) > 0
+        expr: sum by (tenant, queue) (tideq_queue_nearing_retention_messages) > 0
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} messages will soon expire unprocessed"
-          queues: '{{ range query "topk(5, sum by (tenant, queue) (tideq_queue_nearing_retention_messages)) > 0" }}{{ .Labels.tenant }}/{{ .Labels.queue }} {{ end }}'
+          summary: "Messages in {{ $labels.tenant }}/{{ $labels.queue }} will soon expire unprocessed: {{ $value }} so far"
           runbook: docs/operations.md#tideqmessagesnearretention

@@ -29,9 +29,16 @@ With 60,000 queues holding 120,000 messages, on three nodes and six shards of a 
 needed 110 to 113 ms, of which about 80 are the pauses between turns, and others 1 to 26 ms. `/metrics` had 270 series and
 `/metrics/queues` 1,592.
 
-A queue's series appears only once it is among the worst, already above zero, and `increase()` misses that first step. So alerts use the
-per-shard counters, which exist from zero, and the per-queue series only say where to look. Totals are per shard, not per node, because a
+A queue's series appears only once it is among the worst, already above zero, and `increase()` misses that first step. So the first alerts
+used per-shard counters, which exist from zero, and only named the worst queues in an annotation. Totals are per shard, not per node, because a
 node's sum would fall when a shard moves away, and Prometheus reads a fall as a restart.
+
+That was wrong for a shared cluster. Its threshold, 100 lapses in 15 minutes, is under one message in a million at the planned load. And one alert
+for all tenants stays firing for the first careless one, and so says nothing of the next. There is now one alert for each queue. The price is that
+a single burst, in a queue that was not listed before, goes unseen by the rule; the dashboard shows it in the totals. Counting a new series' whole
+value was rejected, since a queue that joins the list for its depth would raise an alert for last month's lapses.
+
+The list then had to rank by recent growth. By their totals, 100 queues that were cured long ago would have kept a new one out.
 
 A lease that a worker hands back with a timeout of 0 counts as lapsed. Its record looks the same, and it is a failed delivery too.
 
@@ -49,6 +56,10 @@ not counted as an error, or every deploy would look like an outage.
 
 ## Checked
 
-`MetricsTest` holds the rules, the dashboard and the runbook to the names that a real cluster exports. Once, by hand, a real Prometheus loaded
-`deploy/prometheus.yaml`, evaluated the rules and answered every dashboard query. Killing two of a shard's three nodes fired
-`TideqShardHasNoLeader`. The other alerts' thresholds are judgement, and the dashboard has not been opened in Grafana.
+`MetricsTest` holds the rules, the dashboard and the runbook to the names that a real cluster exports. `PrometheusTest` has `promtool` fire every
+rule, and has a real Prometheus answer every query of the dashboard. The thresholds are judgement.
+
+Grafana is in neither Debian 12 nor the conda-forge packages at hand, so the dashboard has never been drawn. Evaluating its queries through a
+real outage still found faults. With every node down, "Groups with no leader" read 0 and "Nodes ready" had no value; they are now "Shards with no leader"
+and "Nodes down or not ready", which read 33 and 3. The lists of the worst queues were padded with queues at zero, and no panel showed the
+memory for dedup keys, on which an alert pages.

@@ -42,6 +42,7 @@ public final class Monitor implements Pages {
 
   private final Node node;
   private final ConsoleFiles console = new ConsoleFiles();
+  private final QueueMetrics queueMetrics = new QueueMetrics();
   private final Admins admins;
   private final List<Traffic> traffic = new CopyOnWriteArrayList<>();
   private final Supplier<List<ShardReading>> shards;
@@ -106,7 +107,7 @@ public final class Monitor implements Pages {
     } else if (tenant == null && !call.query().isEmpty()) {
       call.respond(Response.plain(400, "The only parameter is tenant=NAME.\n"));
     } else {
-      scrape(call, loop, () -> QueueMetrics.render(node.backend(0), shards.get(), tenant));
+      scrape(call, loop, () -> queueMetrics.render(node.backend(0), shards.get(), tenant));
     }
   }
 

@@ -1,14 +1,11 @@
 package com.tidewell.tideq.server.monitor;
 
-import com.google.common.collect.Comparators;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.queue.Census;
 import io.prometheus.metrics.model.snapshots.Labels;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The text of {@code /metrics/queues}: the worst of the queues that this node leads. */
@@ -20,36 +17,20 @@ final class QueueMetrics {
 
   private static final int WORST = 100;
   private static final int WORST_OF_A_TENANT = 1_000;
-  private static final List<ToLongFunction<Census.Figures>> MEASURES =
-      List.of(
-          queue -> queue.visible() + queue.inFlight() + queue.delayed(),
-          Census.Figures::oldestAgeMillis,
-          Census.Figures::nearingRetention,
-          Census.Figures::lapsedLeases,
-          Census.Figures::refusedReceipts);
 
-  private record Row(String tenant, String queue, int shard, Census.Figures figures) {}
+  private final WorstQueues ranking = new WorstQueues(System.nanoTime());
 
-  private QueueMetrics() {}
-
-  static byte[] render(Backend backend, List<ShardReading> shards, @Nullable String tenant) {
-    var rows =
-        rows(backend, shards).stream()
-            .filter(row -> tenant == null || row.tenant.equals(tenant))
-            .toList();
+  /** Only the thread that answers scrapes calls this. */
+  byte[] render(Backend backend, List<ShardReading> shards, @Nullable String tenant) {
+    ranking.observe(
+        shards.stream().flatMap(shard -> shard.census().queues().stream()).toList(),
+        System.nanoTime());
+    var labels = labels(backend, shards, tenant);
     var worst = new HashMap<Labels, Census.Figures>();
-    for (var measure : MEASURES) {
-      rows.stream()
-          .filter(row -> measure.applyAsLong(row.figures) > 0)
-          .collect(
-              Comparators.greatest(
-                  tenant == null ? WORST : WORST_OF_A_TENANT,
-                  Comparator.comparingLong((Row row) -> measure.applyAsLong(row.figures))))
-          .forEach(row ->
-              worst.put(
-                  Labels.of("tenant", row.tenant, "queue", row.queue, "shard", "" + row.shard),
-                  row.figures));
-    }
+    ranking
+        .among(List.copyOf(labels.keySet()), tenant == null ? WORST : WORST_OF_A_TENANT)
+        .forEach(queue -> worst.put(labels.get(queue), queue));
+
     var out = new Families();
     out.counters(
         "tideq_queue_sent_messages", "Since the queue was created.", worst, Census.Figures::sent);
@@ -75,16 +56,20 @@ final class QueueMetrics {
   }
 
   /** Both look-ups read the node's copy of the catalog, which any thread may. */
-  private static List<Row> rows(Backend backend, List<ShardReading> shards) {
-    var rows = new ArrayList<Row>();
+  private static Map<Census.Figures, Labels> labels(
+      Backend backend, List<ShardReading> shards, @Nullable String tenant) {
+    var labels = new HashMap<Census.Figures, Labels>();
     for (var shard : shards) {
       for (var figures : shard.census().queues()) {
         var queue = backend.directory().queueOf(figures.subject());
         if (queue == null) continue;
         var owner = backend.tenants().withAccount(queue.account());
-        if (owner != null) rows.add(new Row(owner.name(), queue.name(), shard.shard(), figures));
+        if (owner == null || (tenant != null && !owner.name().equals(tenant))) continue;
+        labels.put(
+            figures,
+            Labels.of("tenant", owner.name(), "queue", queue.name(), "shard", "" + shard.shard()));
       }
     }
-    return rows;
+    return labels;
   }
 }
