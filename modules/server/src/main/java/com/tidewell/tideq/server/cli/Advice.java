@@ -28,6 +28,9 @@ final class Advice {
           "DestinationArn", "--to",
           "MaxNumberOfMessagesPerSecond", "--per-second");
 
+  private static final Map<String, String> POSITIONALS =
+      Map.of("SourceArn", "DEAD_LETTER_QUEUE", "QueueName", "NAME", "MessageId", "MESSAGE_ID");
+
   private Advice() {}
 
   static String on(CallFailedException failure, CommandSpec command) {
@@ -49,8 +52,12 @@ final class Advice {
     return text + remedy(failure) + " (" + answer.errorCode() + ")";
   }
 
-  /** The option that sets the parameter, or its own name if the command has none. */
+  /** The option or argument that sets the parameter, or its own name if the command has none. */
   private static String option(String parameter, CommandSpec command) {
+    for (var positional : command.positionalParameters()) {
+      if (positional.paramLabel().equals(POSITIONALS.get(parameter)))
+        return positional.paramLabel();
+    }
     String option =
         OPTIONS.getOrDefault(
             parameter, "--" + CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_HYPHEN, parameter));

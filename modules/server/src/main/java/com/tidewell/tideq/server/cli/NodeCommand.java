@@ -1,9 +1,11 @@
 package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.server.NodeProcess;
+import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,9 +20,19 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    requireOneOf("TIDEQ_LOG_LEVEL", "OFF", "ERROR", "WARN", "INFO", "DEBUG", "TRACE");
+    requireOneOf("TIDEQ_LOG_FORMAT", "text", "json");
     var node = NodeProcess.start(dir);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
     Thread.currentThread().join();
     return 0;
+  }
+
+  /** Logback would take any other level for DEBUG, which logs every failed call. */
+  private static void requireOneOf(String variable, String... allowed) {
+    String value = System.getenv(variable);
+    UserException.require(
+        value == null || Stream.of(allowed).anyMatch(value::equalsIgnoreCase),
+        "%s must be one of %s, not '%s'".formatted(variable, String.join(", ", allowed), value));
   }
 }

@@ -51,7 +51,11 @@ final class SendCommand extends Subcommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (var session = new TenantSession(tideq())) {
       var request = session.on(queue);
-      request.put("MessageBody", body());
+      String text = body();
+      UserException.require(
+          !text.isEmpty(),
+          "the body is empty. Give it after the queue's name, or on standard input.");
+      request.put("MessageBody", text);
       request.put("MessageGroupId", group);
       request.put("MessageDeduplicationId", dedupId);
       request.put("DelaySeconds", delaySeconds);
@@ -77,9 +81,7 @@ final class SendCommand extends Subcommand implements Callable<Integer> {
     UserException.require(
         bytes.length <= MAX_BODY_BYTES,
         "a message may hold 1 MiB. Store the data elsewhere, and send its address.");
-    UserException.require(
-        bytes.length > 0,
-        "the body is empty. Give it after the queue's name, or on standard input.");
+
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException e) {

@@ -21,7 +21,7 @@ public final class LogLines extends LayoutBase<ILoggingEvent> {
 
   /** Called by logback, with the value in logback.xml. */
   public void setFormat(String format) {
-    json = format.equals("json");
+    json = format.equalsIgnoreCase("json");
   }
 
   @Override
