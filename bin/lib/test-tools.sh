@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Installs the stock clients that the acceptance tests drive into .tools/, unless they are there.
+# Installs the stock clients and other programs that the acceptance tests drive into .tools/, unless they are there.
 #
-#   test-tools.sh [boto3] [debian] [js] [browser] [tofu]    (all but tofu if none is named)
+#   test-tools.sh [boto3] [debian] [js] [browser] [prometheus] [tofu]    (the first four if none is named)
 set -euo pipefail
 
 tools=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)/.tools
@@ -19,19 +19,29 @@ install_boto3() {
   micromamba create -q -y -p "$1" --override-channels -c conda-forge python=3.13 'boto3>=1.43' 'celery>=5.6' pycurl
 }
 
-# Debian's boto3 and awscli, which speak Query in Debian 12: .tools/debian/{python,aws}
-# They are unpacked, not installed, so the system stays as it is.
-install_debian() {
-  local packages package
-  need apt-get "Debian's boto3 and awscli"
-  need /usr/bin/python3 "Debian's boto3 and awscli"
-  apt-cache show awscli >/dev/null 2>&1 || apt-get update -q
-  mapfile -t packages < <(apt-get install --simulate --reinstall --no-install-recommends python3-boto3 awscli |
+# Unpacks Debian packages, and those that they need, into DIR/root. The system stays as it is.
+unpack_debs() {
+  local dir=$1 packages package
+  shift
+  need apt-get "Debian's $*"
+  apt-cache show "$1" >/dev/null 2>&1 || apt-get update -q
+  mapfile -t packages < <(apt-get install --simulate --reinstall --no-install-recommends "$@" |
     awk '$1 == "Inst" { print $2 }')
-  mkdir -p "$1/debs"
-  (cd "$1/debs" && apt-get download -qq -o APT::Sandbox::User="$(id -un)" "${packages[@]}")
-  for package in "$1"/debs/*.deb; do dpkg-deb --extract "$package" "$1/root"; done
-  rm -r "$1/debs"
+  mkdir -p "$dir/debs"
+  (cd "$dir/debs" && apt-get download -qq -o APT::Sandbox::User="$(id -un)" "${packages[@]}")
+  for package in "$dir"/debs/*.deb; do dpkg-deb --extract "$package" "$dir/root"; done
+  rm -r "$dir/debs"
+}
+
+# Prometheus and promtool: .tools/prometheus/root/usr/bin
+install_prometheus() {
+  unpack_debs "$1" prometheus
+}
+
+# Debian's boto3 and awscli, which speak Query in Debian 12: .tools/debian/{python,aws}
+install_debian() {
+  need /usr/bin/python3 "Debian's boto3 and awscli"
+  unpack_debs "$1" awscli python3-boto3
   cat >"$1/python" <<'EOF'
 #!/bin/sh
 root=$(dirname "$0")/root

@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,8 +56,7 @@ class ArchitectureTest {
             "java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..", "org.rocksdb..")
         .orShould()
         .dependOnClassesThat()
-        .belongToAnyOf(
-            Thread.class, SecureRandom.class, java.util.concurrent.ThreadLocalRandom.class)
+        .belongToAnyOf(Thread.class, SecureRandom.class, ThreadLocalRandom.class)
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
         .orShould()

@@ -2,13 +2,10 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,12 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class BackupTest {
   @TempDir private Path dir;
-
-  private static Program tideq(DevCluster cluster, Object... arguments)
-      throws IOException, InterruptedException {
-    var start = Stream.of(DevCluster.ROOT.resolve("bin/tideq"), "--cluster", cluster.clusterFile());
-    return Program.run(Map.of(), "", Stream.concat(start, Arrays.stream(arguments)).toList());
-  }
 
   @Test
   void aTenantsKeyAndQueuesWorkOnANewClusterThoughTheBackupShowsNeither() throws Exception {
@@ -41,9 +32,9 @@ class BackupTest {
                 .queueUrl();
         sqs.sendMessage(r -> r.queueUrl(url).messageBody("not in the backup"));
       }
-      tideq(old, "catalog", "backup", backup).succeeds();
-      assertThat(tideq(old, "catalog", "backup", backup).fails()).contains("exists");
-      assertThat(tideq(old, "catalog", "restore", backup).succeeds())
+      old.run("catalog", "backup", backup).succeeds();
+      assertThat(old.run("catalog", "backup", backup).fails()).contains("exists");
+      assertThat(old.run("catalog", "restore", backup).succeeds())
           .contains("0 tenants and 0 queues");
       Files.copy(old.clusterFile().resolveSibling("founding.yaml"), founding);
     }
@@ -52,28 +43,26 @@ class BackupTest {
 
     try (var fresh = DevCluster.start(1, "--shards", "2");
         var sqs = fresh.sdk(1, key, secret).build()) {
-      assertThat(tideq(fresh, "catalog", "restore", backup, "--yes").fails())
-          .contains("--founding");
+      assertThat(fresh.run("catalog", "restore", backup, "--yes").fails()).contains("--founding");
       int late = text.lastIndexOf("\"]") - 20;
       for (String damaged :
           List.of(
               text.substring(0, late),
               text.substring(0, late) + "AAAA" + text.substring(late + 4))) {
         var file = Files.writeString(dir.resolve("damaged.json"), damaged);
-        assertThat(
-                tideq(fresh, "catalog", "restore", file, "--founding", founding, "--yes").fails())
+        assertThat(fresh.run("catalog", "restore", file, "--founding", founding, "--yes").fails())
             .containsAnyOf("damaged,", "not a whole file");
       }
-      assertThat(tideq(fresh, "catalog", "restore", backup, "--founding", founding).fails())
+      assertThat(fresh.run("catalog", "restore", backup, "--founding", founding).fails())
           .contains("creates 1 tenant and 1 queue", "--yes");
 
       // Each cluster has a first tenant of its own, under one name.
-      var whole = tideq(fresh, "catalog", "restore", backup, "--founding", founding, "--dry-run");
+      var whole = fresh.run("catalog", "restore", backup, "--founding", founding, "--dry-run");
       assertThat(whole.status()).isEqualTo(1);
       assertThat(whole.output()).contains("Another tenant has its name");
       assertThat(
-              tideq(
-                      fresh,
+              fresh
+                  .run(
                       "catalog",
                       "restore",
                       backup,

@@ -74,11 +74,7 @@ class CommandLineTest {
     String url =
         tideq("queue", "create", "jobs", "--dead-letter", "failed", "--max-receives", "1")
             .succeeds();
-    tenant.send(url, "load 7");
-    tenant.hide(url, tenant.take(url), 0);
-    DevCluster.await(
-        "it is a dead letter",
-        () -> tenant.receive(url).isEmpty() && tenant.counts(failed).getFirst() == 1);
+    tenant.deadLetter(url, failed, "load 7");
 
     assertThat(tideq("redrive", "failed", "--yes").succeeds()).isEqualTo("COMPLETED: moved 1 of 1");
     assertThat(tenant.take(url).body()).isEqualTo("load 7");
@@ -87,7 +83,7 @@ class CommandLineTest {
   @Test
   void inspectRefusesARunningNodeAndFindsDamageInAStoppedOne() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
-      String dir = cluster.file().nodes().getFirst().dir();
+      String dir = cluster.nodeDir(1).toString();
       assertThat(tideq("inspect", dir).fails()).contains("in use");
       cluster.kill(1);
 
@@ -118,6 +114,9 @@ class CommandLineTest {
     assertThat(tideq("send", "jobs.fifo", "load 7").fails()).contains("needs --group");
     assertThat(tideq("ack", "jobs.fifo", "a-message-id").fails()).contains("not the MessageId");
     assertThat(tideq("send", "job", "load 7").fails()).contains("no queue 'job'");
+    assertThat(tideq("send", "jobs.fifo", "").fails()).contains("the body is empty");
+    assertThat(tideq("redrive", "jobs.fifo", "--yes").fails())
+        .contains("DEAD_LETTER_QUEUE is invalid");
   }
 
   @Test
@@ -130,12 +129,26 @@ class CommandLineTest {
       assertThat(tideq("--cluster", dir, "status", "--check").succeeds()).contains("All is well");
 
       long pid = cluster.file().nodes().getFirst().pid();
-      Program.run(Map.of(), "", List.of("bash", "-c", "kill -STOP " + pid)).succeeds();
+      Program.run("bash", "-c", "kill -STOP " + pid).succeeds();
       var status = tideq("--cluster", file, "status", "--check");
 
       assertThat(status.status()).isOne();
       assertThat(status.output()).contains("1(down)", "Down: node 1.");
     }
+  }
+
+  @Test
+  void aNodeRefusesAMistypedLogSettingByName() throws Exception {
+    var node = List.of(DevCluster.LAUNCHER, "node", "--dir", ".");
+
+    assertThat(Program.run(Map.of("TIDEQ_LOG_LEVEL", "WARNING"), "", node).fails())
+        .contains("TIDEQ_LOG_LEVEL must be one of", "WARN,");
+    assertThat(Program.run(Map.of("TIDEQ_LOG_FORMAT", "jsonl"), "", node).fails())
+        .contains("TIDEQ_LOG_FORMAT must be one of text, json");
+    assertThat(
+            Program.run(Map.of("TIDEQ_LOG_FORMAT", "JSON", "TIDEQ_LOG_LEVEL", "warn"), "", node)
+                .fails())
+        .contains("has no node.yaml");
   }
 
   @Test
@@ -156,7 +169,7 @@ class CommandLineTest {
             "TIDEQ_ENDPOINT", tenant.endpoints().getFirst().toString(),
             "TIDEQ_ACCESS_KEY", tenant.credentials().accessKey(),
             "TIDEQ_SECRET_KEY", tenant.credentials().secretKey());
-    var launcher = Stream.of(DevCluster.ROOT.resolve("bin/tideq").toString());
+    var launcher = Stream.of(DevCluster.LAUNCHER.toString());
     return Program.run(environment, input, Stream.concat(launcher, Stream.of(arguments)).toList());
   }
 }

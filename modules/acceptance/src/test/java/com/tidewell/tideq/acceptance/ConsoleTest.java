@@ -51,11 +51,7 @@ class ConsoleTest {
   void aDeadLetterIsSeenAndRedriven(Tenant tenant) throws Exception {
     String failed = tenant.createQueue("failed");
     String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));
-    tenant.send(url, "load 7");
-    tenant.hide(url, tenant.take(url), 0);
-    DevCluster.await(
-        "it is a dead letter",
-        () -> tenant.receive(url).isEmpty() && tenant.counts(failed).getFirst() == 1);
+    tenant.deadLetter(url, failed, "load 7");
 
     play("redrive", tenant);
     assertThat(tenant.take(url).body()).isEqualTo("load 7");

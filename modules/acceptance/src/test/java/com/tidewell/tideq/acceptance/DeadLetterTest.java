@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import software.amazon.awssdk.services.sqs.model.ListMessageMoveTasksResultEntry;
 
 @ExtendWith(SharedCluster.class)
 class DeadLetterTest {
@@ -91,8 +90,9 @@ class DeadLetterTest {
     assertThat(back.attributesAsStrings())
         .containsEntry("ApproximateReceiveCount", "1")
         .doesNotContainKey("DeadLetterQueueSourceArn");
-    DevCluster.await("the task is complete", () -> latestTask().status().equals("COMPLETED"));
-    assertThat(latestTask().approximateNumberOfMessagesMoved()).isEqualTo(1);
+    DevCluster.await(
+        "the task is complete", () -> tenant.latestMoveTask("dead").status().equals("COMPLETED"));
+    assertThat(tenant.latestMoveTask("dead").approximateNumberOfMessagesMoved()).isEqualTo(1);
     assertThat(tenant.counts(dead)).containsExactly(0, 0, 0);
   }
 
@@ -111,12 +111,13 @@ class DeadLetterTest {
                 .taskHandle();
 
     String handle = start.get();
-    assertThat(latestTask().taskHandle()).isEqualTo(handle);
-    assertThat(latestTask().destinationArn()).isEqualTo(tenant.arn("elsewhere"));
+    assertThat(tenant.latestMoveTask("dead").taskHandle()).isEqualTo(handle);
+    assertThat(tenant.latestMoveTask("dead").destinationArn()).isEqualTo(tenant.arn("elsewhere"));
     assertRefused("InvalidParameterValue", start::get);
     tenant.sqs().cancelMessageMoveTask(r -> r.taskHandle(handle));
 
-    DevCluster.await("the task is cancelled", () -> latestTask().status().equals("CANCELLED"));
+    DevCluster.await(
+        "the task is cancelled", () -> tenant.latestMoveTask("dead").status().equals("CANCELLED"));
     assertThat(tenant.counts(dead).getFirst() + tenant.counts(elsewhere).getFirst()).isEqualTo(60);
   }
 
@@ -183,13 +184,5 @@ class DeadLetterTest {
   private void failTwice(String url) {
     for (int i = 0; i < 2; i++) tenant.hide(url, tenant.take(url), 0);
     assertThat(tenant.receive(url)).isEmpty();
-  }
-
-  private ListMessageMoveTasksResultEntry latestTask() {
-    return tenant
-        .sqs()
-        .listMessageMoveTasks(r -> r.sourceArn(tenant.arn("dead")))
-        .results()
-        .getFirst();
   }
 }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
 import com.tidewell.tideq.client.ClusterFile;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,12 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -31,11 +30,11 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.SqsClientBuilder;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** A cluster of real processes, started and driven through {@code bin/tideq} as a user would. */
 final class DevCluster implements AutoCloseable {
   static final Path ROOT = Path.of(System.getProperty("tideq.root"));
+  static final Path LAUNCHER = ROOT.resolve("bin/tideq");
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -45,8 +44,7 @@ final class DevCluster implements AutoCloseable {
   private volatile ClusterFile file;
   private final Map<Integer, ProcessHandle> processes = new ConcurrentHashMap<>();
 
-  private DevCluster(Path launcher, Path dir, int nodes, int port, String... options)
-      throws IOException {
+  DevCluster(Path launcher, Path dir, int nodes, int port, String... options) throws IOException {
     this.launcher = launcher;
     this.dir = dir;
     var arguments =
@@ -61,64 +59,20 @@ final class DevCluster implements AutoCloseable {
 
   /** Starts nodes 1 to n, and returns when they are ready. */
   static DevCluster start(int nodes, String... options) throws IOException {
-    return start(ROOT.resolve("bin/tideq"), nodes, options);
+    return start(LAUNCHER, nodes, options);
   }
 
   static DevCluster start(Path launcher, int nodes, String... options) throws IOException {
     return new DevCluster(
-        launcher, Files.createTempDirectory("tideq-test"), nodes, freePorts(nodes), options);
-  }
-
-  /** Starts the cluster in an archive of another's directory, on ports that are free now. */
-  static DevCluster restore(Path archive) throws IOException, InterruptedException {
-    var dir = Files.createTempDirectory("tideq-test");
-    tar("-xf", archive, dir);
-    var nodes = ClusterFile.read(dir.resolve("cluster.json")).nodes();
-    int port = freePorts(nodes.size());
-    int shift = port - nodes.getFirst().endpoint().getPort();
-    var settings = new ArrayList<>(List.of(dir.resolve("cluster.json")));
-    nodes.forEach(node -> settings.add(dir.resolve("node" + node.id()).resolve("node.yaml")));
-    for (var file : settings) {
-      var ports = Pattern.compile("(?<=127.0.0.1:)\\d+").matcher(Files.readString(file));
-      Files.writeString(
-          file, ports.replaceAll(old -> "" + (Integer.parseInt(old.group()) + shift)));
-    }
-    return new DevCluster(ROOT.resolve("bin/tideq"), dir, nodes.size(), port);
-  }
-
-  /** Kills every node, and packs the cluster's directory. */
-  void archive(Path archive) throws IOException, InterruptedException {
-    ids().forEach(this::kill);
-    file.withNodes(
-            file.nodes().stream()
-                .map(node -> new ClusterFile.Node(node.id(), node.endpoint(), null, null))
-                .toList())
-        .write(clusterFile());
-    tar(
-        "-cSzf",
-        archive,
-        dir,
-        "--exclude=node.log",
-        "--exclude=tls",
-        "--exclude=founding.yaml",
-        "--exclude=LOG*",
-        "--exclude=OPTIONS*",
-        ".");
-  }
-
-  private static void tar(String mode, Path archive, Path dir, String... more)
-      throws IOException, InterruptedException {
-    var line = new ArrayList<>(List.of("tar", mode, archive.toString(), "-C", dir.toString()));
-    line.addAll(List.of(more));
-    var tar = new ProcessBuilder(line).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    assertThat(tar.waitFor()).as("the exit status of %s", line).isZero();
+        launcher, Files.createTempDirectory("tideq-test"), nodes, FreePorts.take(nodes), options);
   }
 
   /** Adds and starts a node, and returns its ID. */
   int join(Path nodeDir, String... options) throws IOException, InterruptedException {
     var arguments =
         new ArrayList<>(
-            List.of("join", "127.0.0.1", "--start", "--dir=" + nodeDir, "--port=" + freePorts(1)));
+            List.of(
+                "join", "127.0.0.1", "--start", "--dir=" + nodeDir, "--port=" + FreePorts.take(1)));
     arguments.addAll(List.of(options));
     try {
       return tideq(arguments.toArray(String[]::new)).path("id").asInt();
@@ -149,6 +103,10 @@ final class DevCluster implements AutoCloseable {
     return file.nodes().get(node - 1).endpoint();
   }
 
+  Path nodeDir(int node) {
+    return Path.of(file.nodes().get(node - 1).dir());
+  }
+
   /** A stock client of the first tenant. */
   SqsClientBuilder sdk(int node) {
     return sdk(node, file.accessKey(), file.secretKey());
@@ -168,15 +126,40 @@ final class DevCluster implements AutoCloseable {
             StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)));
   }
 
-  /** Runs a command against this cluster with {@code --json}. */
+  /** Runs a command against this cluster. */
+  Program run(Object... arguments) throws IOException, InterruptedException {
+    var start = Stream.of(launcher, "--cluster", clusterFile());
+    return Program.run(Stream.concat(start, Stream.of(arguments)).toArray());
+  }
+
+  /** Runs a command that must succeed, with {@code --json}. */
   JsonNode tideq(String... arguments) throws IOException, InterruptedException {
-    var all = new ArrayList<>(List.of("--cluster", clusterFile().toString()));
-    all.addAll(List.of(arguments));
-    all.add("--json");
-    var process = command(all).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    var output = process.getInputStream().readAllBytes();
-    assertThat(process.waitFor()).as("the exit status of %s", all).isZero();
-    return JsonMapper.shared().readTree(output);
+    return run(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray()).json();
+  }
+
+  /** Calls the admin API, which is quicker than a command. */
+  JsonNode admin(String action, Map<String, ?> request) {
+    try (var client = new BlockingClient(file)) {
+      return client.call(file.admin(), Actions.admin(action), request);
+    }
+  }
+
+  /** Fetches one of a node's pages, with a bearer token unless that is null. */
+  CompletableFuture<HttpResponse<String>> get(int node, String path, String token) {
+    var request = HttpRequest.newBuilder(endpoint(node).resolve(path));
+    if (token != null) request.header("Authorization", "Bearer " + token);
+    try (var http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(file.trust().sslContext())
+            .build()) {
+      return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  /** The node that leads the first shard. */
+  int leader() {
+    return admin("Status", Map.of()).at("/shards/0/state/leader").asInt();
   }
 
   /** Sends SIGKILL, and waits for the process to be gone. */
@@ -194,7 +177,7 @@ final class DevCluster implements AutoCloseable {
   }
 
   void restart(int node) throws IOException {
-    var nodeDir = Path.of(file.nodes().get(node - 1).dir());
+    var nodeDir = nodeDir(node);
     var process =
         command(List.of("node", "--dir", nodeDir.toString()))
             .redirectErrorStream(true)
@@ -204,19 +187,12 @@ final class DevCluster implements AutoCloseable {
   }
 
   void awaitReady(int node) throws InterruptedException {
-    var request = HttpRequest.newBuilder(endpoint(node).resolve("/health/ready")).build();
-    try (var http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(file.trust().sslContext())
-            .build()) {
-      await(
-          "node " + node + " is ready",
-          () ->
-              http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                  .handle((response, _) -> response != null && response.statusCode() == 200)
-                  .join());
-    }
+    await(
+        "node " + node + " is ready",
+        () ->
+            get(node, "/health/ready", null)
+                .handle((response, _) -> response != null && response.statusCode() == 200)
+                .join());
   }
 
   static void await(String what, BooleanSupplier condition) throws InterruptedException {
@@ -253,24 +229,5 @@ final class DevCluster implements AutoCloseable {
     var line = new ArrayList<>(List.of(launcher.toString()));
     line.addAll(arguments);
     return new ProcessBuilder(line);
-  }
-
-  /** The first of a run of free client ports, below the range of outgoing connections. */
-  private static int freePorts(int count) {
-    return new SplittableRandom()
-        .ints(12_000, 19_000)
-        .filter(first ->
-            IntStream.range(first, first + count)
-                .allMatch(port -> isFree(port) && isFree(port + 1000)))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }

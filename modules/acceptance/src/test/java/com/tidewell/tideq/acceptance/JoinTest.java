@@ -3,8 +3,6 @@ package com.tidewell.tideq.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.tidewell.tideq.client.Actions;
-import com.tidewell.tideq.client.BlockingClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,14 +76,12 @@ class JoinTest {
   }
 
   private static int replicasOn(DevCluster cluster, int node) {
-    try (var client = new BlockingClient(cluster.file())) {
-      var nodes =
-          client.call(cluster.file().admin(), Actions.admin("ListNodes"), Map.of()).path("nodes");
-      return nodes
-          .valueStream()
-          .filter(entry -> entry.path("id").asInt() == node)
-          .mapToInt(entry -> entry.path("replicas").asInt())
-          .sum();
-    }
+    return cluster
+        .admin("ListNodes", Map.of())
+        .path("nodes")
+        .valueStream()
+        .filter(entry -> entry.path("id").asInt() == node)
+        .mapToInt(entry -> entry.path("replicas").asInt())
+        .sum();
   }
 }

@@ -3,8 +3,6 @@ package com.tidewell.tideq.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.util.List;
@@ -82,7 +80,7 @@ class MetricsTest {
         .isEqualTo(found("(?<=### )\\w+", read("docs/operations.md")));
   }
 
-  private static List<String> found(String pattern, String text) {
+  static List<String> found(String pattern, String text) {
     return Pattern.compile(pattern).matcher(text).results().map(MatchResult::group).toList();
   }
 
@@ -101,12 +99,6 @@ class MetricsTest {
   }
 
   private static HttpResponse<String> get(int node, String path, String bearer) {
-    var request =
-        HttpRequest.newBuilder(cluster.endpoint(node).resolve(path))
-            .header("Authorization", "Bearer " + bearer)
-            .build();
-    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-    }
+    return cluster.get(node, path, bearer).join();
   }
 }

@@ -1,25 +1,29 @@
 package com.tidewell.tideq.acceptance;
 
+import static com.tidewell.tideq.acceptance.Program.TOOLS;
 import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
-import static com.tidewell.tideq.acceptance.StockClients.TOOLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** The provider spends five minutes in waits of its own, so this runs beside the other tests. */
+/**
+ * The provider spends five minutes in waits of its own, so this starts first, beside other tests.
+ */
+@Order(1)
 @Execution(ExecutionMode.CONCURRENT)
 @ExtendWith(SharedCluster.class)
 class OpenTofuTest {
   @Test
   void appliesPlansNothingAndDestroys(Tenant tenant, @TempDir Path scratch) throws Exception {
     var clients = new StockClients(tenant, scratch);
-    clients.install("tofu");
+    Program.install("tofu");
     var tofu = TOOLS.resolve("tofu/bin/tofu");
     Files.copy(SCRIPTS.resolve("queues.tf"), scratch.resolve("queues.tf"));
     String endpoint = "-var=endpoint=" + tenant.endpoints().getFirst();

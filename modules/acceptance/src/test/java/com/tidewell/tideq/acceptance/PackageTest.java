@@ -1,6 +1,5 @@
 package com.tidewell.tideq.acceptance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -9,7 +8,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,7 +33,7 @@ class PackageTest {
         "-m",
         "Snapshot");
     run("git", "clone", "-q", "file://" + dir.resolve("origin.git"), "clone");
-    var tarball = run(dir.resolve("clone/bin/package").toString()).strip();
+    var tarball = run(dir.resolve("clone/bin/package").toString());
     var home = Files.createDirectory(dir.resolve("unpacked here"));
     run("tar", "-xzf", tarball, "-C", home.toString(), "--strip-components=1");
     MoreFiles.deleteRecursively(dir.resolve("clone"), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -72,13 +70,7 @@ class PackageTest {
 
   @CanIgnoreReturnValue
   private String run(String... command) throws IOException, InterruptedException {
-    var process =
-        new ProcessBuilder(command)
-            .directory(dir.toFile())
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
-    var output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as("the exit status of %s", List.of(command)).isZero();
-    return output;
+    return Program.run(Stream.concat(Stream.of("env", "-C", dir), Stream.of(command)).toArray())
+        .succeeds();
   }
 }

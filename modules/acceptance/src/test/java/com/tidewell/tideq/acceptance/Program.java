@@ -23,6 +23,10 @@ import tools.jackson.databind.json.JsonMapper;
 record Program(int status, String output, String errors) {
   static final Path TOOLS = DevCluster.ROOT.resolve(".tools");
 
+  static Program run(Object... command) throws IOException, InterruptedException {
+    return run(Map.of(), "", List.of(command));
+  }
+
   static Program run(Map<String, String> environment, String input, List<?> command)
       throws IOException, InterruptedException {
     var scratch = Files.createTempDirectory("tideq-program");
@@ -54,7 +58,7 @@ record Program(int status, String output, String errors) {
   /** Gives the tool's directory. */
   @CanIgnoreReturnValue
   static Path install(String tool) throws IOException, InterruptedException {
-    run(Map.of(), "", List.of(DevCluster.ROOT.resolve("bin/lib/test-tools.sh"), tool)).succeeds();
+    run(DevCluster.ROOT.resolve("bin/lib/test-tools.sh"), tool).succeeds();
     return TOOLS.resolve(tool);
   }
 

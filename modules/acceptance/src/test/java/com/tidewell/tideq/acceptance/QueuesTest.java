@@ -48,7 +48,7 @@ class QueuesTest {
     DevCluster.await("it is two seconds old", () -> ageSeconds(owner, url) >= 2);
     var held = owner.take(url);
     assertThat(ageSeconds(owner, url)).as("in flight").isBetween(2, 120);
-    owner.sqs().deleteMessage(r -> r.queueUrl(url).receiptHandle(held.receiptHandle()));
+    owner.delete(url, held);
 
     assertThat(ageSeconds(owner, url)).isZero();
   }

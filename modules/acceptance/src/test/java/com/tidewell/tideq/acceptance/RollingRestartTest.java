@@ -3,8 +3,6 @@ package com.tidewell.tideq.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.client.Actions;
-import com.tidewell.tideq.client.BlockingClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -104,12 +102,7 @@ class RollingRestartTest {
   }
 
   private static boolean canStop(DevCluster cluster, int node) {
-    try (var client = new BlockingClient(cluster.file())) {
-      return client
-          .call(cluster.file().admin(), Actions.admin("CanStopNode"), Map.of("id", node))
-          .path("canStop")
-          .asBoolean();
-    }
+    return cluster.admin("CanStopNode", Map.of("id", node)).path("canStop").asBoolean();
   }
 
   private void awaitTraffic() throws InterruptedException {

@@ -11,9 +11,6 @@ import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,13 +47,13 @@ class RotationTest {
         assertThat(errorOf(cluster, node, founding)).isEqualTo("InvalidClientTokenId");
         assertThat(errorOf(cluster, node, third)).isEmpty();
       }
-      var status = List.of(DevCluster.ROOT.resolve("bin/tideq"), "--cluster", oldFile, "status");
-      assertThat(Program.run(Map.of(), "", status).fails())
+
+      assertThat(Program.run(DevCluster.LAUNCHER, "--cluster", oldFile, "status").fails())
           .contains("before 'tideq admin-key rotate'");
       assertThat(scrape(cluster, oldToken)).isEqualTo(401);
       assertThat(scrape(cluster, cluster.tideq("metrics-token").path("token").asString()))
           .isEqualTo(200);
-      assertThat(Files.readString(Path.of(cluster.file().nodes().getFirst().dir(), "node.log")))
+      assertThat(Files.readString(cluster.nodeDir(1).resolve("node.log")))
           .contains("\"CreateAdminKey\"", "\"ExpireOtherAdminKeys\"", third.accessKey())
           .doesNotContain(third.secretKey());
       assertThat(cluster.join(newDir)).as("founding.yaml still fits").isEqualTo(4);
@@ -108,12 +105,12 @@ class RotationTest {
   }
 
   private static Path tlsOf(DevCluster cluster, int node) {
-    return Path.of(cluster.file().nodes().get(node - 1).dir(), "tls");
+    return cluster.nodeDir(node).resolve("tls");
   }
 
   private static void awaitInLog(DevCluster cluster, int node, String text, int times)
       throws InterruptedException {
-    var log = tlsOf(cluster, node).resolveSibling("node.log");
+    var log = cluster.nodeDir(node).resolve("node.log");
     await(
         "node " + node + " logs '" + text + "'",
         () -> {
@@ -134,14 +131,7 @@ class RotationTest {
     }
   }
 
-  private static int scrape(DevCluster cluster, String token)
-      throws IOException, InterruptedException {
-    var request =
-        HttpRequest.newBuilder(cluster.endpoint(1).resolve("/metrics/queues"))
-            .header("Authorization", "Bearer " + token)
-            .build();
-    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
-    }
+  private static int scrape(DevCluster cluster, String token) {
+    return cluster.get(1, "/metrics/queues", token).join().statusCode();
   }
 }

@@ -60,7 +60,7 @@ class SdkRetryTest {
   @Test
   void aLeadersDeathCausesNoErrorAndNoDuplicate() throws Exception {
     try (var cluster = DevCluster.start(3, "--shards", "1")) {
-      int leader = cluster.tideq("status").at("/shards/0/state/leader").asInt();
+      int leader = cluster.leader();
       try (var sqs = cluster.sdk(leader % 3 + 1).build()) {
         String url = sqs.createQueue(r -> r.queueName("jobs")).queueUrl();
         carry(sqs, url);

@@ -7,14 +7,9 @@ import java.util.HashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs clients in other languages. The first use of each installs it into .tools/. */
+/** Runs clients in other languages. */
 record StockClients(Tenant tenant, Path scratch) {
-  static final Path TOOLS = Program.TOOLS;
   static final Path SCRIPTS = DevCluster.ROOT.resolve("modules/acceptance/src/test/clients");
-
-  void install(String tool) throws Exception {
-    Program.install(tool);
-  }
 
   /**
    * Runs a command as the tenant, apart from any AWS settings of the user's, and gives its output.
@@ -23,7 +18,7 @@ record StockClients(Tenant tenant, Path scratch) {
   String run(Object... command) throws Exception {
     var environment = new HashMap<>(tenant.awsEnvironment());
     environment.put("TF_CLI_CONFIG_FILE", "/dev/null");
-    environment.put("NODE_PATH", TOOLS.resolve("js/node_modules").toString());
+    environment.put("NODE_PATH", Program.TOOLS.resolve("js/node_modules").toString());
     environment.put(
         "TIDEQ_ENDPOINTS",
         tenant.endpoints().stream().map(URI::toString).collect(Collectors.joining(" ")));

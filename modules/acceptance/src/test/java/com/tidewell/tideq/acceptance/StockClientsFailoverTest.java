@@ -1,7 +1,7 @@
 package com.tidewell.tideq.acceptance;
 
+import static com.tidewell.tideq.acceptance.Program.TOOLS;
 import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
-import static com.tidewell.tideq.acceptance.StockClients.TOOLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -20,8 +20,8 @@ class StockClientsFailoverTest {
         var tenant = new Tenant(cluster);
         var threads = Executors.newCachedThreadPool()) {
       var clients = new StockClients(tenant, scratch);
-      for (String tool : List.of("js", "boto3", "debian")) clients.install(tool);
-      int leader = leader(cluster);
+      for (String tool : List.of("js", "boto3", "debian")) Program.install(tool);
+      int leader = cluster.leader();
       var endpoint = cluster.endpoint(leader % 3 + 1);
       var python = SCRIPTS.resolve("failover.py");
       var runs =
@@ -41,7 +41,7 @@ class StockClientsFailoverTest {
           DevCluster.await(
               name + " is busy",
               () -> runs.get(name).isDone() || Files.exists(scratch.resolve(name + ".busy")));
-        assertThat(leader(cluster)).isEqualTo(leader);
+        assertThat(cluster.leader()).isEqualTo(leader);
         cluster.kill(leader);
       } finally {
         Files.createFile(scratch.resolve("killed"));
@@ -53,9 +53,5 @@ class StockClientsFailoverTest {
         assertThat(survivor.receiveMessage(r -> r.queueUrl(run.getKey())).messages()).isEmpty();
       }
     }
-  }
-
-  private static int leader(DevCluster cluster) throws Exception {
-    return cluster.tideq("status").at("/shards/0/state/leader").asInt();
   }
 }

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.acceptance;
 
+import static com.tidewell.tideq.acceptance.Program.TOOLS;
 import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
-import static com.tidewell.tideq.acceptance.StockClients.TOOLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -30,28 +30,28 @@ class StockClientsTest {
 
   @Test
   void aCurrentBoto3UsesEveryOperationInJson() throws Exception {
-    clients.install("boto3");
+    Program.install("boto3");
     assertThat(clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("tour.py")))
         .endsWith("23 operations in json");
   }
 
   @Test
   void aCeleryWorkerRunsEachJobOnce() throws Exception {
-    clients.install("boto3");
+    Program.install("boto3");
     assertThat(clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("celery_jobs.py")))
         .endsWith("ran 20 jobs once each");
   }
 
   @Test
   void debiansBoto3UsesEveryOperationInQuery() throws Exception {
-    clients.install("debian");
+    Program.install("debian");
     assertThat(clients.run(TOOLS.resolve("debian/python"), SCRIPTS.resolve("tour.py")))
         .endsWith("operations in query");
   }
 
   @Test
   void debiansAwsCliCarriesAMessage() throws Exception {
-    clients.install("debian");
+    Program.install("debian");
     String url = aws("create-queue", "--queue-name", "jobs", "--query", "QueueUrl");
     aws("send-message", "--queue-url", url, "--message-body", "a & <b>");
     var received =
@@ -71,13 +71,13 @@ class StockClientsTest {
 
   @Test
   void theSdkForJavaScriptCarriesAMessageThroughEachNode() throws Exception {
-    clients.install("js");
+    Program.install("js");
     assertThat(clients.run("node", SCRIPTS.resolve("carry.cjs"))).endsWith("carried 3 messages");
   }
 
   @Test
   void aMoveTaskIsStartedListedAndCancelledInQuery() throws Exception {
-    clients.install("boto3");
+    Program.install("boto3");
 
     assertThat(
             clients.run(TOOLS.resolve("boto3/bin/python"), SCRIPTS.resolve("query_move_tasks.py")))

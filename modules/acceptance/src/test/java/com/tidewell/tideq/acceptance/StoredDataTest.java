@@ -60,7 +60,7 @@ class StoredDataTest {
       try (var out = Files.newOutputStream(cluster.clusterFile().resolveSibling(NOTES))) {
         notes.store(out, null);
       }
-      cluster.archive(archive);
+      ClusterArchive.pack(cluster, archive);
     }
     check(archive);
   }
@@ -108,7 +108,7 @@ class StoredDataTest {
   }
 
   private static void check(Path archive) throws Exception {
-    try (var cluster = DevCluster.restore(archive);
+    try (var cluster = ClusterArchive.start(archive);
         var sqs = cluster.sdk(2).build()) {
       var notes = new Properties();
       try (var in = Files.newInputStream(cluster.clusterFile().resolveSibling(NOTES))) {

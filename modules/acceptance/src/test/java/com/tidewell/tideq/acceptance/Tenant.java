@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.ListMessageMoveTasksResultEntry;
 import software.amazon.awssdk.services.sqs.model.Message;
 import software.amazon.awssdk.services.sqs.model.SqsException;
 import tools.jackson.databind.JsonNode;
@@ -189,6 +190,18 @@ final class Tenant implements AutoCloseable {
     sqs()
         .changeMessageVisibility(
             r -> r.queueUrl(url).receiptHandle(message.receiptHandle()).visibilityTimeout(seconds));
+  }
+
+  /** Has a message use up its one delivery, and waits until it is in the dead-letter queue. */
+  void deadLetter(String url, String deadUrl, String body) throws InterruptedException {
+    send(url, body);
+    hide(url, take(url), 0);
+    DevCluster.await(
+        "it is a dead letter", () -> receive(url).isEmpty() && counts(deadUrl).getFirst() == 1);
+  }
+
+  ListMessageMoveTasksResultEntry latestMoveTask(String queue) {
+    return sqs().listMessageMoveTasks(r -> r.sourceArn(arn(queue))).results().getFirst();
   }
 
   @Override

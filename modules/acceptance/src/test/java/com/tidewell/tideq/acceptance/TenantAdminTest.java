@@ -139,7 +139,7 @@ class TenantAdminTest {
     sqs.deleteQueue(r -> r.queueUrl(url));
 
     var done =
-        Files.readAllLines(nodeDir(1).resolve("node.log")).stream()
+        Files.readAllLines(cluster.nodeDir(1).resolve("node.log")).stream()
             .filter(line -> line.contains(" audit: ") && line.contains(name))
             .map(line -> JsonMapper.shared().readTree(line.substring(line.indexOf('{'))))
             .filter(entry -> entry.path("outcome").asString().equals("ok"))
@@ -150,13 +150,13 @@ class TenantAdminTest {
     assertThat(done.get(1).path("QueueUrl").asString()).isEqualTo(odd);
     assertThat(filesHolding(id(key)))
         .as("the search works")
-        .anyMatch(file -> file.startsWith(nodeDir(1).resolve("data")));
+        .anyMatch(file -> file.startsWith(cluster.nodeDir(1).resolve("data")));
     assertThat(filesHolding(key.path("secretKey").asString())).isEmpty();
   }
 
   private List<Path> filesHolding(String text) throws IOException {
     var found = new ArrayList<Path>();
-    for (var file : MoreFiles.fileTraverser().breadthFirst(nodeDir(1))) {
+    for (var file : MoreFiles.fileTraverser().breadthFirst(cluster.nodeDir(1))) {
       try {
         if (Files.isRegularFile(file) && Files.readString(file, ISO_8859_1).contains(text))
           found.add(file);
@@ -165,10 +165,6 @@ class TenantAdminTest {
       }
     }
     return found;
-  }
-
-  private Path nodeDir(int node) {
-    return Path.of(cluster.file().nodes().get(node - 1).dir());
   }
 
   private void awaitOnEveryNode(JsonNode key, String error) throws InterruptedException {

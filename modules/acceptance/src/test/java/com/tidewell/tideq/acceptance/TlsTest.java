@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.cert.Certificate;
 import java.util.List;
 import java.util.Map;
@@ -88,14 +89,14 @@ class TlsTest {
 
   @Test
   void anOperatorsCertificateIsServedAndThenRenewedWithoutARestart() throws Exception {
-    var nodeDir = Path.of(cluster.file().nodes().get(2).dir());
+    var nodeDir = cluster.nodeDir(3);
     var company = Authority.create();
     var trust = new Trust(company.identity().certificate());
     install(nodeDir, company.issue(0, List.of("queues.example.com")));
     Files.writeString(
         nodeDir.resolve("node.yaml"),
         "certificateFile: public.pem\nkeyFile: public-key.pem\n",
-        java.nio.file.StandardOpenOption.APPEND);
+        StandardOpenOption.APPEND);
     cluster.kill(3);
     cluster.restart(3);
     DevCluster.await(

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import software.amazon.awssdk.services.sqs.model.ListMessageMoveTasksResultEntry;
 import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
 
 @ExtendWith(SharedCluster.class)
@@ -81,28 +80,19 @@ class WideQueueTest {
   @Test
   void aMoveTaskDrainsEveryPart(Tenant tenant) throws InterruptedException {
     String dead = tenant.createQueue("dead", "Width", "4");
-    String policy =
-        "{\"deadLetterTargetArn\":\"%s\",\"maxReceiveCount\":1}".formatted(tenant.arn("dead"));
-    String jobs = tenant.createQueue("jobs", "RedrivePolicy", policy);
+    String jobs = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
     sendBatches(tenant, dead, 4);
 
     tenant
         .sqs()
         .startMessageMoveTask(
             r -> r.sourceArn(tenant.arn("dead")).destinationArn(tenant.arn("jobs")));
-    DevCluster.await("the task is complete", () -> latestTask(tenant).status().equals("COMPLETED"));
+    DevCluster.await(
+        "the task is complete", () -> tenant.latestMoveTask("dead").status().equals("COMPLETED"));
 
-    assertThat(latestTask(tenant).approximateNumberOfMessagesMoved()).isEqualTo(40);
+    assertThat(tenant.latestMoveTask("dead").approximateNumberOfMessagesMoved()).isEqualTo(40);
     assertThat(tenant.counts(dead)).containsExactly(0, 0, 0);
     assertThat(tenant.counts(jobs)).containsExactly(40, 0, 0);
-  }
-
-  private static ListMessageMoveTasksResultEntry latestTask(Tenant tenant) {
-    return tenant
-        .sqs()
-        .listMessageMoveTasks(r -> r.sourceArn(tenant.arn("dead")))
-        .results()
-        .getFirst();
   }
 
   @Test

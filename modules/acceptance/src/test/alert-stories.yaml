@@ -1,0 +1,127 @@
+# For `promtool test rules`. A series is 'start+step x minutes', and each story lists all the alerts that fire.
+rule_files: [../../../../deploy/alerts.yaml]
+tests:
+  - name: a healthy cluster, whose queue had trouble long ago
+    interval: 1m
+    input_series:
+      - &up {series: 'up{job="tideq", instance="a"}', values: 1x60}
+      - &queues {series: 'up{job="tideq-queues", instance="a"}', values: 1x60}
+      - &shards {series: 'tideq_shards{instance="a"}', values: 1x60}
+      - &catalog {series: 'tideq_group_leading{shard="catalog", store="catalog"}', values: 1x60}
+      - &shard {series: 'tideq_group_leading{shard="0", store="state"}', values: 1x60}
+      - {series: 'tideq_ready', values: 1x60}
+      - {series: 'tideq_group_term{shard="0"}', values: 500x60}
+      - {series: 'tideq_group_missing_replicas{shard="0"}', values: 0x60}
+      - {series: 'tideq_group_lag_entries{shard="0"}', values: 900x60}
+      - {series: 'tideq_call_duration_seconds_count{action="send"}', values: 0+6000x60}
+      - {series: 'tideq_call_duration_seconds_bucket{action="send", le="0.02"}', values: 0+6000x60}
+      - {series: 'tideq_call_duration_seconds_bucket{action="send", le="+Inf"}', values: 0+6000x60}
+      - {series: 'tideq_call_errors_total{fault="client"}', values: 0+6000x60}
+      - {series: 'tideq_call_errors_total{fault="server"}', values: 0+6x60}
+      - {series: 'tideq_dedup_used_bytes', values: 80x60}
+      - {series: 'tideq_dedup_limit_bytes', values: 100x60}
+      - {series: 'tideq_disk_used_bytes', values: 70x60}
+      - {series: 'tideq_disk_room_bytes', values: 30x60}
+      - {series: 'tideq_disk_full', values: 0x60}
+      - {series: 'tideq_log_stall_seconds', values: 0.01x60}
+      - {series: 'tideq_log_damaged_segments', values: 0x60}
+      - {series: 'tideq_queue_lapsed_leases_total{tenant="acme", queue="jobs"}', values: _x30 9000x30}
+      - {series: 'tideq_queue_refused_receipts_total{tenant="acme", queue="jobs"}', values: _x30 9000x30}
+      - {series: 'tideq_queue_nearing_retention_messages{tenant="acme", queue="jobs"}', values: 0x60}
+    promql_expr_test:
+      - &firing {expr: 'group by (alertname, queue) (ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: []}
+
+  - name: a node dies
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'up{job="tideq", instance="b"}', values: 1x5 0x55}
+      - {series: 'tideq_group_missing_replicas{shard="0"}', values: 0x5 1x55}
+      - {series: 'tideq_group_lag_entries{shard="0"}', values: 0+10000x60}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqNodeDown"}', value: 1}
+          - {labels: '{alertname="TideqShardLacksAReplica"}', value: 1}
+          - {labels: '{alertname="TideqReplicaLags"}', value: 1}
+
+  - name: a shard loses its majority, and every call fails
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - {series: 'tideq_group_leading{shard="0", store="state"}', values: 1x5 0x55}
+      - {series: 'tideq_ready', values: 1x5 0x55}
+      - {series: 'tideq_call_duration_seconds_count{action="send"}', values: 500x60}
+      - {series: 'tideq_call_errors_total{fault="server"}', values: 0+60x60}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqShardHasNoLeader"}', value: 1}
+          - {labels: '{alertname="TideqNodeNotReady"}', value: 1}
+          - {labels: '{alertname="TideqCallsFail"}', value: 1}
+
+  - name: a shard has no series, and nobody scrapes the queues
+    interval: 1m
+    input_series: [*up, *shards, *catalog]
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqShardsAreMissing"}', value: 1}
+          - {labels: '{alertname="TideqQueueMetricsAreMissing"}', value: 1}
+
+  - name: a node is full, on a failing disk
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'tideq_group_term{shard="0"}', values: 0+1x60}
+      - {series: 'tideq_call_duration_seconds_bucket{action="send", le="0.5"}', values: 0+90x60}
+      - {series: 'tideq_call_duration_seconds_bucket{action="send", le="+Inf"}', values: 0+100x60}
+      - {series: 'tideq_dedup_used_bytes', values: 90x60}
+      - {series: 'tideq_dedup_limit_bytes', values: 100x60}
+      - {series: 'tideq_disk_used_bytes', values: 90x60}
+      - {series: 'tideq_disk_room_bytes', values: 10x60}
+      - {series: 'tideq_disk_full', values: 1x60}
+      - {series: 'tideq_log_stall_seconds', values: 3x60}
+      - {series: 'tideq_log_damaged_segments', values: 1x60}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqLeadersKeepChanging"}', value: 1}
+          - {labels: '{alertname="TideqSendsAreSlow"}', value: 1}
+          - {labels: '{alertname="TideqDedupWindowFillsUp"}', value: 1}
+          - {labels: '{alertname="TideqDiskFillsUp"}', value: 1}
+          - {labels: '{alertname="TideqDiskIsFull"}', value: 1}
+          - {labels: '{alertname="TideqDiskStalls"}', value: 1}
+          - {labels: '{alertname="TideqLogIsDamaged"}', value: 1}
+
+  - name: each queue in trouble has its own alert, and those with a few lapses have none
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - *shard
+      - {series: 'tideq_queue_lapsed_leases_total{queue="slow", instance="a"}', values: 0+10x30 300x30}
+      - {series: 'tideq_queue_lapsed_leases_total{queue="slow", instance="b"}', values: _x30 0+10x30}
+      - {series: 'tideq_queue_refused_receipts_total{queue="slow"}', values: 0+1x60}
+      - {series: 'tideq_queue_lapsed_leases_total{queue="pings"}', values: 0+5x60}
+      - {series: 'tideq_queue_lapsed_leases_total{queue="routes"}', values: 0+5x60}
+      - {series: 'tideq_queue_nearing_retention_messages{queue="forgotten"}', values: 4x60}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqLeasesLapse", queue="slow"}', value: 1}
+          - {labels: '{alertname="TideqReceiptsAreRefused", queue="slow"}', value: 1}
+          - {labels: '{alertname="TideqMessagesNearRetention", queue="forgotten"}', value: 1}
