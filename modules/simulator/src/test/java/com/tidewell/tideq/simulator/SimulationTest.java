@@ -3,8 +3,14 @@ package com.tidewell.tideq.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.world.Shape;
 import com.tidewell.tideq.simulator.world.World;
@@ -14,18 +20,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.slf4j.LoggerFactory;
 
 class SimulationTest {
   @Test
   void promisesHoldForAThousandSeeds() {
-    var sweep = new Sweep(10, _ -> {});
-
-    sweep.run(1, 1_000, Runtime.getRuntime().availableProcessors());
-
-    assertThat(sweep.failures().stream().map(Report::headline))
-        .as("replay with bin/simulate --seed N")
-        .isEmpty();
-    assertThat(sweep.tally())
+    assertThat(passing(1, 1_000).tally())
         .as("the rare paths that the seeds must reach")
         .containsKeys(
             "bytes evacuated",
@@ -41,31 +41,24 @@ class SimulationTest {
 
   @Test
   void promisesHoldWhileAQueueIsWidened() {
-    var sweep = new Sweep(10, _ -> {});
-
-    sweep.run(
-        Workload.FIRST_WIDE_SEED,
-        Workload.FIRST_WIDE_SEED + 199,
-        Runtime.getRuntime().availableProcessors());
-
-    assertThat(sweep.failures().stream().map(Report::headline))
-        .as("replay with bin/simulate --seed N")
-        .isEmpty();
-    assertThat(sweep.tally()).containsKey("widenings");
+    assertThat(passing(Workload.FIRST_WIDE_SEED, 200).tally()).containsKey("widenings");
   }
 
   @Test
-  void promisesHoldWhileLeadsAndReplicasFollowTheLoad() throws InterruptedException {
-    var sweep = new Sweep(10, _ -> {});
+  void promisesHoldWhileLeadsAndReplicasFollowTheLoad() {
+    var decisions = new ListAppender<ILoggingEvent>();
+    decisions.start();
+    var steward = (Logger) LoggerFactory.getLogger(Steward.class);
+    steward.setLevel(Level.INFO);
+    steward.addAppender(decisions);
+    try {
+      passing(Shape.FIRST_WEIGHED_SEED, 100);
+    } finally {
+      steward.setLevel(null);
+      steward.detachAppender(decisions);
+    }
 
-    sweep.run(
-        Shape.FIRST_WEIGHED_SEED,
-        Shape.FIRST_WEIGHED_SEED + 99,
-        Runtime.getRuntime().availableProcessors());
-
-    assertThat(sweep.failures().stream().map(Report::headline))
-        .as("replay with bin/simulate --seed N")
-        .isEmpty();
+    assertThat(decisions.list).anyMatch(event -> event.getMessage().startsWith("New weights"));
   }
 
   @ParameterizedTest
@@ -89,5 +82,16 @@ class SimulationTest {
 
     assertThat(traced).isEqualTo(Run.of(7));
     assertThat(lines).anyMatch(line -> line.contains("leads group"));
+  }
+
+  /** Runs that many seeds, none of which may fail. */
+  @CanIgnoreReturnValue
+  private static Sweep passing(long firstSeed, int count) {
+    var sweep = new Sweep(10, _ -> {});
+    sweep.run(firstSeed, firstSeed + count - 1, Runtime.getRuntime().availableProcessors());
+    assertThat(sweep.failures().stream().map(Report::headline))
+        .as("replay with bin/simulate --seed N")
+        .isEmpty();
+    return sweep;
   }
 }

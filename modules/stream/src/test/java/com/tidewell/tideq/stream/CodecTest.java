@@ -5,13 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.raft.Garbage;
 import com.tidewell.tideq.stream.Stream.Draft;
 import com.tidewell.tideq.stream.Stream.Range;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class CodecTest {
+  @Test
+  void noiseIsReadBackOrRefusedAsMalformed() {
+    Garbage.assertReadBackOrRefused(Command::decode);
+    Garbage.assertReadBackOrRefused(BodyMessage::decode);
+  }
+
   @Property
   void commandsAndMessagesSurviveTheirBinaryForm(
       @ForAll long a, @ForAll long b, @ForAll int c, @ForAll byte[] body) {

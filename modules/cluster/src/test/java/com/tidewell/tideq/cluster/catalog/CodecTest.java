@@ -1,6 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import com.tidewell.tideq.cluster.Garbage;
+import com.tidewell.tideq.raft.Garbage;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {

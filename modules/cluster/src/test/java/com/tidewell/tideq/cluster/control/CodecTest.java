@@ -1,7 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
-import com.tidewell.tideq.cluster.Garbage;
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.raft.Garbage;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {

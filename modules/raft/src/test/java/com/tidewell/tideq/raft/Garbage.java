@@ -1,4 +1,4 @@
-package com.tidewell.tideq.cluster;
+package com.tidewell.tideq.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
