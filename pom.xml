@@ -321,6 +321,25 @@
   </build>
 
   <profiles>
+    <!-- With -Dcompiled, tests run on the classes that are there. So bin/test can run several modules at once. -->
+    <profile>
+      <id>compiled</id>
+      <activation>
+        <property><name>compiled</name></property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration><skip>true</skip></configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration><skipMain>true</skipMain><skip>true</skip></configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- On unless -Dquick: Error Prone on all code, NullAway on the source, warnings as errors. -->
     <profile>
       <id>lint</id>
