@@ -12,7 +12,7 @@ lost were reasoned about, not built.
 The costs: a reload signs you out, since the secret is kept only in memory; the page needs `https` or `localhost`; and search is by prefix,
 because that is what `ListQueues` has. A tenant signs in through `ListQueues`, which needs the catalog's majority. An operator does not.
 
-Text stays text twice over: one helper builds all elements from text nodes, and the policy allows no trusted types, so the browser would refuse a
+Text stays text twice over: one function builds all elements from text nodes, and the policy allows no trusted types, so the browser would refuse a
 later `innerHTML`. The test sends an `<img onerror>` body and a group ID with markup, and fails on any policy violation, any request
 elsewhere, or the secret in any request.
 

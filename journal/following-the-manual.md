@@ -1,6 +1,6 @@
 # Following the manual
 
-Every test passed, but nobody who had not built Tideq had used it. So someone followed the manual to the letter, as an on-call engineer
+Every test passed, but Tideq had never been used from its manual alone. So we followed the manual to the letter, as an on-call engineer
 and as a tenant's developer, made the usual mistakes, and then read the tree. These findings took a decision.
 
 ## The command failed just when it was needed

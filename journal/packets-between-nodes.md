@@ -46,7 +46,7 @@ at their limit, as `NodePool` does when load shifts between nodes. That was not 
 
 ## Why the peak is still missed
 
-A node's machine at 2,800 messages a second used 1.0 to 1.4 cores for Tideq, 0.5 to 0.6 for the tunnel, and about as much again for the sandbox's relay of
+A node's machine at 2,800 messages a second used 1.0 to 1.4 cores for Tideq, 0.5 to 0.6 for the tunnel, and about as much again for the host's relay of
 its packets and for interrupts. Loops waited longer for a core than they ran (`schedstat`: 50 s against 38 s). Seen from outside, the median machine
 was 92% busy. In a profile of a node, system calls were 32% of the samples, scheduling 13% and the TLS library 8%; no method of ours had over 1% to itself.
 Client packets cannot be merged, and batches of 10, which do merge them, carry nearly four times as much.

@@ -46,7 +46,7 @@ load, and 62 after 85 idle seconds. No group's term changed, and the next load h
 - A file with the key before the certificate, as some proxies keep it, was refused: the JDK's certificate reader stops at
   the first block that is no certificate. We now pick out the blocks first.
 - `join`'s check that `founding.yaml` and `cluster.json` belong together compared two keys by identity, and so
-  refused every join. The first run by hand showed it.
+  refused every join. The first real join showed it.
 - Trying a hosts file as people mistype it showed that a missing zone, or `East` beside `east`, was accepted and made a
   failure domain of its own. Both are refused now.
 - Jazzer found nothing in 30 s each on the frames and on the call codecs.

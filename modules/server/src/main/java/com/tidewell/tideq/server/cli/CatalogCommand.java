@@ -33,6 +33,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class CatalogCommand extends Subcommand {
   private static final String KIND = "tideq catalog backup";
 
+  private static final int PAGES_A_NOTE = 50;
+
   /** Longer than a node takes over a page when no majority answers. */
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -46,12 +48,11 @@ final class CatalogCommand extends Subcommand {
     var answers = new ArrayList<JsonNode>();
     try (var client = connect()) {
       answers.add(call(client, "BackUpCatalog", Map.of()));
-      while (answers.getLast().has("next"))
-        answers.add(
-            call(
-                client,
-                "BackUpCatalog",
-                Map.of("after", answers.getLast().path("next").asString())));
+      while (answers.getLast().has("next")) {
+        String next = answers.getLast().path("next").asString();
+        answers.add(call(client, "BackUpCatalog", Map.of("after", next)));
+        if (answers.size() % PAGES_A_NOTE == 0) output.note("Read " + answers.size() + " pages.");
+      }
     }
     var backup =
         new Backup(
@@ -97,24 +98,30 @@ final class CatalogCommand extends Subcommand {
     if (founding != null) request.put("vaultKey", vaultKey(founding));
 
     // The rehearsal also proves every page sound before anything is changed.
-    var plan = run(backup, request, true);
+    var plan = run(backup, request, true, output);
     UserException.require(
         tenant == null || !plan.isEmpty(), "the backup has no tenant " + tenant + ".");
     if (!dryRun && plan.restoresAnything())
       confirmation.require("creates " + plan.restored(), "restore");
-    var report = dryRun ? plan : run(backup, request, false);
+    var report = dryRun ? plan : run(backup, request, false, output);
     output.print(report.toJson(), _ -> report);
     return report.isComplete() ? 0 : 1;
   }
 
-  private RestoreReport run(Backup backup, Map<String, Object> options, boolean rehearsal) {
+  private RestoreReport run(
+      Backup backup, Map<String, Object> options, boolean rehearsal, Output output) {
     var outcomes = new ArrayList<JsonNode>();
     try (var client = connect()) {
+      int done = 0;
       for (String page : backup.pages) {
         var request = new HashMap<>(options);
         request.put("page", page);
         request.put("rehearse", rehearsal ? 1 : 0);
         call(client, "RestoreCatalog", request).path("outcomes").forEach(outcomes::add);
+        if (++done % PAGES_A_NOTE == 0)
+          output.note(
+              "%s %d of %d pages."
+                  .formatted(rehearsal ? "Checked" : "Restored", done, backup.pages.size()));
       }
     }
     return new RestoreReport(backup.taken, rehearsal, outcomes);

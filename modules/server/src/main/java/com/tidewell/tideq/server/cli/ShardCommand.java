@@ -23,6 +23,7 @@ final class ShardCommand extends Subcommand {
       description = "Compare the replicas' state. Exit with 0 if all were compared and are equal.")
   int verify(
       @Parameters(paramLabel = "SHARD", description = SHARD) String shard, @Mixin Output output) {
+    output.note("Hashing each replica. With a deep backlog this can take up to an hour.");
     var answer = tideq().admin("VerifyShard", Map.of("shard", shard), VERIFY_TIMEOUT);
     var table = new Table("GROUP", "AT ENTRY", "EQUAL", "DIFFERENT", "UNCHECKED");
     boolean sound = true;
