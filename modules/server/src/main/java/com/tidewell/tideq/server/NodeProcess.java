@@ -1,4 +1,5 @@
 package com.tidewell.tideq.server;
+import com.tidewell.tideq.transport.Cores;
 
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Network;
@@ -161,12 +162,23 @@ public final class NodeProcess {
               tls.secureClient(channel);
               gateway.serve(channel, node.backend(lane));
             });
+    offerSeats();
     tls.followRenewals();
     LOG.info(
         "Node {} listens for clients on {}, {}",
         config.id(),
         config.clientListen(),
         config.usesClientTls() ? "with TLS" : "in plain text");
+  }
+
+  /** Nodes that share a machine are taken to have equally many loops. */
+  private void offerSeats() {
+    var nodes = config.nodesOnMachine();
+    int first = nodes.indexOf(config.id()) * loops.size();
+    for (int i = 0; i < loops.size(); i++) {
+      var core = Cores.forLoop(first + i, nodes.size() * loops.size());
+      if (core != null) loops.get(i).offerSeat(core);
+    }
   }
 
   private static StorageSettings storageSettings(NodeConfig config) {

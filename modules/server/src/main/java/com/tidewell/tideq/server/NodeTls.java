@@ -1,4 +1,6 @@
 package com.tidewell.tideq.server;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 
 import static java.util.Objects.requireNonNull;
 
@@ -37,9 +39,11 @@ public final class NodeTls {
 
   /** Fewer than the loops, so that on busy cores those get most of the time. */
   private static Executor handshakeThreads(NodeConfig config) {
-    return Executors.newFixedThreadPool(
-        Math.ceilDiv(config.loopCount(), 2),
-        Thread.ofPlatform().name("handshakes-", 0).daemon().factory());
+    int count = Math.ceilDiv(config.loopCount(), 2);
+    var factory = Thread.ofPlatform().name("handshakes-", 0).daemon().factory();
+    var pool = new ThreadPoolExecutor(count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+    pool.prestartAllCoreThreads();
+    return pool;
   }
 
   /** Writes the files with which a new node proves who it is, and knows its peers. */
