@@ -1,5 +1,7 @@
 package com.tidewell.tideq.server;
-import com.tidewell.tideq.transport.Cores;
+import com.tidewell.tideq.server.linux.HeapWarmer;
+import com.tidewell.tideq.server.linux.Cores;
+
 
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Network;
@@ -163,6 +165,7 @@ public final class NodeProcess {
               gateway.serve(channel, node.backend(lane));
             });
     offerSeats();
+    HeapWarmer.start();
     tls.followRenewals();
     LOG.info(
         "Node {} listens for clients on {}, {}",

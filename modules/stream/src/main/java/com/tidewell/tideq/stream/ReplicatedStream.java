@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's replica of a stream. Make, use and close it on its group's loop. */
 public final class ReplicatedStream implements Stream {
   private static final long TICK_MILLIS = 10_000;
+  private static final StreamOutcome BUSY = new Failed(Proposal.Failure.BUSY);
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
@@ -109,7 +110,7 @@ public final class ReplicatedStream implements Stream {
     if (context.dedupShare().hasRoomForMarks()) {
       submit(new Command.Mark(subject, version, key), deadlineMillis, done);
     } else {
-      context.loop().execute(() -> done.accept(new Failed(Proposal.Failure.BUSY)));
+      context.loop().execute(() -> done.accept(BUSY));
     }
   }
 
@@ -235,8 +236,8 @@ public final class ReplicatedStream implements Stream {
       List<Key> keys,
       List<StreamOutcome> outcomes,
       Consumer<List<StreamOutcome>> done) {
-    if (outcomes.stream().noneMatch(ReplicatedStream::isBusy)
-        || withOriginals(subject, keys, outcomes).equals(outcomes)) {
+    if (!outcomes.contains(BUSY)
+ || withOriginals(subject, keys, outcomes).equals(outcomes)) {
       done.accept(outcomes);
     } else {
       replica.barrier(
@@ -250,7 +251,7 @@ public final class ReplicatedStream implements Stream {
     for (int i = 0; i < keys.size(); i++) {
       var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, subject, keys.get(i));
       var original = context.state().dedup().find(key, replica.timeMillis());
-      if (isBusy(outcomes.get(i)) && original.isPresent())
+      if (outcomes.get(i).equals(BUSY) && original.isPresent())
         answered.set(i, new Done(original.getAsLong(), true));
     }
     return answered;
@@ -263,9 +264,7 @@ public final class ReplicatedStream implements Stream {
         .toList();
   }
 
-  private static boolean isBusy(StreamOutcome outcome) {
-    return outcome instanceof Failed(var failure) && failure == Proposal.Failure.BUSY;
-  }
+  
 
   private void receive(int node, Bytes message) {
     switch (BodyMessage.decode(new Decoder(message))) {

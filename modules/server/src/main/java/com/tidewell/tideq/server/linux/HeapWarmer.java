@@ -1,0 +1,63 @@
+package com.tidewell.tideq.server.linux;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.NotificationEmitter;
+import javax.management.ObjectName;
+
+/**
+ * Brings the heap into memory a little ahead of the old generation, which G1 fills from the bottom.
+ *
+ * <p>Otherwise a collection meets those pages first, with every loop stopped, and on a virtual
+ * machine a fault can take milliseconds. Touching the whole heap at the start would slow a restart
+ * by seconds, and make an idle node as large as a busy one.
+ */
+public final class HeapWarmer {
+  private static final long AHEAD_BYTES = 64 << 20;
+
+  /** The kernel holds a lock on the process's mappings for each call. */
+  private static final long STEP_BYTES = 2 << 20;
+
+  private static final Pattern START = Pattern.compile("\\[0x(\\p{XDigit}+)");
+
+  private final MemoryPoolMXBean old;
+  private long startAddress;
+  private long warmBytes;
+
+  private HeapWarmer(MemoryPoolMXBean old) {
+    this.old = old;
+  }
+
+  /** Does nothing under another collector. The work is done on the JVM's notification thread. */
+  public static void start() {
+    for (var pool : ManagementFactory.getMemoryPoolMXBeans()) {
+      if (!Libc.PRESENT || !pool.getName().equals("G1 Old Gen")) continue;
+      var warmer = new HeapWarmer(pool);
+      for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+        ((NotificationEmitter) collector)
+            .addNotificationListener((_, _) -> warmer.afterCollection(), null, null);
+      }
+    }
+  }
+
+  private void afterCollection() {
+    if (startAddress == 0) startAddress = heapStart();
+    var usage = old.getUsage();
+    long wantedBytes = Math.min(usage.getUsed() + AHEAD_BYTES, usage.getMax());
+    for (; warmBytes + STEP_BYTES <= wantedBytes; warmBytes += STEP_BYTES) {
+      Libc.populate(startAddress + warmBytes, STEP_BYTES);
+    }
+  }
+
+  private static long heapStart() {
+    try {
+      var commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
+      var info = ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
+      return Long.parseLong(START.matcher((String) info).results().findFirst().orElseThrow().group(1), 16);
+    } catch (JMException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
