@@ -45,8 +45,8 @@ public interface Loop extends Executor {
   /** Runs the task once the input and tasks now waiting are done. This is how work is batched. */
   void atEndOfTurn(Runnable task);
 
-  /** Whether one thread limits the node, so that work which any loop can do should go elsewhere. */
-  default boolean isOverworked() {
+  /** Whether it is busier than the node's other loops, so that clients should go to those. */
+  default boolean isAboveItsShare() {
     return false;
   }
 

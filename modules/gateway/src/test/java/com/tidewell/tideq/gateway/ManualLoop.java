@@ -62,7 +62,7 @@ final class ManualLoop implements Loop {
   }
 
   @Override
-  public boolean isOverworked() {
+  public boolean isAboveItsShare() {
     return overworked;
   }
 

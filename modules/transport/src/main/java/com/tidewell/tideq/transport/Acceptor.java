@@ -11,7 +11,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Listens on a port, and deals its connections out in turn to loops that are not overworked. */
+/** Listens on a port, and deals its connections out in turn to the loops that have time. */
 public final class Acceptor extends ChannelInboundHandlerAdapter {
   /** Sets up a new connection, on the thread of the loop with that index. */
   @FunctionalInterface
@@ -66,7 +66,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var channel = (Channel) accepted;
-    int index = loops.get(next).isOverworked() ? (next + 1) % loops.size() : next;
+    int index = loops.get(next).isAboveItsShare() ? (next + 1) % loops.size() : next;
     next = (index + 1) % loops.size();
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);

@@ -98,8 +98,8 @@ public final class NettyLoop implements Loop {
 
   /** Safe for any thread. */
   @Override
-  public boolean isOverworked() {
-    return overwork.isPresent();
+  public boolean isAboveItsShare() {
+    return overwork.isAboveShare();
   }
 
   /**
@@ -135,6 +135,11 @@ public final class NettyLoop implements Loop {
       if (done.isSuccess()) guard(task);
     });
     var _ = events().register(registered);
+  }
+
+  /** Whether it alone limits the node, so that other loops should do its sending. */
+  boolean isOverworked() {
+    return overwork.isPresent();
   }
 
   /** Tells it of all the node's loops. Until then it has nobody to leave work to. */

@@ -59,7 +59,7 @@ class AcceptorTest {
             loops,
             (_, index) -> served.add(index));
     try {
-      while (!busy.isOverworked()) busy.events().submit(() -> {}).sync();
+      while (!busy.isAboveItsShare()) busy.events().submit(() -> {}).sync();
 
       connectAll((InetSocketAddress) listener.localAddress(), sockets);
 

@@ -22,6 +22,22 @@ class OverworkTest {
   }
 
   @Test
+  void aBusyLoopGivesUpClientsUntilItIsNoBusierThanTheOthers() {
+    othersLoad = 0.7;
+    overwork.judge(0.9);
+    assertThat(overwork.isAboveShare()).isTrue();
+    assertThat(overwork.isPresent()).isFalse();
+    overwork.judge(0.75);
+    assertThat(overwork.isAboveShare()).isFalse();
+  }
+
+  @Test
+  void aLoopWithTimeToSpareKeepsItsClients() {
+    overwork.judge(0.6);
+    assertThat(overwork.isAboveShare()).isFalse();
+  }
+
+  @Test
   void noLoopIsOverworkedWhileAllAreBusy() {
     assertThat(isOverworkedAt(0.95)).isTrue();
 

@@ -71,7 +71,7 @@ public final class Connections {
 
   /** Whether to send a client away after its answer. Its next connection goes to another loop. */
   boolean shedsOne() {
-    if (!loop.isOverworked() || awakeMillis < nextShedMillis) return false;
+    if (!loop.isAboveItsShare() || awakeMillis < nextShedMillis) return false;
     nextShedMillis = awakeMillis + SHED_GAP_MILLIS;
     return true;
   }
