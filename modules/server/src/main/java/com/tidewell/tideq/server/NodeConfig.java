@@ -187,19 +187,16 @@ public record NodeConfig(
    */
   int loopCount() {
     if (threads != null) return threads;
+    var machine =
+        founders.stream().filter(member -> member.id == id).findAny().map(Member::machine);
+    long sharers =
+        founders.stream()
+            .filter(member -> machine.isPresent() && machine.get().equals(member.machine))
+            .count();
     long wanted =
-        Math.round(LOOPS_PER_CORE * Runtime.getRuntime().availableProcessors() / nodesOnMachine().size());
+        Math.round(
+            LOOPS_PER_CORE * Runtime.getRuntime().availableProcessors() / Math.max(1, sharers));
     return Math.clamp(Math.min(wanted, memoryBytes() / MIN_BYTES_PER_LOOP), 1, MAX_DEFAULT_THREADS);
-  }
-
-  /** The founders that share this node's machine, itself included, or itself if it joined later. */
-  List<Integer> nodesOnMachine() {
-    return founders.stream()
-        .filter(member -> member.id == id)
-        .findAny()
-        .map(Member::machine)
-        .map(machine -> founders.stream().filter(member -> machine.equals(member.machine)).map(Member::id).toList())
-        .orElse(List.of(id));
   }
 
   /** Leaves the secret out. */

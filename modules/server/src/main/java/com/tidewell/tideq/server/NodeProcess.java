@@ -1,7 +1,4 @@
 package com.tidewell.tideq.server;
-import com.tidewell.tideq.server.linux.HeapWarmer;
-import com.tidewell.tideq.server.linux.Cores;
-
 
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Network;
@@ -164,7 +161,6 @@ public final class NodeProcess {
               tls.secureClient(channel);
               gateway.serve(channel, node.backend(lane));
             });
-    offerSeats();
     HeapWarmer.start();
     tls.followRenewals();
     LOG.info(
@@ -172,16 +168,6 @@ public final class NodeProcess {
         config.id(),
         config.clientListen(),
         config.usesClientTls() ? "with TLS" : "in plain text");
-  }
-
-  /** Nodes that share a machine are taken to have equally many loops. */
-  private void offerSeats() {
-    var nodes = config.nodesOnMachine();
-    int first = nodes.indexOf(config.id()) * loops.size();
-    for (int i = 0; i < loops.size(); i++) {
-      var core = Cores.forLoop(first + i, nodes.size() * loops.size());
-      if (core != null) loops.get(i).offerSeat(core);
-    }
   }
 
   private static StorageSettings storageSettings(NodeConfig config) {

@@ -1,6 +1,4 @@
 package com.tidewell.tideq.server;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,11 +37,9 @@ public final class NodeTls {
 
   /** Fewer than the loops, so that on busy cores those get most of the time. */
   private static Executor handshakeThreads(NodeConfig config) {
-    int count = Math.ceilDiv(config.loopCount(), 2);
-    var factory = Thread.ofPlatform().name("handshakes-", 0).daemon().factory();
-    var pool = new ThreadPoolExecutor(count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
-    pool.prestartAllCoreThreads();
-    return pool;
+    return Executors.newFixedThreadPool(
+        Math.ceilDiv(config.loopCount(), 2),
+        Thread.ofPlatform().name("handshakes-", 0).daemon().factory());
   }
 
   /** Writes the files with which a new node proves who it is, and knows its peers. */

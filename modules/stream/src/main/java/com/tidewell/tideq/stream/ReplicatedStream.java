@@ -236,8 +236,7 @@ public final class ReplicatedStream implements Stream {
       List<Key> keys,
       List<StreamOutcome> outcomes,
       Consumer<List<StreamOutcome>> done) {
-    if (!outcomes.contains(BUSY)
- || withOriginals(subject, keys, outcomes).equals(outcomes)) {
+    if (!outcomes.contains(BUSY) || withOriginals(subject, keys, outcomes).equals(outcomes)) {
       done.accept(outcomes);
     } else {
       replica.barrier(
@@ -263,8 +262,6 @@ public final class ReplicatedStream implements Stream {
         .map(outcome -> outcome == Refused.DISK_FULL ? Refused.WINDOW_FULL : outcome)
         .toList();
   }
-
-  
 
   private void receive(int node, Bytes message) {
     switch (BodyMessage.decode(new Decoder(message))) {

@@ -1,5 +1,4 @@
 package com.tidewell.tideq.transport;
-import org.jspecify.annotations.Nullable;
 
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
@@ -36,8 +35,6 @@ public final class NettyLoop implements Loop {
   private volatile List<NettyLoop> crew = List.of();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-
-  private @Nullable Seat seat;
 
   /**
    * Starts the thread.
@@ -102,14 +99,6 @@ public final class NettyLoop implements Loop {
     return overwork.isAboveShare();
   }
 
-  /**
-   * Gives the loop a core to keep to when the machine is nearly full. A thread inherits that from
-   * whoever starts it, so pools that a loop feeds must start their threads beforehand.
-   */
-  public void offerSeat(Seat.Scheduler core) {
-    execute(() -> seat = new Seat(core, System.nanoTime()));
-  }
-
   /** Closes the loop's connections and ends its thread. */
   public void close() {
     events.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -169,7 +158,7 @@ public final class NettyLoop implements Loop {
       while (!endOfTurn.isEmpty()) endOfTurn.remove().run();
       long pauseNanos = pace.pauseNanos(startNanos, System.nanoTime());
       overwork.judge(pace.load());
-      if (seat != null) seat.review(startNanos, pace.load());
+
       if (pauseNanos > 0) LockSupport.parkNanos(pauseNanos);
     }
   }

@@ -30,8 +30,6 @@ final class Workers {
     var thread =
         new ScheduledThreadPoolExecutor(1, factory, new ThreadPoolExecutor.DiscardPolicy());
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    // A thread inherits the cores of whoever starts it, and a busy loop may be down to one.
-    thread.prestartCoreThread();
     threads.add(thread);
     return new Worker(thread);
   }

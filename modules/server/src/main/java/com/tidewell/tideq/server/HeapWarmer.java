@@ -1,5 +1,11 @@
-package com.tidewell.tideq.server.linux;
+package com.tidewell.tideq.server;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.regex.Pattern;
@@ -14,15 +20,17 @@ import javax.management.ObjectName;
  * machine a fault can take milliseconds. Touching the whole heap at the start would slow a restart
  * by seconds, and make an idle node as large as a busy one.
  */
-public final class HeapWarmer {
+final class HeapWarmer {
   private static final long AHEAD_BYTES = 64 << 20;
 
   /** The kernel holds a lock on the process's mappings for each call. */
   private static final long STEP_BYTES = 2 << 20;
 
+  private static final int MADV_POPULATE_WRITE = 23;
   private static final Pattern START = Pattern.compile("\\[0x(\\p{XDigit}+)");
 
   private final MemoryPoolMXBean old;
+  private final MethodHandle madvise = linkMadvise();
   private long startAddress;
   private long warmBytes;
 
@@ -30,10 +38,14 @@ public final class HeapWarmer {
     this.old = old;
   }
 
-  /** Does nothing under another collector. The work is done on the JVM's notification thread. */
-  public static void start() {
+  /**
+   * Does nothing under another collector or system. The work is done on the JVM's notification
+   * thread.
+   */
+  static void start() {
+    if (!System.getProperty("os.name").equals("Linux")) return;
     for (var pool : ManagementFactory.getMemoryPoolMXBeans()) {
-      if (!Libc.PRESENT || !pool.getName().equals("G1 Old Gen")) continue;
+      if (!pool.getName().equals("G1 Old Gen")) continue;
       var warmer = new HeapWarmer(pool);
       for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
         ((NotificationEmitter) collector)
@@ -47,15 +59,34 @@ public final class HeapWarmer {
     var usage = old.getUsage();
     long wantedBytes = Math.min(usage.getUsed() + AHEAD_BYTES, usage.getMax());
     for (; warmBytes + STEP_BYTES <= wantedBytes; warmBytes += STEP_BYTES) {
-      Libc.populate(startAddress + warmBytes, STEP_BYTES);
+      populate(startAddress + warmBytes);
     }
+  }
+
+  /** Takes the faults that writing there would, and changes no byte. Old kernels refuse. */
+  private void populate(long address) {
+    try {
+      madvise.invoke(address, STEP_BYTES, MADV_POPULATE_WRITE);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle linkMadvise() {
+    var linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("madvise"),
+        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   }
 
   private static long heapStart() {
     try {
       var commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
-      var info = ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
-      return Long.parseLong(START.matcher((String) info).results().findFirst().orElseThrow().group(1), 16);
+      var info =
+          ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
+      return Long.parseLong(
+          START.matcher((String) info).results().findFirst().orElseThrow().group(1), 16);
     } catch (JMException e) {
       throw new IllegalStateException(e);
     }
