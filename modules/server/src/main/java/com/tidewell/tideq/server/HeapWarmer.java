@@ -8,6 +8,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import javax.management.JMException;
 import javax.management.NotificationEmitter;
@@ -21,7 +22,7 @@ import javax.management.ObjectName;
  * by seconds, and make an idle node as large as a busy one.
  */
 final class HeapWarmer {
-  private static final long AHEAD_BYTES = 64 << 20;
+  static final long AHEAD_BYTES = 64 << 20;
 
   /** The kernel holds a lock on the process's mappings for each call. */
   private static final long STEP_BYTES = 2 << 20;
@@ -38,35 +39,38 @@ final class HeapWarmer {
     this.old = old;
   }
 
-  /**
-   * Does nothing under another collector or system. The work is done on the JVM's notification
-   * thread.
-   */
-  static void start() {
-    if (!System.getProperty("os.name").equals("Linux")) return;
-    for (var pool : ManagementFactory.getMemoryPoolMXBeans()) {
-      if (!pool.getName().equals("G1 Old Gen")) continue;
-      var warmer = new HeapWarmer(pool);
-      for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-        ((NotificationEmitter) collector)
-            .addNotificationListener((_, _) -> warmer.afterCollection(), null, null);
-      }
+  /** Empty unless this is G1 on Linux. */
+  static Optional<HeapWarmer> ofThisProcess() {
+    if (!System.getProperty("os.name").equals("Linux")) return Optional.empty();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getName().equals("G1 Old Gen"))
+        .findAny()
+        .map(HeapWarmer::new);
+  }
+
+  /** The work is done on the JVM's thread for notifications. */
+  void followCollections() {
+    for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      ((NotificationEmitter) collector).addNotificationListener((_, _) -> advance(), null, null);
     }
   }
 
-  private void afterCollection() {
+  void advance() {
     if (startAddress == 0) startAddress = heapStart();
     var usage = old.getUsage();
     long wantedBytes = Math.min(usage.getUsed() + AHEAD_BYTES, usage.getMax());
-    for (; warmBytes + STEP_BYTES <= wantedBytes; warmBytes += STEP_BYTES) {
-      populate(startAddress + warmBytes);
-    }
+    while (warmBytes + STEP_BYTES <= wantedBytes && populate(startAddress + warmBytes))
+      warmBytes += STEP_BYTES;
   }
 
-  /** Takes the faults that writing there would, and changes no byte. Old kernels refuse. */
-  private void populate(long address) {
+  long warmBytes() {
+    return warmBytes;
+  }
+
+  /** Takes the faults that writing there would, and changes no byte. Linux before 5.14 refuses. */
+  private boolean populate(long address) {
     try {
-      madvise.invoke(address, STEP_BYTES, MADV_POPULATE_WRITE);
+      return (int) madvise.invokeExact(address, STEP_BYTES, MADV_POPULATE_WRITE) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
@@ -84,9 +88,9 @@ final class HeapWarmer {
     try {
       var commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
       var info =
-          ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
-      return Long.parseLong(
-          START.matcher((String) info).results().findFirst().orElseThrow().group(1), 16);
+          (String)
+              ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
+      return Long.parseLong(START.matcher(info).results().findFirst().orElseThrow().group(1), 16);
     } catch (JMException e) {
       throw new IllegalStateException(e);
     }

@@ -161,7 +161,7 @@ public final class NodeProcess {
               tls.secureClient(channel);
               gateway.serve(channel, node.backend(lane));
             });
-    HeapWarmer.start();
+    HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
     tls.followRenewals();
     LOG.info(
         "Node {} listens for clients on {}, {}",
