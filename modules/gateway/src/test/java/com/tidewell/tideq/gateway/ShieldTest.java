@@ -36,6 +36,32 @@ class ShieldTest {
   }
 
   @Test
+  void aFloodOverTooFewConnectionsForALimitIsSlowedAllTheSame() {
+    model.runFor(2_000);
+    flood(2, Kind.SEND).connections = 200;
+    model.runFor(4_000);
+
+    model.measure(20);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 60, 400})
+  void aNewTenantOnASlowDiskIsLetGoWhenSlowingItDoesNotHelp(int floorMillis) {
+    model.floorMillis = floorMillis;
+    var steady = model.flow(2, Kind.SEND, CAPACITY * 6 / 10);
+    steady.connections = 4_000;
+    model.measure(30);
+    assertThat(steady.refused).isZero();
+
+    model.measure(10);
+
+    assertThat(steady.backlog()).isZero();
+    assertThat(steady.p99Millis()).isLessThan(floorMillis + 500);
+  }
+
+  @Test
   void aFloodOverManyConnectionsGetsWhatKeepsItsCallsFromWaitingLong() {
     var flood = flood(2, Kind.SEND);
     model.runFor(5_000);

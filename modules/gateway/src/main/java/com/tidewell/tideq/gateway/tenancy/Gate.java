@@ -68,8 +68,8 @@ public final class Gate {
     this.usage = usage;
     limiter = new Limiter(loop);
     bystanders = new Bystanders(activity);
-    shield = new Shield(loop, usage, bystanders, pass -> enter(pass, loop.nowMillis()));
-    suspicion = new Suspicion(shield);
+    shield = new Shield(loop, usage, limiter, bystanders, pass -> enter(pass, loop.nowMillis()));
+    suspicion = new Suspicion(limiter, bystanders, shield);
   }
 
   /** Takes a call whose signature is good. Throws if its key has stopped working. */
@@ -95,7 +95,7 @@ public final class Gate {
   /** Runs the refusal of a call that is nobody's. It joins no line, whatever key it names. */
   public void turnAway(Runnable refusal) {
     // Only a round lifts the limit, and on an idle loop no other call ends one.
-    limiter.advance(loop.nowMillis());
+    advance(loop.nowMillis());
     if (limiter.isLimiting()) {
       loop.schedule(MAX_WAIT_MILLIS, refusal);
     } else {
@@ -117,7 +117,6 @@ public final class Gate {
     if (share.busy == 0) share.habit.wake(pass.sinceMillis);
     share.busy += pass.weight;
     limiter.began(pass);
-    suspicion.began(share, pass.weight);
   }
 
   /**
@@ -134,7 +133,9 @@ public final class Gate {
     long now = loop.nowMillis();
     var share = pass.caller.share;
     share.busy -= pass.weight;
-    share.habit.count(pass, !limiter.isLimiting() && !shield.isUpAgainst(share), now);
+    suspicion.served(share, pass.weight);
+    boolean suspected = suspicion.restsOn(share, now) || shield.isUpAgainst(share);
+    share.habit.count(pass, !suspected && !limiter.isLimiting(), now);
     limiter.released(pass);
     if (sample) {
       limiter.sample(pass, now);
@@ -149,8 +150,12 @@ public final class Gate {
     loop.atEndOfTurn(this::serveLines);
   }
 
+  private void advance(long now) {
+    if (limiter.endsRound(now)) suspicion.endRound(now);
+  }
+
   private void enter(Pass pass, long now) {
-    limiter.advance(now);
+    advance(now);
     pass.sinceMillis = now;
     var share = pass.caller.share;
     boolean isNext = share.waiting() == 0 && (turns.isEmpty() || share.busy < LIGHT_WEIGHT);
@@ -247,8 +252,7 @@ public final class Gate {
     ticking = false;
     if (turns.isEmpty()) return;
     limiter.someoneWaits(now);
-    limiter.advance(now);
-    if (longest != null) suspicion.watch(longest, isSaturated(), now);
+    advance(now);
     var expired = new ArrayList<Pass>();
     long arrivedByMillis = now - maxWaitMillis();
     for (var share : turns) {

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.google.common.primitives.Doubles;
+
 /**
- * A tenant's usual rate on one loop: the highest that it has kept up for two calm seconds, fading
+ * A tenant's usual rate on one loop: the highest that it has kept up for three calm seconds, fading
  * over ten. Troubled times are left out. A flood must not raise it, and an outage that blocks the
  * tenant's connections must not lower it.
  */
@@ -10,8 +12,10 @@ final class Habit {
   private static final double MEMORY_MILLIS = 10_000;
   private static final long STUCK_MILLIS = 250;
 
+  /** The rates of the last calm periods, newest first. */
+  private final double[] calmPerMillis = new double[3];
+
   private double weightPerMillis;
-  private double lastCalmPerMillis;
   private long periodStartMillis = Long.MIN_VALUE / 2;
   private int periodWeight;
   private boolean troubled;
@@ -37,9 +41,10 @@ final class Habit {
   private void endPeriod(long nowMillis) {
     double millis = nowMillis - periodStartMillis;
     if (!troubled) {
-      double keptUp = Math.min(lastCalmPerMillis, periodWeight / millis);
+      Doubles.rotate(calmPerMillis, 1);
+      calmPerMillis[0] = periodWeight / millis;
+      double keptUp = Doubles.min(calmPerMillis);
       weightPerMillis = Math.max(keptUp, weightPerMillis * Math.exp(-millis / MEMORY_MILLIS));
-      lastCalmPerMillis = periodWeight / millis;
     }
     periodStartMillis = nowMillis;
     periodWeight = 0;

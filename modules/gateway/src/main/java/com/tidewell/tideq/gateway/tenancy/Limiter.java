@@ -45,6 +45,7 @@ final class Limiter {
   private static final int LEAST_PROBE_SAMPLES = 8;
 
   private static final long CALM_MILLIS = 2_000;
+  private static final int QUICK_MILLIS = 15;
 
   /** So that the limit opens quickly while the delay is at the floor. */
   private static final double HEADROOM = 1.25;
@@ -102,6 +103,11 @@ final class Limiter {
     return Math.min((long) delayMillis + 1, ROUND_MILLIS);
   }
 
+  /** Whether the median call takes less time than a limit's own queue would add to it. */
+  boolean areCallsQuick() {
+    return delayMillis < QUICK_MILLIS;
+  }
+
   /** Whether the calls under way weigh less than that many times the limit. */
   boolean hasRoom(int times) {
     return busyNow + busyBefore < times * limit;
@@ -138,9 +144,9 @@ final class Limiter {
     if (!hasRoom(1)) boundMillis = nowMillis;
   }
 
-  /** Ends the round, if its time is up. */
-  void advance(long nowMillis) {
-    if (nowMillis < roundEndMillis) return;
+  /** Ends the round if its time is up, and says so. */
+  boolean endsRound(long nowMillis) {
+    if (nowMillis < roundEndMillis) return false;
     if (isLimiting() && nowMillis - waitedMillis > CALM_MILLIS) lift();
     boolean lively = samples.count() >= QUEUED;
     if (backlogReturning) {
@@ -158,6 +164,7 @@ final class Limiter {
     roundsGeneration = generation;
     roundEndMillis = nowMillis + ROUND_MILLIS;
     lag.measureUntil(lively ? roundEndMillis : nowMillis);
+    return true;
   }
 
   private void judgeRound(long nowMillis) {

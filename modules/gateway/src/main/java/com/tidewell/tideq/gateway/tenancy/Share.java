@@ -43,6 +43,11 @@ final class Share {
     return sends.size() + others.size();
   }
 
+  /** Its calls that wait or are under way. */
+  int present() {
+    return waiting() + busy;
+  }
+
   void add(Pass pass) {
     (pass.isSend ? sends : others).add(pass);
   }

@@ -43,6 +43,9 @@ final class Shield {
    */
   private static final long LONGEST_MILLIS = 300_000;
 
+  /** So is a tenant whose slowing has not made calls quick within this time. */
+  private static final long TRIAL_MILLIS = 3_000;
+
   private static final long LET_UP_MILLIS = 10_000;
 
   /** How much unused time the flooder may make up for. A loop's timers are no more exact. */
@@ -50,6 +53,7 @@ final class Shield {
 
   private final Loop loop;
   private final Usage usage;
+  private final Limiter limiter;
   private final Bystanders bystanders;
   private final Consumer<Pass> onward;
 
@@ -64,11 +68,13 @@ final class Shield {
   private double paidUntilMillis;
   private long raisedMillis;
   private long crowdedMillis;
+  private boolean helped;
   private boolean ticking;
 
-  Shield(Loop loop, Usage usage, Bystanders bystanders, Consumer<Pass> onward) {
+  Shield(Loop loop, Usage usage, Limiter limiter, Bystanders bystanders, Consumer<Pass> onward) {
     this.loop = loop;
     this.usage = usage;
+    this.limiter = limiter;
     this.bystanders = bystanders;
     this.onward = onward;
   }
@@ -88,14 +94,15 @@ final class Shield {
       suspect.sparedUntilMillis = nowMillis + LET_UP_MILLIS;
       return;
     }
-    if (!bystanders.exist(suspect, nowMillis) || !usage.hasRoomToHold()) return;
+    if (!usage.hasRoomToHold()) return;
     double owed = TIMES_USUAL * suspect.habit.weightPerMillis();
-    double needed = (double) suspect.waiting() / MAX_HOLD_MILLIS;
+    double needed = (double) suspect.present() / MAX_HOLD_MILLIS;
     weightPerMillis = Math.max(KEPT * saturatedPerMillis, Math.max(owed, needed));
     if (weightPerMillis > MOST_KEPT * saturatedPerMillis) return;
     flooder = suspect;
     raisedMillis = nowMillis;
     crowdedMillis = nowMillis;
+    helped = false;
     LOG.atWarn()
         .addKeyValue("accountId", QueueName.accountId(suspect.account))
         .addKeyValue("callsPerSecond", Math.round(1000 * weightPerMillis))
@@ -139,7 +146,8 @@ final class Shield {
   }
 
   private void review(Share share, long nowMillis) {
-    boolean expired = nowMillis - raisedMillis > LONGEST_MILLIS;
+    helped |= limiter.areCallsQuick();
+    boolean expired = nowMillis - raisedMillis > (helped ? LONGEST_MILLIS : TRIAL_MILLIS);
     if (expired) share.sparedUntilMillis = nowMillis + LET_UP_MILLIS;
     if (expired || nowMillis - crowdedMillis > CALM_MILLIS || !bystanders.exist(share, nowMillis))
       flooder = null;
