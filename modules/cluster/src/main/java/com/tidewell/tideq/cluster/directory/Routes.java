@@ -92,8 +92,7 @@ final class Routes {
             job.resume(() -> {
               switch (reply) {
                 case Reply.Refused(var refusal) when refusal == Refusal.STALE_ROUTE ->
-                    awaitNewer(
-                        job, entry.queue(), superseded, () -> job.refuse(Refusal.UNAVAILABLE));
+                    awaitNewer(job, entry.queue(), superseded, () -> refuseUnenacted(job, entry));
                 case Reply.Refused(var refusal) when refusal == Refusal.UNAVAILABLE ->
                     enact(job, entry, next, superseded);
                 case Reply.Refused(var refusal) -> job.refuse(refusal);
@@ -126,6 +125,11 @@ final class Routes {
                 job, asOf, List.of(queues.put(QueueName.of(stale), entry)), _ -> next.run());
           }
         });
+  }
+
+  private static void refuseUnenacted(Job<?> job, QueueEntry entry) {
+    LOG.warn("A shard refuses the latest change to queue {}", entry.queue().name());
+    job.refuse(Refusal.UNAVAILABLE);
   }
 
   private void awaitNewer(Job<?> job, Queue stale, Runnable next, Runnable thereIsNone) {

@@ -25,10 +25,6 @@ final class Route {
   /** Only a lost message needs this. It doubles, so that a slow shard is not buried. */
   private static final long RESEND_MILLIS = 1_000;
 
-  /** Calls that reach a slow shard closer together than this may be answered in any order. */
-  private static final long REORDER_MILLIS = 500;
-
-  private static final long TRIAL_GAP_MILLIS = 500;
   private static final long BACK_OFF_MILLIS = 25;
 
   /**
@@ -48,13 +44,11 @@ final class Route {
   private final Topology topology;
   private final Budget budget;
   private final Caller direct;
+  private final Pinned pinned;
   private final Lead lead = new Lead();
+  private final Losses losses = new Losses();
   private final Long2ObjectLinkedOpenHashMap<Held> calls = new Long2ObjectLinkedOpenHashMap<>();
   private long bytes;
-  private long pinnedBytes;
-
-  /** Whether {@link #pinnedBytes} count against the budget for stalled shards. */
-  private boolean stalled;
 
   /** How many calls should be answered promptly, and since when there have been any. */
   private int prompt;
@@ -62,12 +56,6 @@ final class Route {
   private long promptSinceMillis;
   private long probedMillis = Lead.NEVER;
   private long servedMillis = Lead.NEVER;
-
-  /** When the latest of the attempts that have been answered was sent. */
-  private long answeredSentMillis = Lead.NEVER;
-
-  /** Before this, no call is repeated merely because nothing comes back. */
-  private long trialMillis = Lead.NEVER;
 
   /** The node last probed on its own. Asking it once a tick keeps stale hints from looping. */
   private int guess;
@@ -83,6 +71,7 @@ final class Route {
     this.post = post;
     this.topology = topology;
     this.budget = budget;
+    pinned = new Pinned(budget);
     direct = new Caller(post.peers().self(), post.lane(), 0);
   }
 
@@ -102,11 +91,11 @@ final class Route {
 
   /** Returns why not, or null. */
   @Nullable Refusal hold(Held call) {
-    if (stalled && !mayWait(call)) return Refusal.NO_ROOM_TO_WAIT;
+    if (!mayWait(call)) return Refusal.NO_ROOM_TO_WAIT;
     if (!budget.take(call.bytes, bytes)) return Refusal.OVERLOADED;
     long now = call.startMillis;
     bytes += call.bytes;
-    pin(call.pinnedBytes);
+    pinned.add(call.pinnedBytes);
     calls.put(call.id, call);
     if (!call.parks() && prompt++ == 0) promptSinceMillis = now;
     send(call, now);
@@ -154,7 +143,7 @@ final class Route {
     if (now >= dueMillis) attendToCalls(now);
     if (calls.isEmpty()) {
       lead.stopProbing();
-      setStalled(false);
+      pinned.setRationed(false);
       return false;
     }
     watchForStall(now);
@@ -178,41 +167,30 @@ final class Route {
   private void watchForStall(long now) {
     boolean unanswered =
         prompt > 0 && now - Math.max(servedMillis, promptSinceMillis) > STALL_MILLIS;
-    boolean wasStalled = stalled;
-    setStalled(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
-    if (!stalled || wasStalled) return;
+    boolean wasRationed = pinned.isRationed();
+    pinned.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
+    if (wasRationed || pinned.hasRoomFor(0)) return;
     for (var call : List.copyOf(calls.values()).reversed()) {
-      if (budget.hasRoomForStalled(0) || calls.size() <= 1) return;
+      if (pinned.hasRoomFor(0) || calls.size() <= 1) return;
       if (call.pinnedBytes > 0) giveUp(call, NO_ROOM_TO_WAIT);
     }
   }
 
   /** One call may always wait, or nothing would show that the stall is over. */
   private boolean mayWait(Held call) {
-    return calls.isEmpty() || call.pinnedBytes == 0 || budget.hasRoomForStalled(call.pinnedBytes);
-  }
-
-  private void setStalled(boolean stalls) {
-    if (stalls != stalled) budget.addStalled(stalls ? pinnedBytes : -pinnedBytes);
-    stalled = stalls;
-  }
-
-  private void pin(long moreBytes) {
-    pinnedBytes += moreBytes;
-    if (stalled) budget.addStalled(moreBytes);
+    return calls.isEmpty() || call.pinnedBytes == 0 || pinned.hasRoomFor(call.pinnedBytes);
   }
 
   private void answered(FromShard.Answered answer, long now) {
     var call = calls.get(answer.id());
     if (call == null) return;
     boolean latest = answer.attempt() == call.attempts;
-    if (latest) answeredSentMillis = Math.max(answeredSentMillis, call.sentMillis);
-    if (!call.parks()) trialMillis = now + TRIAL_GAP_MILLIS;
+    losses.answered(call, latest, now);
     if (!latest && call.needsLatestAnswer()) return;
     boolean busy = answer.reply().equals(OVERLOADED) && now - call.startMillis < BUSY_MILLIS;
     if (!busy && !(answer.reply() instanceof Reply.Retry)) {
       servedMillis = now;
-      setStalled(false);
+      pinned.setRationed(false);
       release(call);
       call.done.accept(answer.reply());
     } else if (latest && call.attempts == 1 && !busy) {
@@ -223,10 +201,6 @@ final class Route {
     }
   }
 
-  /**
-   * Repeating every overdue call would multiply the load on a shard that is only slow. So a call is
-   * repeated once a later one's answer has overtaken it, or as the one trial in a silence.
-   */
   private void attendToCalls(long now) {
     dueMillis = Long.MAX_VALUE;
     var late = new ArrayList<Held>();
@@ -235,11 +209,7 @@ final class Route {
         late.add(call);
       } else if (now < call.dueMillis) {
         postpone(call, call.dueMillis);
-      } else if (call.sentTo == 0
-          || answeredSentMillis > call.answerableMillis() + REORDER_MILLIS) {
-        send(call, now);
-      } else if (now >= trialMillis) {
-        trialMillis = now + TRIAL_GAP_MILLIS;
+      } else if (call.sentTo == 0 || losses.picksToRepeat(call, now)) {
         send(call, now);
       } else {
         postpone(call, now);
@@ -283,7 +253,7 @@ final class Route {
     calls.remove(call.id);
     if (!call.parks()) prompt--;
     bytes -= call.bytes;
-    pin(-call.pinnedBytes);
+    pinned.add(-call.pinnedBytes);
     budget.giveBack(call.bytes);
   }
 
