@@ -59,4 +59,4 @@ Young collections took 17 to 150 ms on these busy cores, every 10 s. A call pass
 |---|---|---|
 | One loop of each node was twice as busy as the others. | A shard's loop was its number modulo the loops. With 27 nodes a node's shards are 9 apart, so with 3 loops all met on one. Every earlier run on 9 and 27 nodes had this. | `ShardLanes` deals them out from the first placement. |
 | After growth, 28 calls waited 10 s and got 503, and a node kept going silent. | The new nodes had one loop and the old two. Both links of an old node were taken as the way back for the same loop, and each closed the other. | Only the link of the loop with the same number is taken. A review had found it first, in the code. The growth run was not repeated. |
-| **Open.** In a cold cluster under a fill of 1.8 million a second, two nodes' calls stuck for over a minute, and their generators gave up. | Not found. The share of stuck calls fits one peer, and the slowest node was saturated, with its heap growing by 20 MB a second. It ended when those generators did, which would fit a link kept full by resends; it also fits a stuck link closing as idle. | None. Pausing a node ten times under a fill on loopback did not reproduce it, nor did the later fills of 850 million and 2 billion. |
+| **Open.** In a cold cluster under a fill of 1.8 million a second, two nodes' calls stuck for over a minute, and their generators gave up. | Not found. The share of stuck calls fits one peer, and the slowest node was saturated, with its heap growing by 20 MB a second. It ended when those generators did, which would fit a link kept full by resends; it also fits a stuck link closing as idle. | None. Pausing a node ten times under a fill on loopback did not reproduce it, nor did the later fills of 850 million and 2 billion. [Three defects that fit it](one-slow-part.md#a-loop-that-is-fed-faster-than-it-works) were found and fixed later. |

@@ -75,7 +75,7 @@ In the second round:
 On `39c9bd2` the recordings were safe, but `--isolated` showed healthy nodes refusing calls: see [fair sharing](fair-sharing.md). We repeated
 the check on `d500c28`, which has no pacing, at `--rate 400`. Its refusals after 2 s did not return in any of 18 windows: nine pauses and cuts, in two clusters.
 
-**One of the nine still broke `KEEPS_SERVING`, and this is open.** Node 3's outgoing packets were cut 7 s after node 2 had resumed from a pause of 16 s.
+**One of the nine still broke `KEEPS_SERVING`.** [What came of it](one-slow-part.md) is a later entry. Node 3's outgoing packets were cut 7 s after node 2 had resumed from a pause of 16 s.
 
 - In the cluster of three, node 2 was still so far behind that it logged itself as not answering, 13 s after it resumed. Every majority needed it.
   3,519 calls hung for 2 s or more, to the end of the window. The checker counted one violation, as it reports a queue only if *all* its calls through a node hang.
