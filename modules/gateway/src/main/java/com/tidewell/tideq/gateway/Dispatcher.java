@@ -21,6 +21,7 @@ import com.tidewell.tideq.gateway.tenancy.Gate;
 import com.tidewell.tideq.gateway.tenancy.Pass;
 import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.gateway.wire.Protocol;
+import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.concurrent.CancellationException;
@@ -142,18 +143,9 @@ final class Dispatcher implements HttpService {
         var exchange = new Exchange(context, call, request, pass, signature, startMillis);
         Actions.find(request, pass.caller().isAdmin())
             .run(exchange)
-            .thenAccept(result -> {
-              pass.end(true);
-              var response = protocol.success(request.action(), result, call.id());
-              call.respond(
-                  exchange
-                      .nearerEndpoint()
-                      .map(url -> response.withHeader("Tideq-Leader", url))
-                      .orElse(response));
-              traffic.succeeded(request.action(), backend.loop().nowMillis() - startMillis);
-            })
-            .whenComplete((_, failure) -> {
-              if (failure != null) end(pass, failure);
+            .whenComplete((result, failure) -> {
+              if (failure == null) succeed(pass, exchange, request.action(), result);
+              else end(pass, failure);
             });
       } catch (RuntimeException | Error e) {
         end(pass, e);
@@ -193,6 +185,21 @@ final class Dispatcher implements HttpService {
     @Override
     public void refuse(SqsException reason) {
       fail(call, protocol, reason);
+    }
+
+    private void succeed(Pass pass, Exchange exchange, String action, Result result) {
+      try {
+        pass.end(true);
+        var response = protocol.success(action, result, call.id());
+        call.respond(
+            exchange
+                .nearerEndpoint()
+                .map(url -> response.withHeader("Tideq-Leader", url))
+                .orElse(response));
+        traffic.succeeded(action, backend.loop().nowMillis() - startMillis);
+      } catch (RuntimeException | Error e) {
+        end(pass, e);
+      }
     }
 
     private void end(Pass pass, Throwable failure) {

@@ -15,6 +15,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.Locale;
+import javax.crypto.Mac;
 
 /** Checks Signature Version 4. It belongs to one loop. */
 public final class SignatureChecker {
@@ -31,11 +32,14 @@ public final class SignatureChecker {
   private static final HexFormat HEX = HexFormat.of();
 
   private final MessageDigest sha256 = Crypto.sha256();
-  private final SigningKeys keys = new SigningKeys();
+  private final Mac mac = Crypto.hmac(new byte[1]);
   private final Encoder text = new Encoder(1_024);
 
   private String lastTimestamp = "";
   private long lastSeconds;
+
+  /** Nearly all calls have the same. Sharing the string spares each secret a look at its own. */
+  private String lastScope = "";
 
   /** Makes the checks that need no key. */
   public Signature read(HttpCall call, long wallMillis) {
@@ -57,9 +61,10 @@ public final class SignatureChecker {
     if (slash < 1 || slash > MAX_KEY_ID_LENGTH)
       throw incomplete("The credential must start with an access key.");
     String scope = credential.substring(slash + 1);
+    if (!scope.equals(lastScope)) lastScope = scope;
     return new Signature(
         credential.substring(0, slash),
-        scope,
+        lastScope,
         region(scope, timestamp),
         field(header, "SignedHeaders="),
         field(header, "Signature="),
@@ -68,7 +73,7 @@ public final class SignatureChecker {
   }
 
   /** Throws unless the holder of this secret signed the request. */
-  public void verify(HttpCall call, Signature signature, String secret) {
+  public void verify(HttpCall call, Signature signature, Secret secret) {
     text.clear();
     CanonicalRequest.write(text, call, signature.signedHeaders());
     text.raw(hash(call.body()));
@@ -77,7 +82,7 @@ public final class SignatureChecker {
     CanonicalRequest.line(text, ALGORITHM);
     CanonicalRequest.line(text, signature.timestamp());
     CanonicalRequest.line(text, signature.scope());
-    if (!keys.confirm(signature, secret, text.raw(requestHash).toBytes())) {
+    if (!secret.confirms(signature, text.raw(requestHash).toBytes(), mac)) {
       throw SqsError.WRONG_SIGNATURE.because(
           "The signature does not match the request. Check the secret key.");
     }

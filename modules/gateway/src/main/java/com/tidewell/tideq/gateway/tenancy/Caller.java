@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.gateway.auth.Secret;
 
 /** Whom a request says that it is from, as of one version of the tenants. */
 public final class Caller {
@@ -12,9 +13,9 @@ public final class Caller {
   final TenantKey key;
   final Share share;
   final long version;
-  private final String secret;
+  private final Secret secret;
 
-  Caller(Tenants.Access access, String secret, Share share, long version) {
+  Caller(Tenants.Access access, Secret secret, Share share, long version) {
     this.tenant = access.tenant();
     this.key = access.key();
     this.secret = secret;
@@ -22,7 +23,7 @@ public final class Caller {
     this.version = version;
   }
 
-  public String secret() {
+  public Secret secret() {
     return secret;
   }
 

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.auth.Secret;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,9 +44,7 @@ public final class Callers {
     var caller =
         make(
             access,
-            kept != null && kept.key.equals(access.key())
-                ? kept.secret()
-                : vault.open(access.key()),
+            kept != null && kept.key.equals(access.key()) ? kept.secret() : open(access),
             version);
     if (byKeyId.size() >= MAX_KEPT) byKeyId.clear();
     byKeyId.put(keyId, caller);
@@ -56,7 +55,7 @@ public final class Callers {
     if (Credentials.namesAdmin(keyId))
       return tenants.adminKeys().list().thenApply(_ -> admin(keyId));
     long version = tenants.version();
-    return tenants.find(keyId).thenApply(access -> make(access, vault.open(access.key()), version));
+    return tenants.find(keyId).thenApply(access -> make(access, open(access), version));
   }
 
   /** Throws unless the key still works, as far as this node's copy knows. */
@@ -87,7 +86,11 @@ public final class Callers {
     return caller;
   }
 
-  private Caller make(Tenants.Access access, String secret, long version) {
+  private Secret open(Tenants.Access access) {
+    return new Secret(vault.open(access.key()));
+  }
+
+  private Caller make(Tenants.Access access, Secret secret, long version) {
     return new Caller(access, secret, shareOf(access.key().account()), version);
   }
 
