@@ -24,12 +24,13 @@ public final class Secret {
 
   /** Whether the signature is that of the content under this secret. */
   boolean confirms(Signature signature, Bytes content, Mac mac) {
-    var signingKey = scope.equals(signature.scope()) ? key : derive(signature.scope(), mac);
+    boolean known = scope.equals(signature.scope());
+    var signingKey = known ? key : derive(signature.scope(), mac);
     String expected = HexFormat.of().formatHex(sign(mac, signingKey, content));
     if (!MessageDigest.isEqual(expected.getBytes(ISO_8859_1), signature.hex().getBytes(ISO_8859_1)))
       return false;
     // Only now, so that a stranger cannot push the tenant's key out.
-    if (signingKey != key) {
+    if (!known) {
       scope = signature.scope();
       key = signingKey;
     }
