@@ -78,5 +78,6 @@ memory that the host had yet to provide. `HeapWarmer` takes those faults 64 MB a
 | With | 11.7 ms | 17.9 | 45.8 |
 
 **Evening out the loops (kept).** The loop with the busiest queue ran at 78% beside others at 61%, and most calls pass several loops. A loop above 65% that is
-8 points over the others now sends clients away, and they come back on another. The loops then ran at 70 to 76%. At saturation they are even without it.
+8 points over the others now gives up clients. At first it closed their connections after an answer, and the loops then ran at 70 to 76%. But that costs a
+client a handshake, so the open socket now moves to another loop instead. At saturation they are even without it.
 Its effect on the p99 was not measured on its own.

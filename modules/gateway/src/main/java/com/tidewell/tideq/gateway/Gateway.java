@@ -42,9 +42,13 @@ public final class Gateway {
     backend.loop().execute(() -> connectionsOf(backend));
   }
 
-  /** Serves a new connection. Call it on the channel's event loop, which is the backend's loop. */
-  public void serve(Channel channel, Backend backend) {
-    connectionsOf(backend).accept(channel);
+  /**
+   * Serves a connection. Call it on the channel's event loop, which is the backend's loop.
+   *
+   * @param moveAway run if this loop lets go of it between two calls, to serve it on another
+   */
+  public void serve(Channel channel, Backend backend, Runnable moveAway) {
+    connectionsOf(backend).accept(channel, moveAway);
   }
 
   /**

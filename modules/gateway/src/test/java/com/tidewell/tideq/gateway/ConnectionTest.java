@@ -53,22 +53,35 @@ class ConnectionTest {
   }
 
   @Test
-  void anOverworkedLoopSendsOneClientAwayAtATimeAndNoneThatHasMoreToAsk() {
+  void aBusyLoopGivesUpOneClientAtATimeWithoutClosingIt() {
     node.shards.holding = true;
     var send = node.request("SendMessage", SEND);
-    var sockets =
-        List.of(
-            node.connect().write(send + HEALTH),
-            node.connect().write(send),
-            node.connect().write(send));
+    var sockets = List.of(node.connect().write(send), node.connect().write(send));
     node.loop.overworked = true;
 
     node.shards.held.forEach(held -> held.complete(new Reply.Sent(List.of(1L))));
 
     assertThat(sockets).allSatisfy(socket -> assertThat(socket.read().status()).isEqualTo(200));
-    assertThat(sockets)
-        .extracting(socket -> socket.channel().isOpen())
-        .containsExactly(true, false, true);
+    var moved = sockets.getFirst();
+    assertThat(node.movedAway).containsExactly(moved.channel());
+    assertThat(moved.channel().config().isAutoRead()).isFalse();
+    node.serve(moved.channel());
+    assertThat(moved.channel().config().isAutoRead()).isTrue();
+    assertThat(moved.write(HEALTH).read().body()).isEqualTo("ready\n");
+  }
+
+  @Test
+  void aClientThatHasMoreToAskStaysOnItsLoop() {
+    node.shards.holding = true;
+    var send = node.request("SendMessage", SEND);
+    var socket = node.connect().write(send + send);
+    node.loop.overworked = true;
+
+    node.shards.held.getFirst().complete(new Reply.Sent(List.of(1L)));
+
+    assertThat(socket.read().status()).isEqualTo(200);
+    assertThat(node.shards.held).hasSize(2);
+    assertThat(node.movedAway).isEmpty();
   }
 
   @Test

@@ -9,11 +9,14 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.URI;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
@@ -68,10 +71,16 @@ final class TestNode {
     }
   }
 
+  final List<Channel> movedAway = new ArrayList<>();
+
   Socket connect() {
     var channel = new EmbeddedChannel();
-    gateway.serve(channel, backend);
+    serve(channel);
     return new Socket(channel);
+  }
+
+  void serve(Channel channel) {
+    gateway.serve(channel, backend, () -> movedAway.add(channel));
   }
 
   @CanIgnoreReturnValue

@@ -159,7 +159,7 @@ public final class NodeProcess {
             loops,
             (channel, lane) -> {
               tls.secureClient(channel);
-              gateway.serve(channel, node.backend(lane));
+              serveClient(channel, lane);
             });
     HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
     tls.followRenewals();
@@ -168,6 +168,11 @@ public final class NodeProcess {
         config.id(),
         config.clientListen(),
         config.usesClientTls() ? "with TLS" : "in plain text");
+  }
+
+  private void serveClient(Channel channel, int lane) {
+    gateway.serve(
+        channel, node.backend(lane), () -> Acceptor.move(channel, loops, this::serveClient));
   }
 
   private static StorageSettings storageSettings(NodeConfig config) {

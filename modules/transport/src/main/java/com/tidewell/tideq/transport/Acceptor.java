@@ -8,6 +8,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,10 +64,22 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     return listener;
   }
 
+  /** Takes a connection off its loop, and has it set up again on one that has time. */
+  public static void move(Channel channel, List<NettyLoop> loops, Server server) {
+    int index = withTime(loops, ThreadLocalRandom.current().nextInt(loops.size()));
+    channel
+        .deregister()
+        .addListener(_ -> loops.get(index).adopt(channel, () -> server.serve(channel, index)));
+  }
+
+  private static int withTime(List<NettyLoop> loops, int preferred) {
+    return loops.get(preferred).isAboveItsShare() ? (preferred + 1) % loops.size() : preferred;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var channel = (Channel) accepted;
-    int index = loops.get(next).isAboveItsShare() ? (next + 1) % loops.size() : next;
+    int index = withTime(loops, next);
     next = (index + 1) % loops.size();
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);

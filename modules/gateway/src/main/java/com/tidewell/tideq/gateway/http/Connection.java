@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -51,6 +52,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final MemoryBudget budget;
   private final HttpService service;
+  private final Runnable moveAway;
+  private final ChannelFutureListener onClose = _ -> close();
 
   private Phase phase = Phase.IDLE;
   private long deadlineMillis;
@@ -73,7 +76,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean answerHasBody;
   private boolean taking;
 
-  Connection(Connections connections, Channel channel, MemoryBudget budget, HttpService service) {
+  Connection(
+      Connections connections,
+      Channel channel,
+      MemoryBudget budget,
+      HttpService service,
+      Runnable moveAway) {
+    this.moveAway = moveAway;
     this.connections = connections;
     this.channel = channel;
     this.budget = budget;
@@ -82,8 +91,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void start() {
     channel.pipeline().addLast(this);
-    channel.closeFuture().addListener(_ -> close());
+    channel.closeFuture().addListener(onClose);
     enter(Phase.IDLE);
+    channel.config().setAutoRead(true);
   }
 
   @Override
@@ -107,11 +117,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void respond(Response response) {
-    if (connections.isWindingDown() || (unread == null && connections.shedsOne()))
-      keepAlive = false;
+    keepAlive &= !connections.isWindingDown();
     var buffer = connections.encoder().encode(channel.alloc(), response, keepAlive, answerHasBody);
     call = null;
     write(buffer, keepAlive ? Phase.IDLE : Phase.CLOSED);
+    connections.considerMoving(this);
+  }
+
+  /** The client notices nothing: what it sends meanwhile waits in the socket. */
+  void moveIfIdle() {
+    // Reading the clock closes the connection if the process has been paused.
+    var _ = connections.nowMillis();
+    if (phase != Phase.IDLE || unread != null) return;
+    channel.config().setAutoRead(false);
+    channel.pipeline().remove(this);
+    channel.closeFuture().removeListener(onClose);
+    letGo();
+    moveAway.run();
   }
 
   void countIn(AtomicInteger open, int max) {
@@ -156,9 +178,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (call != null && phase == Phase.READING) call.release();
     var abandoned = call;
     call = null;
-    phase = Phase.CLOSED;
-    connections.forget(this);
-    uncount();
+    letGo();
     if (!taking) dropUnread();
     channel.close();
     if (abandoned != null) abandoned.abandon();
@@ -275,6 +295,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       enter(next);
       takeUnread();
     }
+  }
+
+  private void letGo() {
+    phase = Phase.CLOSED;
+    connections.forget(this);
+    uncount();
   }
 
   private void uncount() {

@@ -20,8 +20,8 @@ public final class Connections {
   /** Time enough to drain the kernel's backlog of connections. */
   private static final long TURN_AWAY_MILLIS = 1_000;
 
-  /** Each client that is sent away may cost another loop a TLS handshake. */
-  private static final long SHED_GAP_MILLIS = 10;
+  /** A loop's load takes some tenths of a second to show what a move has changed. */
+  private static final long MOVE_GAP_MILLIS = 10;
 
   /** How many connections are looked at to find an idle one that can make room. */
   private static final int EVICTION_TRIES = 64;
@@ -37,7 +37,7 @@ public final class Connections {
   private final LinkedHashMap<Connection, Integer> open = new LinkedHashMap<>();
 
   private long awakeMillis;
-  private long nextShedMillis;
+  private long nextMoveMillis;
   private @Nullable Runnable whenEmpty;
   private long turnAwayUntilMillis = Long.MIN_VALUE;
 
@@ -52,8 +52,8 @@ public final class Connections {
     loop.onNextBeat(SWEEP_MILLIS, this::sweep);
   }
 
-  public void accept(Channel channel) {
-    var connection = new Connection(this, channel, budget, service);
+  public void accept(Channel channel, Runnable moveAway) {
+    var connection = new Connection(this, channel, budget, service, moveAway);
     int bytes = connection.footprintBytes();
     if (nowMillis() < turnAwayUntilMillis || !makeRoom(bytes)) {
       connection.close();
@@ -69,11 +69,12 @@ public final class Connections {
     if (open.isEmpty()) done.run();
   }
 
-  /** Whether to send a client away after its answer. Its next connection goes to another loop. */
-  boolean shedsOne() {
-    if (!loop.isAboveItsShare() || awakeMillis < nextShedMillis) return false;
-    nextShedMillis = awakeMillis + SHED_GAP_MILLIS;
-    return true;
+  /** Takes a connection that has just been answered, and so is likely to bring more work. */
+  void considerMoving(Connection connection) {
+    if (!loop.isAboveItsShare() || awakeMillis < nextMoveMillis) return;
+    nextMoveMillis = awakeMillis + MOVE_GAP_MILLIS;
+    // As a task of its own, since the answer may have come in the middle of a read.
+    loop.execute(connection::moveIfIdle);
   }
 
   boolean isWindingDown() {

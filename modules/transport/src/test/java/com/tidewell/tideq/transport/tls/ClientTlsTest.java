@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.transport.Acceptor;
 import com.tidewell.tideq.transport.NettyLoop;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +22,7 @@ import java.security.interfaces.ECPrivateKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
@@ -78,6 +81,49 @@ class ClientTlsTest {
       assertShows(renewed);
       old.getOutputStream().write(7);
       assertThat(old.getInputStream().read()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aConnectionThatMovesBetweenLoopsLosesNoByte() throws Exception {
+    var loops = List.of(loop, new NettyLoop("other", Throwable::printStackTrace));
+    var threads = ConcurrentHashMap.<Thread>newKeySet();
+    var mover =
+        new Acceptor.Server() {
+          @Override
+          public void serve(Channel channel, int index) {
+            threads.add(Thread.currentThread());
+            channel.config().setAutoRead(true);
+            Runnable move =
+                () -> {
+                  channel.config().setAutoRead(false);
+                  Acceptor.move(channel, loops, this);
+                };
+            if (channel.isOpen()) loops.get(index).schedule(1, move);
+          }
+        };
+    var listener =
+        Acceptor.listen(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            loops,
+            (channel, index) -> {
+              tls.secure(channel);
+              channel.pipeline().addLast(new Echo());
+              channel
+                  .pipeline()
+                  .get(SslHandler.class)
+                  .handshakeFuture()
+                  .addListener(_ -> mover.serve(channel, index));
+            });
+    port = ((InetSocketAddress) listener.localAddress()).getPort();
+
+    try (var socket = connect()) {
+      for (int i = 0; i < 20_000 || threads.size() < 2; i++) {
+        socket.getOutputStream().write(i);
+        assertThat(socket.getInputStream().read()).isEqualTo(i & 0xFF);
+      }
+    } finally {
+      loops.getLast().close();
     }
   }
 
