@@ -121,6 +121,20 @@ class FairSharingTest {
     assertThat(large.longestWaitMillis).isZero();
   }
 
+  /** At 12,000 connections the shield stays down, so the limit alone must count the polls. */
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 12_000})
+  void aFloodOfLongPollsIsHeldLikeAnyOther(int connections) {
+    var quiet = model.flow(1, Kind.SEND, 200);
+    model.runFor(2_000);
+    model.flow(2, Kind.POLL, 10 * CAPACITY).connections = connections;
+    model.runFor(10_000);
+
+    model.measure(5);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(SHARED_QUEUE_MILLIS);
+  }
+
   @Test
   void aLargeTenantCatchesUpAfterABurstThatLooksLikeAFlood() {
     model.flow(1, Kind.SEND, 200);
