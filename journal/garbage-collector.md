@@ -6,6 +6,7 @@ any of them shows in the p99, which must stay under 20 ms.
 
 ## Options
 All were run with a 2 GB heap, by JVM flags alone, once each, on a 32-core machine with a busy host. The builds were within a few commits of the baseline, on either side.
+No code differs between the sides, so every commit holds them all, through `TIDEQ_JAVA_OPTS`.
 
 | Collector | Closed loop | At 30,000 a second: CPU, send p99 | Pauses |
 |---|---|---|---|

@@ -8,7 +8,8 @@ the whole cluster. A row per message in RocksDB is the simplest thing that scale
 ## What was measured
 `StreamBenchmark` (test sources of `modules/stream`) runs 32 shards on one thread over the real
 checkpoint store, without Raft or the log: 60,000 Zipf subjects, log time at 100,000 messages a
-second, release two seconds after the append, a checkpoint every five seconds.
+second, release two seconds after the append, a checkpoint every five seconds. Both layouts are in `fb27c52`;
+the rows were built only as far as that benchmark needs.
 
 ```
 bin/mvn -q -Dquick -pl modules/stream -am test-compile dependency:build-classpath -Dmdep.outputFile=target/cp.txt

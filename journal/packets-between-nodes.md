@@ -26,7 +26,7 @@ calls were spread over 78 links, so nearly every frame held one.
 ## What each was worth
 
 These rows are 27 nodes with a generator on each node's machine, in a closed loop. Settings were changed every 6 to 8 s within one run, and
-the rate wandered by 5% on its own. So they show little, and we kept the middle setting.
+the rate wandered by 5% on its own. So they show little, and we kept the middle setting. It came with `79952a9`, whose parent `3c93025` holds nothing back.
 
 | Most a frame puts off: calls / rest | Packets out of one node | Messages/s, 3 loops on one of which all shards ran | Messages/s, 2 loops |
 |---|---|---|---|

@@ -31,7 +31,7 @@ We expected bytes to bind. A 4 KB body crosses between nodes up to four times, a
 
 LZ4 gained 13% in one pair of runs, which is within what these machines vary. We kept it since it also spares three disks,
 and costs an incompressible body one failed attempt; that cost was not measured. Its price is that `Size` in a listing and
-the quota of stored bytes count compressed bytes.
+the quota of stored bytes count compressed bytes. It came with `911d6b4`, whose parent `54a98db` holds the other side.
 
 The tunnel took the same core with LZ4 as without, and nearly as much at 8,000 messages a second as at 14,000. So packets
 bind. Longer turns did not help, probably because a client's packets cannot be merged and they are the larger part. Batches of

@@ -52,6 +52,8 @@ It stays the default because it used about a quarter less CPU at saturation, was
 growing backlog in every pair, and does not fill the page cache with bodies that die unread. Three
 nodes on one disk, and runs long enough to fill memory, were not compared.
 
+Both sides are in `f8a453f`, and are still built: `bufferedWrites` selects the other.
+
 ## Open
 
 A commit of one record cost about 100 µs of CPU, against 2 µs a record in large batches. At moderate
