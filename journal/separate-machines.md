@@ -90,7 +90,7 @@ Two earlier recordings on `4a1dab4`, of 257,416 to 333,488 sends a cluster, had 
 
 ### `random` at full size
 
-It has passed once, and only with a changed harness. Each run had an 8-core machine, with no idle time and a load average of about 20 to 40.
+These are the runs before it was made to pass: [catching up under load](catching-up-under-load.md#a-replica-that-stayed-behind) has the causes. Each run had an 8-core machine, with no idle time and a load average of about 20 to 40.
 
 | Harness | Seed | Result |
 |---|---|---|
@@ -101,10 +101,16 @@ It has passed once, and only with a changed harness. Each run had an 8-core mach
 | The same | 9102 with five nodes | Failed alike, with a lag of 11,805. |
 | The same, run again to watch the lag | 9101 | Passed. Each node wrote about 60 MB/s. After a restart the cluster took up to 83 s to be healthy, of the 90 allowed. |
 
-The last run does not cancel the two before it. **Whether a replica that stays behind is only short of CPU, or is stuck, is not known.** Neither of those runs
-of 9101 logged a snapshot's installation while we watched. The machines did not allow a higher limit on files. The semaphore is not in the harness.
+The last run does not cancel the two before it. Whether the replica was only short of CPU, or stuck, was not known then. Neither of those runs
+of 9101 logged a snapshot's installation while we watched. The machines did not allow a higher limit on files.
 
-`stale-reads` missed its last goal on both builds, with 18,397 and 18,497, so pacing was not the cause. That is 8% under the earlier builds, and was not profiled.
+The harness now has that bound, with two differences. Each node has its own share of the connections, so that a hung one cannot take the others' calls. And a call's recorded span
+begins after its wait, since a longer span excuses more. No call is dropped, and no rate, limit or check changed.
+
+At the limit the harness had also hung after failing, and left nodes running. Both had one cause. Before Java signals a process it reads `/proc`, and if it cannot open
+the file it does nothing and says nothing. The harness then waited for the exit. It now repeats the kill, and `CommandsTest` does one with no file left.
+
+`stale-reads` missed its last goal on both builds, with 18,397 and 18,497, so pacing was not the cause. That is 8% under the earlier builds, and [the router's resends were the cause](catching-up-under-load.md#deletes-with-every-node-300-ms-late).
 
 ### The tests that changed with those builds
 
