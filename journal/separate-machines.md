@@ -112,6 +112,9 @@ the file it does nothing and says nothing. The harness then waited for the exit.
 
 `stale-reads` missed its last goal on both builds, with 18,397 and 18,497, so pacing was not the cause. That is 8% under the earlier builds, and [the router's resends were the cause](catching-up-under-load.md#deletes-with-every-node-300-ms-late).
 
+`retry-storm` on `ffdd182` passed, but status showed new leaders only after 34 s, against 14 and 22 s on earlier builds. The last resend came after 36 s, against 32 and 50 s.
+Its history has no acknowledged send for 20 s after the kill, and 120,000 refusals by an overloaded shard. Whether the elections were short of CPU or of something else was not traced.
+
 ### The tests that changed with those builds
 
 - `FairSharingTest` now allows a quiet tenant a p99 of 25 ms. The model gives 24, 24 and 23 ms in the three tests, so the bound is tight. The flooder must keep
