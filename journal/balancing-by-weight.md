@@ -57,3 +57,38 @@ In simulation, 9 nodes with 108 shards grew to 27 under light, even traffic in 1
 ## A collision
 
 The weights took catalog table 9 in the same minutes as the admin keys did. Both changes merged cleanly, and each table would have decoded the other's entries. A node now checks the numbers when it starts.
+
+## Why growth stayed uneven
+
+After 9 nodes grew to 26 on separate machines, they led 59 to 169% of the mean. We had blamed a node that was going silent. The planner, run on computed weights, showed two faults of its own.
+
+- **Growth evens out numbers, not traffic.** Straight after it, leaders carry 58 to 138% over 20 assignments of queues, and only trades mend that. But trades rested for three times as long as
+  *any* moves had taken: 405 s after that growth, which had 90 s of load left. Now only trades earn a rest.
+- **Nothing looked at the lightest node.** Both leads and trades only lowered the heaviest.
+
+Of 40 assignments, after a growth from 9 to 27 nodes:
+
+| Least gain for a lead | Trades for a node under 90% | Lightest leader: worst, middle | All within 15% | Replicas traded |
+|---|---|---|---|---|
+| 4% (before) | No | 0.75, 0.89 | 26 | 17 |
+| 1% always | No | 0.84, 0.91 | 37 | 17 |
+| 1% while a node is under 90% | No | 0.69, 0.91 | 34 | 17 |
+| 4% | Yes | 0.71, 0.91 | 33 | 21 |
+| 1% while a node is under 90% (chosen) | Yes | 0.82, 0.90 | 36 | 21 |
+| The same, and no chain may leave a node below the lightest | Yes | 0.86, 0.91 | 38 | 21 |
+
+"1% always" looks as good and is simpler. We did not take it, since weights are noisy and it would pass leads for ever in a cluster that is even already; that was reasoned, not run.
+The last row needed two more conditions in the search, for a gain within the noise of 40 draws. The price of the chosen row is replica sets: up to 40 on 27 nodes, where there were 33.
+
+On real machines, with the rest and the 1% but not yet the new trades, leaders carried 90 to 119% within a minute. One node stayed at 119% for as long as we watched, which fits a shard that alone outweighs a node.
+`status` did not name a queue, since at 15,000 a second no part had 1,000 sends. Widening the next six queues by hand gave 91 to 107%.
+
+## A planner that blocked the catalog
+
+On 1,000 nodes in zones of 360, 320 and 320, the catalog's replicas used half a core with nothing to do. The larger zone's nodes are the emptiest for good, and can take nothing, since each shard has
+a replica there. Every plan tried all 360 for each of 8,000 replicas. It now first asks whether the emptiest node of any free domain would do: 15 to 23 ms for such a plan, against 280 to 310,
+and a 256 MB node has the slower compiler. The simulated 999 nodes had equal zones, and the simulator charges nothing for CPU.
+
+## Not built
+
+Weights by a node's speed. Seen from outside, the median machine of a saturated cluster was 88% busy, so the gain would be a tenth at most. And a machine's speed changed from minute to minute, with its neighbours.

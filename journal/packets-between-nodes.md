@@ -60,3 +60,23 @@ Young collections took 17 to 150 ms on these busy cores, every 10 s. A call pass
 | One loop of each node was twice as busy as the others. | A shard's loop was its number modulo the loops. With 27 nodes a node's shards are 9 apart, so with 3 loops all met on one. Every earlier run on 9 and 27 nodes had this. | `ShardLanes` deals them out from the first placement. |
 | After growth, 28 calls waited 10 s and got 503, and a node kept going silent. | The new nodes had one loop and the old two. Both links of an old node were taken as the way back for the same loop, and each closed the other. | Only the link of the loop with the same number is taken. A review had found it first, in the code. The growth run was not repeated. |
 | **Open.** In a cold cluster under a fill of 1.8 million a second, two nodes' calls stuck for over a minute, and their generators gave up. | Not found. The share of stuck calls fits one peer, and the slowest node was saturated, with its heap growing by 20 MB a second. It ended when those generators did, which would fit a link kept full by resends; it also fits a stuck link closing as idle. | None. Pausing a node ten times under a fill on loopback did not reproduce it, nor did the later fills of 850 million and 2 billion. [Three defects that fit it](one-slow-part.md#a-loop-that-is-fed-faster-than-it-works) were found and fixed later. |
+
+## Holding frames longer, on 27 machines
+
+Two clusters of 27 ran side by side in a closed loop, with generators on their own machines. A file read every 200 ms scaled the `Timetable`'s gaps and set a shortest turn. Each setting had 12 s, twice or three times.
+
+| Gaps for calls / the rest; shortest turn | Thousands a second, 3 loops | 2 loops, on other machines |
+|---|---|---|
+| As shipped | 86.8 to 90.4 | 89.9 to 92.2 |
+| 2× / 2× | 89.8, 93.9 | 92.0, 92.0 |
+| 4× / 4× | 91.9, 92.9 | 93.2, 93.2 |
+| 4× / 1× | 90.0, 90.9 | 92.8, 94.6 |
+| 1× / 4× | 87.2, 87.9 | 89.0, 90.0 |
+| 1× / 1×; 2 ms | 89.9, 91.2 | 87.4, 88.3 |
+| 3× / 3×; 2 ms | 91.9, 92.2 | 87.4, 90.3 |
+
+Four times the wait buys 3 to 4%, and two loops doubled the p99 of the loop. Neither was kept. Segments into a node fell by 14 to 20%, and those out of it hardly at all.
+These machines cut what they send into packets of 1,400 bytes, so what is left is bytes: each receive's answer holds the whole body, uncompressed.
+
+What did count was how many machines a generator calls. On 81 nodes, 33 generators that each called all of them got 143,752 a second, and 223,520 when each called three or so. The tunnel merges
+packets for the same machine, and runs on one thread. For that reason 27 machines of 8 cores carried only about 126,000, with the tunnel's thread at up to 95% and over three cores idle.

@@ -72,3 +72,13 @@ the seed passes with that change. Later timing no longer meets the case, so a te
 On three real nodes, `status` named a lone queue at 3,000 sends a second, and two generators then shared it at width 6: 16,704 messages, none lost or duplicated.
 The machine was overloaded by other work, so that run gives no timing. Neither the gain from widening nor the cost to narrow queues has been measured.
 A narrow send still makes one call; it gains two tests of the route, and a clock read and a few additions on the shard's leader.
+
+## One queue on 27 nodes
+
+Unbatched and at width 54, it carried 68,887 a second at 521 µs a message, where 60,000 queues on the same nodes carried 93,785 at 401. A loaded cluster takes 50 to 100 ms over a send, so a poll that
+leaves with it nearly always outstayed its 5 ms, and went the dear way, by a watch and a turn.
+
+A long stay for all would bring back the delay on quiet queues. But while polls wait in the room, every part is watched, and a further poll can stay where it is at no cost to anyone. So the stay
+grows by 20 ms for each of those. A lone worker stays 5 ms as before. That gave 78,523 a second at 453 µs, in one run on the same machines after a restart.
+
+With `--receive-after-ack` the old build carried 71,095 and the new one 61,956. That was the new build's first run of a wide queue, with 10 s of warm-up, so we think that it was cold. It was not repeated.
