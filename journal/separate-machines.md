@@ -123,6 +123,24 @@ Its history has no acknowledged send for 20 s after the kill, and 120,000 refusa
   gets 99%, and `aFlooderThatCutsItsConnectionsIsLetGo` has nothing left to be let go from but the limit.
 - `PaceTest` expects a pause of 490 to 500 µs, not 290 to 300, since the longest turn went from 0.4 to 0.6 ms. The range is as narrow as before.
 
+## Third round
+
+This time 116 machines could be had. [Balancing](balancing-by-weight.md), [wide queues](wide-queues.md) and [packets](packets-between-nodes.md) have what was changed or tried.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| On 1,000 nodes, creating 8,000 queues ran all three catalog replicas out of heap within a minute. | We think two things. Each of 1,000 polls may be answered with a page of 256 KB, from a heap of 80 MB, and a replica that falls behind gets polls for full pages. And the [planner](balancing-by-weight.md#a-planner-that-blocked-the-catalog) held the leader's loop. No heap was dumped. | Pages shrink with the number of shards, to 8 KB here. The three were restarted with that alone, and took 16,000 queues. |
+| **Open.** On 81 nodes, in a closed loop, about one shard's share of calls stalled for 18 s, and 5,219 got 503. | Not found. It began as trades were ending and leads were being passed among nodes 1 to 3, and one of those was slow to install its snapshots. Leaders were not being recorded. | None. With leaders recorded, it did not return in the growth or the two ten-minute runs, which moved over 300 replicas. |
+| In batches, with a window of 2,000 a node, one of 81 nodes fell behind on a slowed machine and stayed so for 40 s. 43,334 attempts got 503. | Probably resends over a link that was only slow. | The router has since come to resend less. This run was not repeated with that. |
+| In two runs of batches, 3 and 9 sends waited the full 10 s, those 9 on one loop, while p99.9 was under 2 s. | Our guess: a call that is put off for a congested link is overtaken by new ones. | None |
+
+Runs that misled:
+
+- That run with the window of 2,000 also reported 103 messages lost. We had started the next run under the same name while it was draining, and a run begins by purging its queues. It is void.
+- A closed loop with 400 messages a node is not the ceiling. 48 nodes worked off a backlog at 4,100 a second each, and 39 carried 3,865 each, where the loop gave 27 nodes 3,470. A longer queue fills more of each packet.
+- The ten minutes at 75,000 on 27 nodes, which the manual had before, had a send p50 of 30 ms and a p99 of about 100.
+- Six starts came after their `--start-at`, and were made again. In one of them 26 of 33 generators ran, at 208,590 a second.
+
 ## Which build
 
 | Runs | Commit |
@@ -136,3 +154,8 @@ Its history has no acknowledged send for 20 s after the kill, and 120,000 refusa
 | Second round: throughput, the ten minutes, growth, and the upgrade's old build | `ec9c03f` with `12d8877` |
 | Second round: the rebuild, and the fill of 27 nodes | `b09c069` with `12d8877` |
 | Second round: 62 nodes, and the upgrade's new build | `6614c83` |
+| Third round: 3 to 81 nodes, and the wide queue before its change | `d31f2aa` |
+| Third round: growth, the wide queue, and 1,000 nodes | `d31f2aa` with `52a6aac` and a draft of `fe44124`. The catalog's three nodes then had the next row's build. |
+| Third round: 27 nodes of 8 cores | `6d4898a` with those two and `b93783f` |
+| Third round: the peak on 57 nodes | `14e40e9` with the same three |
+| Third round: the peak on 48 and 39 nodes | `cf704fb` |
