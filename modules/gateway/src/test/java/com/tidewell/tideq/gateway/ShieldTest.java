@@ -32,7 +32,7 @@ class ShieldTest {
     assertThat(quiet.refused).isZero();
     assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * aloneMillis);
     assertThat(flood.refused).isZero();
-    assertThat(flood.done()).isBetween(20 * CAPACITY / 6, 20 * CAPACITY / 5);
+    assertThat(flood.done()).isCloseTo(20 * CAPACITY / 10, withPercentage(10));
   }
 
   @Test
@@ -78,13 +78,13 @@ class ShieldTest {
   @Test
   void aQuotaOfConnectionsCountsWaitingCallsAndSoBringsAFloodOfEndlessOnesWithinReach() {
     var flood = model.flow(2, Kind.SEND, 10 * CAPACITY);
-    model.limitConnections(2, 2_000);
+    model.limitConnections(2, 1_500);
     model.runFor(5_000);
 
     model.measure(5);
 
     assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
-    assertThat(flood.done()).isBetween(5 * CAPACITY / 6, 5 * CAPACITY / 5);
+    assertThat(flood.done()).isCloseTo(5 * CAPACITY / 10, withPercentage(10));
   }
 
   @Test
@@ -108,7 +108,7 @@ class ShieldTest {
 
     model.measure(5);
 
-    assertThat(flood.done()).isCloseTo(5 * CAPACITY / 5, withPercentage(10));
+    assertThat(flood.done()).isCloseTo(5 * CAPACITY / 10, withPercentage(10));
   }
 
   @Test
@@ -119,7 +119,7 @@ class ShieldTest {
     model.measure(290);
     assertThat(tenant.backlog()).isGreaterThan(60 * CAPACITY);
 
-    model.runFor(260_000);
+    model.runFor(330_000);
     assertThat(tenant.backlog()).isZero();
     assertThat(tenant.refused).isZero();
 
@@ -237,7 +237,7 @@ class ShieldTest {
   @CanIgnoreReturnValue
   private Flow flood(int account, Kind kind) {
     var flow = model.flow(account, kind, 10 * CAPACITY);
-    flow.connections = 2_000;
+    flow.connections = 1_500;
     return flow;
   }
 }

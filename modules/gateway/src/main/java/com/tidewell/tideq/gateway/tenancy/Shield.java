@@ -23,7 +23,7 @@ final class Shield {
   private static final Logger LOG = LoggerFactory.getLogger(Shield.class);
 
   /** The part of its saturated rate that a flooder keeps. */
-  private static final double KEPT = 0.2;
+  private static final double KEPT = 0.1;
 
   /** Enough to catch up after an outage, with the calls of a lost node on top. */
   private static final int TIMES_USUAL = 2;
