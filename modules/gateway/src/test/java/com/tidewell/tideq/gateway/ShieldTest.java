@@ -151,6 +151,19 @@ class ShieldTest {
   }
 
   @Test
+  void aFloodThatTakesFiveSecondsToStartDoesNotPassForUsual() {
+    var tenant = flood(2, Kind.SEND);
+    tenant.perSecond = CAPACITY / 2;
+    model.runFor(5_000);
+    tenant.perSecond = 10 * CAPACITY;
+    model.runFor(5_000);
+
+    model.measure(5);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+  }
+
+  @Test
   void aFlooderThatCutsItsConnectionsIsLetGo() {
     var flood = flood(2, Kind.SEND);
     model.runFor(5_000);
@@ -204,7 +217,7 @@ class ShieldTest {
       int perSecond, int stallMillis, int connections) {
     var steady = model.flow(2, Kind.SEND, perSecond);
     steady.connections = connections;
-    model.runFor(4_000);
+    model.runFor(10_000);
     model.stalled = true;
     steady.perSecond = perSecond * 3 / 2;
     model.runFor(stallMillis);

@@ -3,7 +3,7 @@ package com.tidewell.tideq.gateway.tenancy;
 import com.google.common.primitives.Doubles;
 
 /**
- * A tenant's usual rate on one loop: the highest that it has kept up for three calm seconds, fading
+ * A tenant's usual rate on one loop: the highest that it has kept up for eight calm seconds, fading
  * over ten. Troubled times are left out. A flood must not raise it, and an outage that blocks the
  * tenant's connections must not lower it.
  */
@@ -13,7 +13,7 @@ final class Habit {
   private static final long STUCK_MILLIS = 250;
 
   /** The rates of the last calm periods, newest first. */
-  private final double[] calmPerMillis = new double[3];
+  private final double[] calmPerMillis = new double[8];
 
   private double weightPerMillis;
   private long periodStartMillis = Long.MIN_VALUE / 2;
