@@ -126,9 +126,46 @@ Its price was that a flooder's goodput fell from a half to a fifth.
 - `overload` met its goals and then failed, with a node "not ready" that was. The harness kept up to 12,000 idle connections for each node
   under a limit of 20,000 files. It now closes idle ones near that limit, and the failure has not come back.
 
+## Slowing a flood without refusing it
+
+Pacing had done two things at once: it set a rate, and it refused what waited 2 s for that rate. Only the first helps a bystander. A flooder's
+connections each carry one call, so holding the calls is enough. The new `Shield` is a delay line *before* the gate. It has no way to refuse, the gate's
+clock starts after it, and its pace rises until the line clears in 2 s. A wrong guess then costs latency, whatever the detector does.
+
+Reasoned about and not built:
+
+- **A cap on calls under way.** It is per loop, so a hundred loops aimed at one shard still saturate it, and it does not count long polls.
+- **Squeezing only a tenant that is being refused.** The flood of `flood.sh` never is: its 6,000 connections wait 0.1 s. Its excess queues in the client.
+- **Refusing a flood that arrives faster than the cluster serves.** That needs over 100,000 connections, and reading them would saturate the loops anyway.
+  The `connections` quota now counts waiting calls, which brings such a flood within reach in the load model.
+
+What the first version got wrong:
+
+| Seen | Cause | Now |
+|---|---|---|
+| In the model, a steady tenant at 80% was slowed again each time that it was let go | The shield's own released calls made the next long line | A queue that shrinks is no evidence |
+| The flooder kept half its rate | Its usual rate did not fade, because the idle time was dropped with the troubled second before it | Idle time always counts |
+| A tenant a little over a cold cluster's capacity stayed at 1,200 messages/s, its backlog growing | Behind full connections, a backlog *is* a flood | Five minutes at most. We prefer a bystander at 60 ms to a tenant that never recovers. |
+| With two loops a node, one loop of six acted; p99 27 and 93 ms | 1,000 connections a loop queue in the cluster, under the limiter's threshold | 128 slow calls under way count too |
+| Then four of six acted, and a fifth 9 s late at four times the pace; 10 and 60 ms | Probably a verdict missed to noise, or to the search for bystanders. A late loop has the cluster to itself. | The search starts early, and each round gives a verdict. All acted within 0.5 s. |
+| With seven loops a node the flooder kept over half; 8 and 138 ms | Probably the generator's ramp passed for its usual rate | Three calm seconds, not two |
+| In the model, a new tenant on a disk of 60 ms stayed slowed | "The delay fell by a quarter" was true of any catch-up | Calls must become quick, under 15 ms |
+
+Without the usual rate, four of `ShieldTest`'s six failovers never catch up. On real nodes, a tenant at half of capacity with a quiet one beside it went through a
+pause of one node, a pause of two for 6 s, and a kill: it was never slowed, and no attempt failed. Two tenants that *were* slowed went through a pause of 9 s with no
+failed attempt either. Both runs were before the last four rows. `bin/faults random --small` passed twice, but it has one tenant, so the shield stays down in it.
+
+**A fifth or a tenth?** Each pair is the quiet p99 alone and flooded, in ms, on cores and a disk that builds were using. Slightly different builds, one run each.
+
+| The flooder keeps | One loop a node | Two loops a node |
+|---|---|---|
+| A fifth | 11, 15; 9.7, 15; 13, 82; 10, 9.7 | 10, 35; 9.9, 14 |
+| A tenth | 37, 9.3; 8.5, 10; 10, 11 | 13, 6.1 |
+
+We took the tenth. The noise is as large as the effect, as the two runs that were quicker beside the flood show. `952556f` has the fifth.
+Counting for the shield and the connections was 0.5% of the nodes' samples in a profile of the main job and its delayed form.
+
 ## Open
 
 A backlog that is worked off over thousands of connections cannot be told from a flood, since the demand beyond the connections is not
-visible. Such a tenant is paced until it uses fewer. In one run a flood that built up slowly was at full rate for 4 s before it was paced; rounds
-spent probing give no evidence, which may be why. Floods by several tenants at once, and by a client that reconnects for every call,
-were not measured.
+visible. Floods by several tenants at once, and by a client that reconnects for every call, were not measured.

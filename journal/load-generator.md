@@ -64,3 +64,10 @@ overloaded machine), and those pauses are in the latencies that we report.
   thousands of connections in a second and prints every failed attempt.
 - In the peer harness, NATS now and then refused a compare-and-swap that came right after the same key's last one (error 10164; once in each
   of two short runs). The driver now repeats it.
+
+## Delays in a closed loop
+
+Delays seemed to cost 25% of the rate, but only 17% more CPU a message. A profile put the server's code for them at under 3%, nearly all of it
+cache misses on a queue that had gone cold. The generator's log showed the rest: seconds of 600 and of 24,000 messages by turns. A delayed message left the
+window, so sends ran at three times the rate until the first fell due, and then stopped until all were deleted. Now it stays in the window, and with a window too large to
+matter the connections set a steady load. The server did not change, and the figure went from 75% to 88%.

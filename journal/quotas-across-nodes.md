@@ -6,7 +6,7 @@ a lease protocol, on every call. The options here were reasoned about, not built
 | Quota | Rejected | Chosen |
 |---|---|---|
 | Rate | The quota divided by the number of nodes refuses a tenant that is under it but talks to one node. Gossiped counts need traffic between all pairs. | The whole quota on each node. It never refuses too early, and fair sharing, not the quota, is what protects neighbours. |
-| Connections | Binding a socket to its first tenant: a proxy, and our own benchmark, carry many tenants over one. | Connections with a call under way. |
+| Connections | Binding a socket to its first tenant: a proxy, and our own benchmark, carry many tenants over one. | A connection counts for its last user, and one too many is closed after its answer. Refusing the call would punish a tenant for a proxy's idle pool, and closing an idle connection could cut off another tenant's call. Only calls under way lead to refusals. |
 | Queues | A counter in the catalog makes all of a tenant's creations conflict, and one tenant may create 60,000. | A count from the node's copy, with a barrier before a refusal. Races can overshoot. |
 | Stored bytes | Per-tenant totals in each shard: the stores would have to know tenants. Scanning all queues: an idle cluster would never rest. | The catalog's leader sends ordinary count calls for tenants that have a limit, and writes one flag when it is crossed. The price is that there is no default limit. |
 
