@@ -115,6 +115,9 @@ the file it does nothing and says nothing. The harness then waited for the exit.
 `retry-storm` on `ffdd182` passed, but status showed new leaders only after 34 s, against 14 and 22 s on earlier builds. The last resend came after 36 s, against 32 and 50 s.
 Its history has no acknowledged send for 20 s after the kill, and 120,000 refusals by an overloaded shard. Whether the elections were short of CPU or of something else was not traced.
 
+`cleanup-race` on `1ed3f54` passed with a neighbours' p99 of 31.6 ms before, 56.1 under load and 18.4 while sweeping. On `38b4f4d`, with a machine to itself, those were 6.3, 28.6 and 5.0 ms.
+We suspect the shared disk and cores, but did not run the old build beside it.
+
 ### The tests that changed with those builds
 
 - `FairSharingTest` now allows a quiet tenant a p99 of 25 ms. The model gives 24, 24 and 23 ms in the three tests, so the bound is tight. The flooder must keep
