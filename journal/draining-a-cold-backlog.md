@@ -29,10 +29,33 @@ may share a read. A backlog that was sent unbatched consists of such runs, and i
 blocks at once. That the discards are what holds up syncs is an inference: a small trial on a busy disk showed nothing either way, but the
 stalls went when the deletion was spread out.
 
+## Blaming the collector
+
+Under the drain a node collects about once a second, for 10 to 25 ms, as each body is copied several times on the heap. We took that for what was left.
+In the profile, system calls were 35% and the gateway 15%; reading the disk was 5%. One run each, all draining 104,900 a second:
+
+| Variant | Live send p99 alone, ms | Beside the drain: p50 / p99 | Pauses, ms |
+|---|---|---|---|
+| Defaults | 3.6 | 4.0 / 24 | 11 to 26 |
+| Heap touched, no pacing of turns | 3.8 | 3.3 / 38 | 7 to 13 |
+| Generational Shenandoah, no pacing | 5.0 | 3.5 / 17 | 1 to 4 |
+| ZGC, no pacing | 2.4 | 3.5 / 29 | About 1 or less |
+
+**Without pauses the tail stays.** So bodies kept off the heap would not meet the goal either. Even the median is about as long as the p99 alone.
+
 ## What is left
 
-The collector. Under the drain a node collects about once a second, for 14 to 17 ms, as each body is copied several times on the heap on
-its way from the disk to a client. One node is so paused for 1.5% of the time, which alone puts p99 near the length of a pause, and the goal
-is 8 ms. In the profile, system calls were 35% and the gateway 15%; reading the disk was 5%. Meeting the goal needs bodies that stay off
-the heap on the receive path, or pauses of a few milliseconds. The first was not tried. One run with ZGC gave no figure: calls were refused
-during its fill, and the script then failed to parse the generator's output.
+**Not the reads.** `benchmarks/floor.sh 430` reads as much as the drain, and the floor's p99 rises only from 1.3 to 1.5 ms to 1.6 to 1.7. The host may
+cache its 512 MB, and it deletes nothing.
+
+A scratch build then noted each slow sync, and where a loop was whenever a task had waited 4 ms for it. That is one run on an overcommitted host
+(6.8 ms alone, 28 beside the drain), so only the proportions count.
+
+| Cause | Evidence, in 19 s |
+|---|---|
+| Slow syncs | 1,878 took 3 to 39 ms, a sixth of each writer's time. The drain frees 1.3 GB a second on the one disk. |
+| Index pages read on the loop | 22% of the late samples were in RocksDB, mostly for `MessageIndex`, whose files were cold too. |
+| Threads without a core, or in Netty | 45% were in no code of ours. |
+
+Not tried: reading index pages ahead on a worker, and freeing segments more slowly than the drain empties them. Another run on that host
+drained only 94,072 a second, and took the p99 from 6.4 to 39 ms.

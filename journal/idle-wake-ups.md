@@ -51,3 +51,30 @@ Putting all nodes on one beat would merge some, but would also make a large clus
 
 What is written in the first five minutes comes from the set-up: it purges each queue, a purge leaves a dedup key, and a stream
 with keys logs a tick now and then.
+
+## Seven loops, again
+
+`benchmarks/idle.sh` now prints each kind of thread. The floor was 60 wake-ups and 40 writes a second for each loop: its tick, two peers' heartbeats,
+its answers to them, their answers to its own, and the router's ticks in between.
+
+**Repeated rounds (`6d4898a`).** A heartbeat that nothing waits for repeats the last round's number, and a follower answers a repeat on its own
+next tick, in the write that carries its own heartbeats. A flag would have changed the protocol; this way old and new nodes mix. A barrier still gets a new round at once. A router that holds
+only long polls now ticks every 100 ms. By the count, the floor is halved.
+
+| On 32 cores | Warm-up, measured | CPU a node | Loops | Compiler | Loops' wake-ups a second |
+|---|---|---|---|---|---|
+| Before, three runs | 80 s, 30 s | 8.1, 9.4, 9.5% | | | 1,004 to 1,034 |
+| Repeated rounds, alternately with those | 80 s, 30 s | 8.5, 9.5, 9.0% | | | 862 to 888 |
+| `c984784` | 200 s, 40 s | 8.5% | 5.5% | 2.2% | 678 |
+| The same, with turns of at least 2 ms on a nearly idle loop (not kept) | 200 s, 40 s | 7.2% | 5.0% | 1.3% | 523 |
+| The same as shipped, after 26 s of traffic | 180 s, 40 s | 5.8% | 5.4% | 0.15% | 682 |
+
+The wake-ups of the first two rows include the closing of the polls. The last three ran side by side, once each.
+
+- **The gain did not show in the total.** The loops' share fell by about a tenth, and the compiler's varied by as much.
+- **We were wrong to clear the compiler.** A node that has never been busy compiles for many minutes, as its methods pass their thresholds one by one.
+- **Long turns** saved half a percent, and would add up to 2 ms to each step of a lone call.
+
+**The limit.** A wake-up costs a loop 80 µs here, so 5% allows 625 a second. In a profile of the loops, 19% was waiting in epoll, 14% sending and 5% reading. The
+57% outside the kernel had no method over 3%: it runs on cold caches. By count, 210 wake-ups are the floor, and a renewed poll wakes up to three loops, as each comes
+alone. Only fewer loops (`threads: 3` meets the goal) or delaying calls would merge those.

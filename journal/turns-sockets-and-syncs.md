@@ -57,6 +57,32 @@ in the one node that was traced, and the cause was not found.
   cores,** so that a collection finds cores free. A loop under 45% of a core never pauses, which keeps the median under 1 ms at 10,000 messages a second.
 - **No wait in group commit.** Paced loops already wake the writer less often.
 
+## The tail at 10,000 a second
+The goal is a send p99 of 3 ms. `benchmarks/floor.sh` does only what a send must: eight hops over loopback, and a sync on two of three logs on one disk.
+
+| Three runs on 32 quiet cores | p50, ms | p99 | p99.9 |
+|---|---|---|---|
+| Syncs, with the wait for the one under way | 0.42 to 0.45 | 0.76 to 0.84 | 0.95 to 1.15 |
+| Wake-ups | 0.43 to 0.48 | 0.74 to 0.84 | 1.8 to 3.0 |
+| Both | 0.85 to 0.92 | 1.34 to 1.51 | 2.4 to 3.8 |
+
+So the machine allows it, narrowly. Tideq's p99 in a usual second is 2.3 to 3.0 ms, and the seconds with a collection raise the whole. Each node
+collects every 4.3 s for about 10 ms, and a send passes two, which uses up half of the 1%. One run each of `--rate 10000 --warmup 28s --duration 20s`,
+in this order, on a host whose other guests came and went:
+
+| Variant | Send p50 / p99 / p99.9, ms | CPU a message | Usual pauses, ms |
+|---|---|---|---|
+| Defaults | 1.6 / 6.5 / 23 | 1,068 µs | 9 to 35 |
+| Heap touched at the start | 1.6 / 5.7 / 17 | 1,049 µs | 8 to 14 |
+| ZGC | 1.7 / 4.6 / 31 | 1,082 µs | Under 1 |
+| Generational Shenandoah | 1.6 / 3.6 / 7.4 | 1,079 µs | 1 to 4 |
+| Four loops a node | 2.2 / 4.3 / 11 | 729 µs | 7 to 11 |
+| No pacing | 1.4 / 3.2 / 10 | 1,105 µs | 8 to 15 |
+| ZGC and no pacing, 1,000 queues, on a cluster that had run for a minute | 1.2 / 2.4 / 4.7 | 1,019 µs | Under 1 |
+
+Only the last met the goal. We kept neither part: ZGC costs the main job 15 to 25%, and pacing saves it about a tenth. On this host, waking up alone takes
+a loop near the 45% at which pacing begins. Two later runs with the defaults, on an overcommitted host, gave 6.0 and 10.6 ms.
+
 ## Wrong guesses
 - Pacing was first judged at saturation and on a busy host, found useless, and removed. At saturation turns are long anyway, and a
   closed loop turns the added latency into a lower rate. It only shows in an open loop.

@@ -48,6 +48,11 @@ The pacing was dropped. The disk was the next suspect, as it served 600 MB/s of 
 showed the survivors' loops nearly always busy, mostly with ordinary calls, and about a third of the time in `send`. Two nodes doing the work of three have
 little to spare, so any extra work queues. Not tried: feeding a follower only while the loop has time over, or from a thread of its own.
 
+`c984784` has [read-ahead for a lagging follower](catching-up-under-load.md) and [back pressure between loops](one-slow-part.md). On 32 cores at 40,000 a second, the node
+caught up within 2 s. The bystander's p99 was 16 to 66 ms a second before the pause, 185 and 129 ms in the two seconds of the failover, and 228 and 438 ms in the
+two after the node woke. So the harm is still there. In three runs at 60,000 on slow hosts, the two nodes that take clients were overloaded before the
+pause (up to 324 ms), and the worst second reached 397, 672 and 741 ms.
+
 ## A restarted node
 It listened as soon as its storage was open, and then left calls unanswered for 3.7 s while it loaded and caught up. Now the port
 opens after that rush. Waiting for readiness outright would hide the metrics and status of a node that has no quorum or is being rebuilt, so
