@@ -165,6 +165,11 @@ failed attempt either. Both runs were before the last four rows. `bin/faults ran
 We took the tenth. The noise is as large as the effect, as the two runs that were quicker beside the flood show. `952556f` has the fifth.
 Counting for the shield and the connections was 0.5% of the nodes' samples in a profile of the main job and its delayed form.
 
+**On separate machines it still took a backlog for a flood.** In a recording of 14 minutes with restarts, the steady tenant was slowed 147 times. No promise
+broke, but 210 calls were refused 3.6 to 5.6 s after a kill, and 5 s is the allowance. The usual rate had not protected it: a node that has just started knows none, and
+on busy machines there are few calm seconds to learn one in. We stopped looking for a better detector. A node knows when it has started or lost a link, so for 30 s
+after either it slows nobody. The price is that a flood during a recovery, or while a node stays dead and is being dialled, only takes turns.
+
 ## Open
 
 A backlog that is worked off over thousands of connections cannot be told from a flood, since the demand beyond the connections is not

@@ -10,6 +10,12 @@ public interface Activity {
   /** How long a call counts for. */
   long RECENT_MILLIS = 2_000;
 
+  /**
+   * Whether this node has lately started, or lost a link to another. Queues are then more likely
+   * the outage's doing than a tenant's.
+   */
+  boolean isRecovering();
+
   /** Takes a lock, so note each tenant only a few times in {@link #RECENT_MILLIS}. */
   void noteServed(long account);
 

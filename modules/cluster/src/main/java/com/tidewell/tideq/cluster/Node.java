@@ -90,10 +90,12 @@ public final class Node {
     var sizes = ShardSizes.of(spec.memoryBytes() / spec.shardsPerNode(), dedupBudget);
 
     var hosts = new ArrayList<LaneHost>();
+    var routers = new ArrayList<Router>();
     var directories = new ArrayList<LaneDirectory>();
     for (var post : posts) {
       var router = new Router(post, catalog.topology(), heldBytes, stalledBytes);
       post.loop().execute(router::start);
+      routers.add(router);
       hosts.add(new LaneHost(post, router, raft, catalog, index, sizes));
       directories.add(new LaneDirectory(post.loop(), catalog, index, tenantIndex, router));
     }
@@ -118,7 +120,7 @@ public final class Node {
               directory,
               directory.tenants(),
               new LaneAdmin(loop, catalog, index, control, directory.backups()),
-              new LaneActivity(loop, catalog.topology(), control)));
+              new LaneActivity(loop, routers.get(backends.size()), catalog.topology(), control)));
     }
     return new Node(catalog, hosting, control, backends, dedupBudget);
   }

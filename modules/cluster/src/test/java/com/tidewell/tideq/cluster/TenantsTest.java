@@ -57,6 +57,21 @@ class TenantsTest {
   }
 
   @Test
+  void nodeIsRecoveringForHalfAMinuteAfterItsStartAndAfterAPeersAbsence() {
+    var activity = cluster.node(1).backend(0).activity();
+    assertThat(activity.isRecovering()).isTrue();
+    cluster.eventually(35_000, () -> !activity.isRecovering());
+
+    cluster.kill(2);
+    cluster.simulation.runFor(1_000);
+    cluster.start(2);
+    cluster.simulation.runFor(25_000);
+
+    assertThat(activity.isRecovering()).isTrue();
+    cluster.eventually(10_000, () -> !activity.isRecovering());
+  }
+
+  @Test
   void revokedKeyIsGoneFromEveryNodeWithinASecond() {
     cluster.eventually(1_000, () -> nodesThatKnow("first") == 5);
     long version = tenants(5).version();

@@ -9,12 +9,18 @@ import java.util.concurrent.CompletableFuture;
 /** The tenants that one node has served, and whether some other node has served another. */
 final class FakeActivity implements Activity {
   boolean othersElsewhere;
+  boolean recovering;
 
   private final Loop loop;
   private final Map<Long, Long> servedMillis = new HashMap<>();
 
   FakeActivity(Loop loop) {
     this.loop = loop;
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return recovering;
   }
 
   @Override

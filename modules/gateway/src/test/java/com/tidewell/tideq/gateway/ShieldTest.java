@@ -88,6 +88,22 @@ class ShieldTest {
   }
 
   @Test
+  void nobodyIsSlowedWhileTheClusterRecoversFromALostNode() {
+    var flood = flood(2, Kind.SEND);
+    model.runFor(10_000);
+    model.activity.recovering = true;
+    model.runFor(6_000);
+    model.measure(5);
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 9 / 10);
+
+    model.activity.recovering = false;
+    model.runFor(5_000);
+    model.measure(5);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+  }
+
+  @Test
   void aFloodHasTheWholeClusterOnceItsNeighbourHasGone() {
     var flood = flood(2, Kind.SEND);
     model.runFor(10_000);

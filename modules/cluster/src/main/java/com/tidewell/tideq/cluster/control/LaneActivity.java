@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Activity;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,17 +18,27 @@ public final class LaneActivity implements Activity {
   private static final int MOST_ASKED = 8;
   private static final long ANSWER_MILLIS = 500;
 
+  /** A restarted node on busy cores takes about this long to be as quick as the others. */
+  private static final long RECOVERY_MILLIS = 30_000;
+
   private final Loop loop;
+  private final Router router;
   private final Topology topology;
   private final Control control;
 
   /** The node that last said yes. It is always asked, so that the answer does not flicker. */
   private int witness;
 
-  public LaneActivity(Loop loop, Topology topology, Control control) {
+  public LaneActivity(Loop loop, Router router, Topology topology, Control control) {
     this.loop = loop;
+    this.router = router;
     this.topology = topology;
     this.control = control;
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return router.millisSinceLinkLost() < RECOVERY_MILLIS;
   }
 
   @Override

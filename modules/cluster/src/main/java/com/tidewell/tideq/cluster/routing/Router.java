@@ -41,6 +41,7 @@ public final class Router {
   private boolean timerSet;
   private long tickedMillis;
   private long lastId;
+  private long linkLostMillis;
 
   public Router(Post post, Topology topology, long maxHeldBytes, long maxStalledBytes) {
     this.post = post;
@@ -53,6 +54,7 @@ public final class Router {
   public void start() {
     // So that an answer meant for an earlier run of this node, or another loop, matches nothing.
     lastId = loop.random().nextLong();
+    linkLostMillis = loop.nowMillis();
     post.start(this::receive);
     post.peers().onLinkLost(this::linkLost);
   }
@@ -115,6 +117,11 @@ public final class Router {
     return route(shard).hasServedSince(loop.nowMillis() - withinMillis);
   }
 
+  /** How long ago this node started, lost a link or was refused one. */
+  public long millisSinceLinkLost() {
+    return loop.nowMillis() - linkLostMillis;
+  }
+
   /** The shard's leader as last heard, unless it is unknown or this node. */
   public Optional<Member> remoteLeader(int shard) {
     int node = route(shard).leader();
@@ -145,6 +152,7 @@ public final class Router {
 
   private void linkLost(int node) {
     long now = loop.nowMillis();
+    linkLostMillis = now;
     for (var route : routes) {
       if (route != null) route.linkLost(node, now);
     }

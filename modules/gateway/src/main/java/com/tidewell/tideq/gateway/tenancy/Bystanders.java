@@ -21,9 +21,13 @@ final class Bystanders {
     activity.noteServed(share.account);
   }
 
-  /** As far as is known. Asking starts a search, so a later answer may be better. */
+  /**
+   * As far as is known. Asking starts a search, so a later answer may be better. During a recovery
+   * nobody gains: it ends soonest at full speed.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // No answer is as good as a no.
   boolean exist(Share suspect, long nowMillis) {
+    if (activity.isRecovering()) return false;
     if (nowMillis >= nextLookMillis) {
       nextLookMillis = nowMillis + LOOK_MILLIS;
       activity
