@@ -112,7 +112,17 @@ class LimitsTest {
         set(BAD_VALUE, "Policy", allow.replace("Allow", "Deny")),
         set(BAD_VALUE, "Policy", allow.replace("444455556666", "*")),
         set(BAD_VALUE, "Policy", allow.replace("sqs:*", "sqs:DeleteQueue")),
-        set(BAD_VALUE, "Policy", allow.replace("\"Action\"", "\"Condition\":{},\"Action\"")));
+        set(BAD_VALUE, "Policy", withMember(allow, "Condition", "{}")),
+        set(OK, "Policy", withMember(allow, "Resource", "[\"*\"]")),
+        set(BAD_VALUE, "Policy", withMember(allow, "Resource", "[]")),
+        set(BAD_VALUE, "Policy", withMember(allow, "Resource", "\"arn:aws:sqs:r:444455556666:q\"")),
+        set(OK, "Policy", withMember(allow, "Sid", "\"\\u00e9\\ud83d\\ude00\"")),
+        set(BAD_VALUE, "Policy", withMember(allow, "Sid", "\"\\uffff\"")),
+        set(BAD_VALUE, "Policy", withMember(allow, "Sid", "\"\\ud800\"")));
+  }
+
+  private static String withMember(String policy, String name, String json) {
+    return policy.replace("\"Action\"", "\"%s\":%s,\"Action\"".formatted(name, json));
   }
 
   static Stream<Arguments> others() {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.settings;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.gateway.wire.Characters;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
@@ -27,6 +28,12 @@ final class Documents {
       throw invalid(attribute, "It is not valid JSON.");
     }
     throw invalid(attribute, "It must be a JSON object.");
+  }
+
+  /** A document may be written out again without its escapes, and must still fit in XML. */
+  static void checkEscapes(String attribute, String text) {
+    if (!parse(attribute, text).toString().codePoints().allMatch(Characters::isAllowed))
+      throw invalid(attribute, "It has an escape for a character that is not allowed.");
   }
 
   static ObjectNode object() {

@@ -104,12 +104,15 @@ public final class Policy {
           "A policy may have at most " + MAX_STATEMENTS + " statements.");
     for (var statement : statements) {
       var _ = grant(statement);
-      for (var resource : Documents.items(statement.path("Resource"))) {
-        String arn = Documents.text(resource);
-        if (!arn.equals("*") && !queue.equals(QueueName.fromArn(arn)))
-          throw invalid("A Resource must be this queue's ARN, or *.");
-      }
+      if (statement.has("Resource") && !namesOnly(statement.path("Resource"), queue))
+        throw invalid("A Resource must be this queue's ARN, or *.");
     }
+  }
+
+  private static boolean namesOnly(JsonNode resource, QueueName queue) {
+    var arns = Documents.items(resource).stream().map(Documents::text).toList();
+    return !arns.isEmpty()
+        && arns.stream().allMatch(arn -> arn.equals("*") || queue.equals(QueueName.fromArn(arn)));
   }
 
   private static Grant grant(JsonNode statement) {

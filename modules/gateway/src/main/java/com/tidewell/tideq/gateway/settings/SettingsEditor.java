@@ -122,7 +122,10 @@ public final class SettingsEditor {
         draft.deadLetter = null;
         draft.deadLetterQueue = "";
       }
-    } else if (name.equals(RedrivePolicy.ATTRIBUTE)) {
+      return;
+    }
+    Documents.checkEscapes(name, value);
+    if (name.equals(RedrivePolicy.ATTRIBUTE)) {
       var policy = RedrivePolicy.parse(value, queue);
       draft.documents.put(name, policy.toJson());
       draft.deadLetterQueue = policy.target().name();

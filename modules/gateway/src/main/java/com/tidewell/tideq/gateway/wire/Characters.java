@@ -10,7 +10,7 @@ public final class Characters {
 
   private Characters() {}
 
-  static boolean isAllowed(int c) {
+  public static boolean isAllowed(int c) {
     if (c < 0x20) return c == '\t' || c == '\n' || c == '\r';
     return c <= 0xD7FF || (c >= 0xE000 && c <= 0xFFFD) || (c >= 0x10000 && c <= 0x10FFFF);
   }
