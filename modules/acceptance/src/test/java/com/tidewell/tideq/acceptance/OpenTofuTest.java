@@ -1,9 +1,9 @@
 package com.tidewell.tideq.acceptance;
 
-import static com.tidewell.tideq.acceptance.Program.TOOLS;
 import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Order;
@@ -23,15 +23,34 @@ class OpenTofuTest {
   @Test
   void appliesPlansNothingAndDestroys(Tenant tenant, @TempDir Path scratch) throws Exception {
     var clients = new StockClients(tenant, scratch);
-    Program.install("tofu");
-    var tofu = TOOLS.resolve("tofu/bin/tofu");
+    var installed = Program.install("tofu");
+    var tofu = installed.resolve("bin/tofu");
+    Files.writeString(clients.tofuSettings(), usingProviderIn(installed.resolve("plugins")));
     Files.copy(SCRIPTS.resolve("queues.tf"), scratch.resolve("queues.tf"));
     String endpoint = "-var=endpoint=" + tenant.endpoints().getFirst();
-    clients.run(tofu, "init", "-plugin-dir=" + TOOLS.resolve("tofu/plugins"));
 
     assertThat(clients.run(tofu, "apply", "-auto-approve", endpoint)).contains("3 added");
     assertThat(clients.run(tofu, "plan", "-detailed-exitcode", endpoint)).contains("No changes");
     assertThat(clients.run(tofu, "destroy", "-auto-approve", endpoint)).contains("3 destroyed");
     assertThat(tenant.sqs().listQueues().queueUrls()).isEmpty();
+  }
+
+  /** With these settings OpenTofu needs no {@code init}, and asks no registry. */
+  private static String usingProviderIn(Path plugins) throws IOException {
+    try (var files = Files.walk(plugins)) {
+      var provider =
+          files
+              .filter(file -> file.getFileName().toString().startsWith("terraform-provider-aws"))
+              .findAny()
+              .orElseThrow();
+      return """
+      provider_installation {
+        dev_overrides {
+          "hashicorp/aws" = "%s"
+        }
+      }
+      """
+          .formatted(provider.getParent());
+    }
   }
 }

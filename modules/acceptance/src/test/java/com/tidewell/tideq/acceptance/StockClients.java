@@ -11,13 +11,17 @@ import java.util.stream.Stream;
 record StockClients(Tenant tenant, Path scratch) {
   static final Path SCRIPTS = DevCluster.ROOT.resolve("modules/acceptance/src/test/clients");
 
+  Path tofuSettings() {
+    return scratch.resolve("tofurc");
+  }
+
   /**
    * Runs a command as the tenant, apart from any AWS settings of the user's, and gives its output.
    */
   @CanIgnoreReturnValue
   String run(Object... command) throws Exception {
     var environment = new HashMap<>(tenant.awsEnvironment());
-    environment.put("TF_CLI_CONFIG_FILE", "/dev/null");
+    environment.put("TF_CLI_CONFIG_FILE", tofuSettings().toString());
     environment.put("NODE_PATH", Program.TOOLS.resolve("js/node_modules").toString());
     environment.put(
         "TIDEQ_ENDPOINTS",
