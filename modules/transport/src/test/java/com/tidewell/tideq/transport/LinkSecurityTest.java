@@ -66,13 +66,7 @@ class LinkSecurityTest {
     var one = network.start(1, certified(authority, 1));
     var two = network.start(2, certified(authority, 2));
 
-    while (two.greetedBy.size() < 3) {
-      one.assertReaches(two);
-      Thread.sleep(5 * network.idleMillis);
-    }
-
-    assertThat(one.lost).isEmpty();
-    assertThat(two.lost).isEmpty();
+    one.assertReopensWithoutAlarm(two);
   }
 
   @Test

@@ -195,13 +195,7 @@ class MeshTest {
     var one = network.start(1);
     var two = network.start(2);
 
-    while (two.greetedBy.size() < 3) {
-      one.assertReaches(two);
-      Thread.sleep(5 * network.idleMillis);
-    }
-
-    assertThat(one.lost).isEmpty();
-    assertThat(two.lost).isEmpty();
+    one.assertReopensWithoutAlarm(two);
   }
 
   @Test

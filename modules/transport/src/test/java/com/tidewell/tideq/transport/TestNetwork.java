@@ -123,6 +123,16 @@ final class TestNetwork implements AutoCloseable {
       } while (other.received.poll(100, TimeUnit.MILLISECONDS) == null);
     }
 
+    /** Lets the link fall idle again and again. Neither end may report it as lost. */
+    void assertReopensWithoutAlarm(Node other) throws InterruptedException {
+      while (other.greetedBy.size() < 3) {
+        assertReaches(other);
+        Thread.sleep(5 * idleMillis);
+      }
+      assertThat(lost).isEmpty();
+      assertThat(other.lost).isEmpty();
+    }
+
     /** A refused node is not heard, greeted or even reported as lost, at either end. */
     void assertRefusedBy(Node other) throws InterruptedException {
       for (int attempt = 0; attempt < 5; attempt++) {

@@ -75,14 +75,9 @@ final class Tenant {
   /** Gives the queue a new version, and then looks for the old one through some other node. */
   void retag(TestQueue queue) {
     String change = Integer.toString(++changes);
-    wire.ask(
-        backend ->
-            backend
-                .directory()
-                .update(
-                    Wire.ACCOUNT,
-                    queue.name(),
-                    old -> old.with(draft -> draft.tags.put("change", change))),
+    wire.update(
+        queue,
+        old -> old.with(draft -> draft.tags.put("change", change)),
         changed -> {
           if (!changed.ok()) return;
           wire.ask(

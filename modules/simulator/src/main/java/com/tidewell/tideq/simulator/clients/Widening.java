@@ -24,17 +24,7 @@ final class Widening {
 
   void widen() {
     int width = Math.min(MOST_PARTS, parts.size() + client.dice().between(1, 2));
-    client
-        .wire()
-        .<Queue>ask(
-            backend ->
-                backend
-                    .directory()
-                    .update(
-                        Wire.ACCOUNT,
-                        queue.name(),
-                        old -> old.withWidth(Math.max(width, old.width()))),
-            this::learn);
+    client.wire().update(queue, old -> old.withWidth(Math.max(width, old.width())), this::learn);
   }
 
   /** A widening that was never answered may have added parts. */

@@ -3,6 +3,7 @@ package com.tidewell.tideq.simulator.clients;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Carries attempts from clients to nodes and back, as connections and the gateway would. */
@@ -82,6 +84,10 @@ final class Wire {
       BiFunction<Queues, Queue, CompletableFuture<T>> step,
       Consumer<Answer<T>> done) {
     ask(backend -> route(backend, queue, step, /* sends= */ true, TRIES), done);
+  }
+
+  void update(TestQueue queue, UnaryOperator<QueueSettings> change, Consumer<Answer<Queue>> done) {
+    ask(backend -> backend.directory().update(ACCOUNT, queue.name(), change), done);
   }
 
   /** Goes through any node that listens, and waits for one if there is none. */
