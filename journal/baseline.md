@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `a48d9a3ae1c1`: the first in which a stock SDK carries messages through a three-process cluster
+The baseline is commit `a48d9a3ae1c1`: the first in which a stock SDK carries messages through a three-process cluster
 that survives the loss of any node, the simulator passes 1,000 seeds, and the benchmark completes the main job with 60,000
 queues of 3,000 tenants. Later versions are timed against it.
 

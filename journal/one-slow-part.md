@@ -88,7 +88,7 @@ in one run each. Both heaps grew by 3 MB a second. The later build answered 3 ca
 
 `benchmarks/headline.sh --queues 6000 --warmup 25s --duration 12s` ran on 10 shared cores, in the order ABBA. The noise is larger than any cost.
 
-| µs a message | Before (`6d4898a`) | After (`2b48dbf`) |
+| µs a message | Before (`6d4898a`) | With these changes |
 |---|--:|--:|
 | `--window 2048` | 385; 333 | 368; 275 |
 | `--rate 8000` | 512; 573 | 557; 502 |

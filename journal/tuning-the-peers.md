@@ -44,5 +44,5 @@ its trials: 24,888 flushing and 92,093 not. Short trials flatter, and the host m
 - To fit the time, the NATS + KV and ElasticMQ rows ran only at saturation. The last row, batched ElasticMQ, was still cut off.
 - Default Kafka on one queue measured 1,183 a second after 2.4 million messages in the warm-up. It was not diagnosed or repeated,
   and is not counted as a win for Tideq.
-- The whole ran as one job, so no row has its own host wait. That was a mistake: in the runs against `baseline` just after, one
+- The whole ran as one job, so no row has its own host wait. That was a mistake: in the runs against `a48d9a3ae1c1` just after, one
   commit ranged from 43,543 to 64,297 a second as the wait went from 234 s to 17 s.
