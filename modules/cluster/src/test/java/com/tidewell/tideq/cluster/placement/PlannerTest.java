@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Member;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -129,6 +130,23 @@ class PlannerTest {
     assertThat(placements.values())
         .allMatch(placement ->
             placement.replicas().stream().map(node -> node % 3).distinct().count() == 3);
+  }
+
+  @Test
+  void replicasStayOnDistinctMachinesWhenOneMachineGainsManyNodes() {
+    var members = new ArrayList<>(members(6, 0, 3));
+    var placements = first(members, 36);
+    for (int id = 7; id <= 12; id++)
+      members.add(new Member(id, "", "", "", "m3", Member.Role.ACTIVE));
+
+    settle(members, placements, ALL_WELL);
+
+    assertThat(counts(placements, Placement::replicas)).hasSize(12);
+    for (var placement : placements.values()) {
+      assertThat(placement.replicas().stream().map(node -> members.get(node - 1).machine()))
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+    }
   }
 
   @Test
