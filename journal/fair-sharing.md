@@ -170,6 +170,9 @@ broke, but 210 calls were refused 3.6 to 5.6 s after a kill, and 5 s is the allo
 on busy machines there are few calm seconds to learn one in. We stopped looking for a better detector. A node knows when it has started or lost a link, so for 30 s
 after either it slows nobody. The price is that a flood during a recovery, or while a node stays dead and is being dialled, only takes turns.
 
+The next recording had no false alarm after a kill, and one after a pause, which loses no link. So a pause of its own, and a shard's silence, count too.
+The silence is 0.4 s, because an election can end it before the router's half second has marked a stall.
+
 ## Open
 
 A backlog that is worked off over thousands of connections cannot be told from a flood, since the demand beyond the connections is not

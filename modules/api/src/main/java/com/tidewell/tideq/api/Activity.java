@@ -11,8 +11,8 @@ public interface Activity {
   long RECENT_MILLIS = 2_000;
 
   /**
-   * Whether this node has lately started, or lost a link to another. Queues are then more likely
-   * the outage's doing than a tenant's.
+   * Whether this node has lately started, or met an outage of its own or of another node. Queues
+   * are then more likely the outage's doing than a tenant's.
    */
   boolean isRecovering();
 

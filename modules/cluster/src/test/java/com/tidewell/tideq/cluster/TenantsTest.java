@@ -72,6 +72,37 @@ class TenantsTest {
   }
 
   @Test
+  void nodeIsRecoveringOnceItsCallsHaveWaitedForAPausedLeader() {
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(35_000);
+    int leader = cluster.leader(TestCluster.shardOf(queue));
+    int gateway = leader % 5 + 1;
+    var activity = cluster.node(gateway).backend(1).activity();
+    cluster.send(gateway, queue, "before");
+    assertThat(activity.isRecovering()).isFalse();
+
+    cluster.process(leader).pause();
+    cluster.send(gateway, queue, "during");
+
+    assertThat(activity.isRecovering()).isTrue();
+  }
+
+  @Test
+  void nodeIsRecoveringAfterAShortPauseOfItsOwn() {
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(35_000);
+    var _ = cluster.poll(1, queue, 20_000);
+    cluster.simulation.runFor(100);
+
+    cluster.process(1).pause();
+    cluster.simulation.runFor(2_000);
+    cluster.process(1).resume();
+    cluster.simulation.runFor(100);
+
+    assertThat(cluster.node(1).backend(1).activity().isRecovering()).isTrue();
+  }
+
+  @Test
   void revokedKeyIsGoneFromEveryNodeWithinASecond() {
     cluster.eventually(1_000, () -> nodesThatKnow("first") == 5);
     long version = tenants(5).version();

@@ -38,7 +38,7 @@ public final class LaneActivity implements Activity {
 
   @Override
   public boolean isRecovering() {
-    return router.millisSinceLinkLost() < RECOVERY_MILLIS;
+    return router.millisSinceTrouble() < RECOVERY_MILLIS;
   }
 
   @Override

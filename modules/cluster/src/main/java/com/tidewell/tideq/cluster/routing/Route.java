@@ -85,6 +85,11 @@ final class Route {
     return prompt == 0 && lead.isUsable(now);
   }
 
+  /** For how long calls that should be answered promptly have had no answer at all. */
+  long unansweredMillis(long now) {
+    return prompt == 0 ? 0 : now - Math.max(servedMillis, promptSinceMillis);
+  }
+
   boolean hasServedSince(long millis) {
     return servedMillis >= millis;
   }
@@ -165,8 +170,7 @@ final class Route {
 
   /** When a stall begins, the newest calls make way until the rest fit. */
   private void watchForStall(long now) {
-    boolean unanswered =
-        prompt > 0 && now - Math.max(servedMillis, promptSinceMillis) > STALL_MILLIS;
+    boolean unanswered = unansweredMillis(now) > STALL_MILLIS;
     boolean wasRationed = pinned.isRationed();
     pinned.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
     if (wasRationed || pinned.hasRoomFor(0)) return;

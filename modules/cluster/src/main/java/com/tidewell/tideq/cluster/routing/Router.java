@@ -23,6 +23,9 @@ public final class Router {
   /** The beat on which an idle loop wakes anyway, for its heartbeats. */
   private static final long PARKED_TICK_MILLIS = 100;
 
+  /** A silent leader is replaced a little later than this. Load alone causes no such silence. */
+  private static final long OUTAGE_MILLIS = 400;
+
   /** After a longer pause, a held call may be older than its dedup key. */
   private static final long PAUSE_MILLIS = 10_000;
 
@@ -41,7 +44,7 @@ public final class Router {
   private boolean timerSet;
   private long tickedMillis;
   private long lastId;
-  private long linkLostMillis;
+  private long troubleMillis;
 
   public Router(Post post, Topology topology, long maxHeldBytes, long maxStalledBytes) {
     this.post = post;
@@ -54,7 +57,7 @@ public final class Router {
   public void start() {
     // So that an answer meant for an earlier run of this node, or another loop, matches nothing.
     lastId = loop.random().nextLong();
-    linkLostMillis = loop.nowMillis();
+    troubleMillis = loop.nowMillis();
     post.start(this::receive);
     post.peers().onLinkLost(this::linkLost);
   }
@@ -117,9 +120,9 @@ public final class Router {
     return route(shard).hasServedSince(loop.nowMillis() - withinMillis);
   }
 
-  /** How long ago this node started, lost a link or was refused one. */
-  public long millisSinceLinkLost() {
-    return loop.nowMillis() - linkLostMillis;
+  /** How long ago this node started, was paused, lost a link or saw a shard stall. */
+  public long millisSinceTrouble() {
+    return loop.nowMillis() - troubleMillis;
   }
 
   /** The shard's leader as last heard, unless it is unknown or this node. */
@@ -152,7 +155,7 @@ public final class Router {
 
   private void linkLost(int node) {
     long now = loop.nowMillis();
-    linkLostMillis = now;
+    troubleMillis = now;
     for (var route : routes) {
       if (route != null) route.linkLost(node, now);
     }
@@ -175,12 +178,15 @@ public final class Router {
     for (var route : due) {
       route.ticking = route.tick(now);
       if (route.ticking) ticking.add(route);
+      if (route.unansweredMillis(now) > OUTAGE_MILLIS) troubleMillis = now;
     }
     if (!ticking.isEmpty()) setTimer(now);
   }
 
   private void dropAllIfPaused(long now) {
-    if (!timerSet || now - tickedMillis <= PAUSE_MILLIS) return;
+    long awayMillis = timerSet ? now - tickedMillis : 0;
+    if (awayMillis > OUTAGE_MILLIS) troubleMillis = now;
+    if (awayMillis <= PAUSE_MILLIS) return;
     tickedMillis = now;
     List.copyOf(ticking).forEach(Route::giveUpAll);
   }
