@@ -14,7 +14,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has not caught up"
+          summary: "{{ $labels.instance }} has not caught up, or is cut off"
           runbook: docs/operations.md#tideqnodenotready
       - alert: TideqShardHasNoLeader
         expr: max by (shard, store) (tideq_group_leading) == 0

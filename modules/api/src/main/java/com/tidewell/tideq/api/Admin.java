@@ -22,7 +22,7 @@ public interface Admin {
   /** This node alone. */
   ClusterStatus.NodeStatus self();
 
-  /** Whether this node has its copy of the catalog, and its replicas have caught up. */
+  /** Whether this node has its copy of the catalog, has caught up, and is not cut off. */
   boolean isReady();
 
   /**

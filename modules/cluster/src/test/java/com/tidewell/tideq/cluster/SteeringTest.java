@@ -41,7 +41,27 @@ class SteeringTest {
     cluster.simulation.<Boolean>await(done -> cluster.node(2).handOver(() -> done.accept(true)));
 
     assertThat(cluster.node(2).replicas().values()).noneMatch(Replica::isLeader);
-    assertThat(cluster.node(2).backend(0).admin().isReady()).isFalse();
+    assertThat(isReady(2)).isFalse();
+  }
+
+  @Test
+  void nodeIsNotReadyWhileItIsCutOffAndTheOthersStaySo() {
+    cluster.eventually(10_000, this::leadsAreTogetherAndEven);
+
+    cluster.network.isolate(2);
+    cluster.eventually(
+        5_000,
+        () -> {
+          assertThat(isReady(1) && isReady(3)).isTrue();
+          return !isReady(2);
+        });
+    cluster.network.heal();
+
+    cluster.eventually(2_000, () -> isReady(2));
+  }
+
+  private boolean isReady(int id) {
+    return cluster.node(id).backend(0).admin().isReady();
   }
 
   @Test
@@ -76,7 +96,7 @@ class SteeringTest {
 
     awaitFirstRush(2, 2_000);
 
-    assertThat(cluster.node(2).backend(0).admin().isReady()).isFalse();
+    assertThat(isReady(2)).isFalse();
   }
 
   private void awaitFirstRush(int id, long limitMillis) {

@@ -19,6 +19,9 @@ final class Hosted {
   /** A restarted node hears from a working leader within these. */
   private static final int GREETING_TICKS = 10;
 
+  /** An election is over well within these. */
+  private static final int ELECTION_TICKS = 30;
+
   /** By group. */
   final SortedMap<Integer, Replica<?>> replicas;
 
@@ -73,8 +76,14 @@ final class Hosted {
     return leaderless;
   }
 
+  /** Whether it has heard of no leader for longer than an election takes. Safe for any thread. */
+  boolean isOutOfTouch() {
+    return leaderlessTicks > ELECTION_TICKS;
+  }
+
   void tick(int preferred, long now) {
-    if (!caughtUp) catchUp(now);
+    watchLeaders(now);
+    if (!caughtUp) catchUp();
     if (steering != null) steering.tick(preferred, now);
   }
 
@@ -99,11 +108,14 @@ final class Hosted {
     stopAndDrop.run();
   }
 
-  private void catchUp(long now) {
+  private void watchLeaders(long now) {
     boolean led = replicas.values().stream().allMatch(replica -> replica.leader() != 0);
     if (led) ledMillis = now;
     leaderlessTicks = led ? 0 : leaderlessTicks + 1;
     leaderless = now - ledMillis > LEADERLESS_MILLIS;
+  }
+
+  private void catchUp() {
     if (openBarriers > 0) return;
     replicas.forEach((group, replica) -> {
       if (replica.leader() == 0 || confirmed.contains(group)) return;

@@ -75,7 +75,7 @@ public final class Hosting {
 
   /** Safe for any thread. */
   public boolean isReady() {
-    return ready && !leaving;
+    return ready && !leaving && !isCutOff();
   }
 
   /** Safe for any thread. */
@@ -210,7 +210,12 @@ public final class Hosting {
     catalog.whenDurable(() -> lane.loop().execute(() -> task.accept(lane)));
   }
 
-  /** A node stays ready once it is: taking it from a load balancer would not mend a shard. */
+  /** While any of its groups has a leader, taking the node from a load balancer mends nothing. */
+  private boolean isCutOff() {
+    var hosted = hosted();
+    return !hosted.isEmpty() && hosted.stream().allMatch(Hosted::isOutOfTouch);
+  }
+
   private void awaitReadiness() {
     var hosted = hosted();
     ready =

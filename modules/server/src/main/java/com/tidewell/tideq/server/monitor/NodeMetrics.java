@@ -48,7 +48,7 @@ final class NodeMetrics {
   byte[] render(List<ShardReading> shards, @Nullable ReplicaStatus catalog) {
     var out = new Families();
     out.gauge(
-        "tideq_ready", "1 if the node has its catalog and has caught up.", admin.isReady() ? 1 : 0);
+        "tideq_ready", "1 if the node has caught up and is not cut off.", admin.isReady() ? 1 : 0);
     out.gauge("tideq_shards", "How many the cluster has.", shardCount);
     latencies(out);
     errors(out);
