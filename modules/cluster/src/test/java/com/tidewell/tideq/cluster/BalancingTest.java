@@ -141,8 +141,11 @@ class BalancingTest {
     cluster.eventually(
         120_000, () -> loads(cluster).stream().allMatch(node -> node.replicas() <= 55));
     assertThat(loads(cluster)).anyMatch(node -> node.replicaTraffic() > 150);
+    // Five rounds of trades follow, 6 s apart. A rest after the growth would take 90 s.
     cluster.eventually(
-        30_000, () -> loads(cluster).stream().allMatch(node -> node.replicaTraffic() <= 110));
+        7_000, () -> loads(cluster).stream().allMatch(node -> node.replicaTraffic() <= 170));
+    cluster.eventually(
+        25_000, () -> loads(cluster).stream().allMatch(node -> node.replicaTraffic() <= 110));
   }
 
   @Test

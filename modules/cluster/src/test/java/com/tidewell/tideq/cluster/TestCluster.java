@@ -16,7 +16,9 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.raft.RaftSettings;
@@ -29,8 +31,10 @@ import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -63,6 +67,7 @@ final class TestCluster {
   /** How many messages each node has sent to each other. */
   final Multiset<List<Integer>> messages = HashMultiset.create();
 
+  private final Set<List<Integer>> starved = new HashSet<>();
   private final int shards;
   List<Founder> founders;
   private final Map<Integer, Machine> machines = new TreeMap<>();
@@ -153,13 +158,31 @@ final class TestCluster {
     Network dialled =
         greeter -> {
           var peers = network.join(id, process, greeter).peers(loops);
-          return lane ->
-              new TappedPeers(peers.apply(lane), (to, _) -> to == id || dial(machine, id, to));
+          return lane -> new TappedPeers(peers.apply(lane), tap(machine, id));
         };
     loops
         .getFirst()
         .execute(() ->
             machine.node = Node.start(spec, RaftSettings.defaults(), storage, loops, dialled));
+  }
+
+  /** That replica hears its leader and votes, but gets no entries, as while it takes a snapshot. */
+  void starve(int id, int group) {
+    starved.add(List.of(id, Ports.raft(group)));
+  }
+
+  private TappedPeers.Tap tap(Machine machine, int id) {
+    return new TappedPeers.Tap() {
+      @Override
+      public boolean letsPass(int to, Encodable message) {
+        return to == id || dial(machine, id, to);
+      }
+
+      @Override
+      public boolean carriesBulk(int to, int port) {
+        return !starved.contains(List.of(to, port));
+      }
+    };
   }
 
   /** As on a real network, a node can send only to those whose address it knows. */

@@ -11,6 +11,11 @@ public record TappedPeers(Peers peers, Tap tap) implements Peers {
   @FunctionalInterface
   public interface Tap {
     boolean letsPass(int toNode, Encodable message);
+
+    /** Also asked of each message that is not urgent. */
+    default boolean carriesBulk(int toNode, int port) {
+      return true;
+    }
   }
 
   /** Drops nothing. */
@@ -30,7 +35,7 @@ public record TappedPeers(Peers peers, Tap tap) implements Peers {
 
   @Override
   public void send(int node, int port, Encodable message) {
-    if (tap.letsPass(node, message)) peers.send(node, port, message);
+    if (tap.carriesBulk(node, port) && tap.letsPass(node, message)) peers.send(node, port, message);
   }
 
   @Override

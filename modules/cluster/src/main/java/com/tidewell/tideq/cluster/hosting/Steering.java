@@ -3,10 +3,15 @@ package com.tidewell.tideq.cluster.hosting;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 
 /**
  * Brings the leaders of one shard's groups together, on its preferred node if that is fit to lead.
- * This is for speed and balance alone. It runs on every replica, and only leaders act.
+ * It runs on every replica, and only leaders act.
+ *
+ * <p>The state's leader serves the shard, and cannot while its own stream replica is behind. So the
+ * state's lead never goes to a node ahead of the stream's, and leaves one that the stream's does
+ * not come to.
  */
 public final class Steering {
   /** The most that a replica may lag and still take over without a noticeable pause. */
@@ -56,19 +61,28 @@ public final class Steering {
   private final Streak led = new Streak();
   private long trialMillis = LEAST_TRIAL_MILLIS;
 
+  /** The node that the state's lead follows the stream's to, once that has arrived; or 0. */
+  private int destination;
+
+  /** The node that the state's lead was last offered to while the leaders have been apart, or 0. */
+  private int offeredTo;
+
   Steering(int self, int shard, Replica<?> stream, Replica<?> state) {
     this.self = self;
     this.shard = shard;
     this.stream = stream;
     this.state = state;
+    stream.onLeaderChange(this::followStream);
   }
 
   void tick(int preferred, long now) {
     long apartMillis = apart.update(stream.isLeader() != state.isLeader(), now);
+    if (apartMillis < 0) offeredTo = 0;
     if (stream.isLeader() && apartMillis >= FOLLOW_MILLIS) handTo(stream, state.leader());
     // By now the stream's leader would have come, had this node's stream replica been current.
     if (state.isLeader() && apartMillis >= YIELD_MILLIS) {
-      handTo(state, stream.leader() != 0 ? stream.leader() : fittest(state, self));
+      offeredTo = heirOfState();
+      handTo(state, offeredTo);
       apart.update(false, now);
     }
 
@@ -84,15 +98,33 @@ public final class Steering {
         && Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0) {
       preferredFit.update(false, now);
       trialMillis = Math.min(2 * trialMillis, MOST_TRIAL_MILLIS);
-      state.transferLeadership(preferred);
+      destination = preferred;
       stream.transferLeadership(preferred);
     }
   }
 
+  private void followStream() {
+    if (stream.leader() == 0) return;
+    if (stream.leader() == destination) handTo(state, destination);
+    destination = 0;
+  }
+
+  /** The stream's leader, unless its state replica is behind or has just failed to take over. */
+  private int heirOfState() {
+    int leader = stream.leader();
+    if (leader != offeredTo && isFit(state, leader)) return leader;
+    int third = fittest(state, node -> node != self && node != leader);
+    return third != 0 ? third : leader;
+  }
+
   /** The voter other than this node that is best placed to take the lead, or 0. */
   static int fittest(Replica<?> replica, int self) {
+    return fittest(replica, node -> node != self);
+  }
+
+  private static int fittest(Replica<?> replica, IntPredicate eligible) {
     return replica.status().members().stream()
-        .filter(member -> member.node() != self && isFit(member))
+        .filter(member -> eligible.test(member.node()) && isFit(member))
         .min(Comparator.comparingLong(member -> member.lagEntries()))
         .map(member -> member.node())
         .orElse(0);
