@@ -19,7 +19,12 @@ public interface AdminKeys {
   /** Completes once this node has a copy, however old. Before that it knows of no rotation. */
   CompletableFuture<Boolean> awaitCopy();
 
-  CompletableFuture<List<TenantKey>> list();
+  default CompletableFuture<List<TenantKey>> list() {
+    return list(0);
+  }
+
+  /** For a caller that holds memory meanwhile: see {@link Directory#pinning}. */
+  CompletableFuture<List<TenantKey>> list(long pinnedBytes);
 
   /** Stores the founding key too, if that is the one that asks. Gives all the keys. */
   CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking);

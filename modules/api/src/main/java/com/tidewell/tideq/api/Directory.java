@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
  * RefusedException}. A change holds on every node once its future has completed.
  */
 public interface Directory {
+  /**
+   * The same, for a caller that holds so much memory until it has its answer. Calls that would pin
+   * too much of it for a catalog or shard that does not answer fail early, as NO_ROOM_TO_WAIT.
+   */
+  Directory pinning(long bytes);
+
+  /** What {@link #queue} would give without asking anyone, or null. */
+  @Nullable Queue known(long account, String name);
 
   /**
    * Answers from this node's copy if it can, so the route may be stale until a shard has accepted a

@@ -15,6 +15,6 @@ public enum Refusal {
   UNAVAILABLE,
   DEDUP_WINDOW_FULL,
   TOO_MANY_QUEUES,
-  /** The shard does not answer, and too much waits for it. The call may have taken effect. */
+  /** The shard or the catalog is silent, and too much waits for it. It may have taken effect. */
   NO_ROOM_TO_WAIT
 }

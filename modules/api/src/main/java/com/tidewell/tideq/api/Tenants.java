@@ -27,7 +27,12 @@ public interface Tenants {
   @Nullable Tenant withAccount(long account);
 
   /** Answers from this node's copy if it can. Only a quorum can say NO_SUCH_KEY. */
-  CompletableFuture<Access> find(String keyId);
+  default CompletableFuture<Access> find(String keyId) {
+    return find(keyId, 0);
+  }
+
+  /** For a caller that holds memory meanwhile: see {@link Directory#pinning}. */
+  CompletableFuture<Access> find(String keyId, long pinnedBytes);
 
   CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey);
 

@@ -37,6 +37,9 @@ public final class Node {
   /** Calls to shards that do not answer may pin half of what the gateway has for all calls. */
   private static final int STALLED_CALLS_DIVISOR = 32;
 
+  /** An eighth of it for calls that wait for the catalog, and as much for a queue's change. */
+  private static final int LOBBY_DIVISOR = 128;
+
   /** A fifth of the default memory holds the keys of over 200,000 sends a second. */
   private static final int DEDUP_DIVISOR = 5;
 
@@ -74,12 +77,14 @@ public final class Node {
     var home = loops.getFirst();
     var raft = new RaftNode(spec.id(), storage, home, raftSettings);
     var peers = IntStream.range(0, loops.size()).mapToObj(network.join(raft.greeter())).toList();
+    long lobbyBytes = spec.memoryBytes() / LOBBY_DIVISOR;
     var catalog =
         new Catalog(
             home,
             peers.getFirst(),
             spec.founders().stream().map(Founder::asMember).toList(),
-            spec.shards());
+            spec.shards(),
+            lobbyBytes);
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
     var posts = Post.connect(loops, peers, catalog.topology().lanes(loops.size()));
@@ -97,7 +102,9 @@ public final class Node {
       post.loop().execute(router::start);
       routers.add(router);
       hosts.add(new LaneHost(post, router, raft, catalog, index, sizes));
-      directories.add(new LaneDirectory(post.loop(), catalog, index, tenantIndex, router));
+      directories.add(
+          new LaneDirectory(
+              post.loop(), catalog, index, tenantIndex, router, lobbyBytes / loops.size()));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
     var control =
@@ -117,7 +124,7 @@ public final class Node {
           new Backend(
               loop,
               directory.queues(),
-              directory,
+              directory.directory(),
               directory.tenants(),
               new LaneAdmin(loop, catalog, index, control, directory.backups()),
               new LaneActivity(loop, routers.get(backends.size()), catalog.topology(), control)));

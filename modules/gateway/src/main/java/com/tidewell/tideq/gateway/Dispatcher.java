@@ -100,7 +100,7 @@ final class Dispatcher implements HttpService {
         return;
       }
       callers
-          .find(signature.keyId())
+          .find(signature.keyId(), call.heldBytes())
           .thenAccept(signed::arrive)
           .whenComplete((_, failure) -> {
             if (failure != null) turnAway(call, protocol, failure);

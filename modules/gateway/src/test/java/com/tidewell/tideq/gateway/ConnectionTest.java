@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import java.util.List;
@@ -147,6 +148,19 @@ class ConnectionTest {
     node.call("SendMessage", SEND.replace("hello", "x".repeat(100_000)));
 
     assertThat(node.shards.pinnedBytes).isBetween(200_000L, 210_000L);
+  }
+
+  @Test
+  void theCatalogIsToldWhatACallToAnUnknownQueueOrWithAnUnknownKeyPins() {
+    String large = "{'QueueUrl':'absent','MessageBody':'" + "x".repeat(100_000) + "'}";
+
+    node.call("SendMessage", large);
+    for (String keyId : List.of("UNKNOWNKEY", Gateway.adminKey(Bytes.utf8("another")).id()))
+      node.exchange(node.request(new AccessKey(keyId, "x", 0), "AmazonSQS.SendMessage", large));
+
+    assertThat(node.catalog.pinnedBytes).isBetween(200_000L, 210_000L);
+    assertThat(node.tenants.pinnedBytes).isBetween(200_000L, 210_000L);
+    assertThat(node.tenants.adminKeys().pinnedBytes).isBetween(200_000L, 210_000L);
   }
 
   @Test

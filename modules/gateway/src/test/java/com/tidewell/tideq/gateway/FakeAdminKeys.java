@@ -16,6 +16,9 @@ final class FakeAdminKeys implements AdminKeys {
   final List<TenantKey> keys = new ArrayList<>();
   CompletableFuture<Boolean> copy = completedFuture(true);
 
+  /** How much memory the latest listing was said to pin. */
+  long pinnedBytes;
+
   @Override
   public List<TenantKey> known() {
     return keys;
@@ -27,7 +30,8 @@ final class FakeAdminKeys implements AdminKeys {
   }
 
   @Override
-  public CompletableFuture<List<TenantKey>> list() {
+  public CompletableFuture<List<TenantKey>> list(long pinnedBytes) {
+    this.pinnedBytes = pinnedBytes;
     return completedFuture(keys);
   }
 

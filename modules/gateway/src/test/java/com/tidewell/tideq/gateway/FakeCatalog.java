@@ -34,6 +34,9 @@ final class FakeCatalog implements Directory, Admin {
   private final Map<QueueName, Queue> staleCopy = new HashMap<>();
   private long lastSubject;
 
+  /** How much memory the latest call was said to pin. */
+  long pinnedBytes;
+
   boolean ready = true;
   final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
 
@@ -50,9 +53,20 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public CompletableFuture<Queue> queue(long account, String name) {
+  public Directory pinning(long bytes) {
+    pinnedBytes = bytes;
+    return this;
+  }
+
+  @Override
+  public @Nullable Queue known(long account, String name) {
     var key = new QueueName(account, name);
-    return found(staleCopy.getOrDefault(key, current.get(key)), Refusal.NO_SUCH_QUEUE);
+    return staleCopy.getOrDefault(key, current.get(key));
+  }
+
+  @Override
+  public CompletableFuture<Queue> queue(long account, String name) {
+    return found(known(account, name), Refusal.NO_SUCH_QUEUE);
   }
 
   @Override

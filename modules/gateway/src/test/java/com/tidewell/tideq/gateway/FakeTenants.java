@@ -26,6 +26,9 @@ final class FakeTenants implements Tenants {
   private long version;
   private final FakeAdminKeys adminKeys = new FakeAdminKeys();
 
+  /** How much memory the latest look-up was said to pin. */
+  long pinnedBytes;
+
   FakeTenants() {
     put(FakeCatalog.TENANT, Scope.ALL);
     put(FakeCatalog.STRANGER, Scope.ALL);
@@ -64,7 +67,8 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<Access> find(String keyId) {
+  public CompletableFuture<Access> find(String keyId, long pinnedBytes) {
+    this.pinnedBytes = pinnedBytes;
     var access = known(keyId);
     return access == null ? refused(Refusal.NO_SUCH_KEY) : completedFuture(access);
   }

@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.cluster.rpc.Lobby;
 import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.storage.Storage;
@@ -45,6 +46,7 @@ public final class Catalog {
   private final Exchange exchange;
   private final Contact contact;
   private final List<Waiter> waiters = new ArrayList<>();
+  private final Lobby lobby;
   private final long restMillis;
   private volatile @Nullable Feed feed;
   private volatile @Nullable CatalogCopy copy;
@@ -53,8 +55,9 @@ public final class Catalog {
   private boolean barrierOpen;
   private long wantedRevision;
 
-  public Catalog(Loop home, Peers peers, List<Member> founders, int shards) {
+  public Catalog(Loop home, Peers peers, List<Member> founders, int shards, long maxStalledBytes) {
     this.home = home;
+    lobby = new Lobby(home, maxStalledBytes);
     topology = new Topology(founders, shards, tables);
     exchange = new Exchange(home, peers, Ports.CATALOG, topology);
     contact =
@@ -127,6 +130,7 @@ public final class Catalog {
         job.resume(() -> next.accept(false));
         return;
       }
+      if (!lobby.admit(job)) return;
       waiters.add(new Waiter(job, enough, next));
       if (!barrierOpen) barrier();
     });
@@ -138,7 +142,9 @@ public final class Catalog {
    * which an earlier attempt at this very write may have done.
    */
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
-    home.execute(() -> submit(job, new Question.Write(new Command.Write(asOf, edits)), next));
+    home.execute(() -> {
+      if (lobby.admit(job)) submit(job, new Question.Write(new Command.Write(asOf, edits)), next);
+    });
   }
 
   /**
@@ -270,6 +276,8 @@ public final class Catalog {
     waiters.removeIf(waiter -> {
       boolean current = waiter.revision <= revision;
       if (!current && !waiter.enough.getAsBoolean()) return waiter.job.isOver();
+      if (current) lobby.answered();
+      lobby.leave(waiter.job);
       waiter.job.resume(() -> waiter.next.accept(current));
       return true;
     });

@@ -39,8 +39,9 @@ final class LaneAdminKeys implements AdminKeys {
   }
 
   @Override
-  public CompletableFuture<List<TenantKey>> list() {
-    return Job.start(loop, job -> catalog.sync(job, () -> job.succeed(known())));
+  public CompletableFuture<List<TenantKey>> list(long pinnedBytes) {
+    return Job.startPinning(
+        loop, pinnedBytes, job -> catalog.sync(job, () -> job.succeed(known())));
   }
 
   @Override

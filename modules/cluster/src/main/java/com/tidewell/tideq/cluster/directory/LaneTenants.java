@@ -68,9 +68,10 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<Access> find(String keyId) {
-    return Job.start(
+  public CompletableFuture<Access> find(String keyId, long pinnedBytes) {
+    return Job.startPinning(
         loop,
+        pinnedBytes,
         job ->
             catalog.syncUnless(
                 job,

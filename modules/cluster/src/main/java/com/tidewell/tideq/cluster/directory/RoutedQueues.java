@@ -35,7 +35,7 @@ final class RoutedQueues implements Queues {
   @Override
   public <R extends Reply> CompletableFuture<R> call(
       Queue queue, Part part, Call<R> call, long ageMillis, long pinnedBytes) {
-    var pending = new Pending<R>(queue, part.shard());
+    var pending = new Pending<R>(queue, part.shard(), pinnedBytes);
     pending.id =
         router.call(
             part, queue.version(), call, ageMillis, pinnedBytes, Job.PATIENCE_MILLIS, pending);
@@ -51,9 +51,11 @@ final class RoutedQueues implements Queues {
       implements Consumer<Reply> {
     private final Queue queue;
     private final int shard;
+    private final long pinnedBytes;
     private long id;
 
-    Pending(Queue queue, int shard) {
+    Pending(Queue queue, int shard, long pinnedBytes) {
+      this.pinnedBytes = pinnedBytes;
       this.queue = queue;
       this.shard = shard;
     }
@@ -64,7 +66,7 @@ final class RoutedQueues implements Queues {
       if (!(reply instanceof Reply.Refused(var refusal))) {
         complete((R) reply);
       } else if (refusal == Refusal.STALE_ROUTE) {
-        Job<R> job = Job.completing(loop, this);
+        Job<R> job = Job.completing(loop, this, pinnedBytes);
         routes.refresh(job, queue, () -> job.refuse(refusal));
       } else {
         completeExceptionally(new RefusedException(refusal));

@@ -13,6 +13,7 @@ import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.cluster.rpc.Lobby;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -32,13 +33,17 @@ final class Routes {
   private final Table<QueueName, QueueEntry> queues;
   private final Router router;
 
+  /** For the jobs in {@link #enacting}, whose memory the router knows nothing of. */
+  private final Lobby lobby;
+
   /** Who waits for each version that is on its way to its shards. A busy queue has many. */
   private final Map<Long, List<Consumer<Reply>>> enacting = new HashMap<>();
 
   /** Versions that their shards have, though the catalog may lack the majority to say so. */
   private final LinkedHashSet<Long> enacted = new LinkedHashSet<>();
 
-  Routes(Catalog catalog, Router router) {
+  Routes(Catalog catalog, Router router, Lobby lobby) {
+    this.lobby = lobby;
     this.catalog = catalog;
     this.queues = catalog.tables().queues;
     this.router = router;
@@ -86,10 +91,12 @@ final class Routes {
       return;
     }
     boolean first = !enacting.containsKey(version);
+    if (!first && !lobby.admit(job)) return;
     enacting
         .computeIfAbsent(version, _ -> new ArrayList<>())
         .add(reply ->
             job.resume(() -> {
+              lobby.leave(job);
               switch (reply) {
                 case Reply.Refused(var refusal) when refusal == Refusal.STALE_ROUTE ->
                     awaitNewer(job, entry.queue(), superseded, () -> refuseUnenacted(job, entry));
@@ -149,7 +156,10 @@ final class Routes {
         (part, done) -> router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, done),
         replies -> {
           var worst = replies.stream().filter(Reply.Refused.class::isInstance).findFirst();
-          if (worst.isEmpty()) enacted.add(queue.version());
+          if (worst.isEmpty()) {
+            enacted.add(queue.version());
+            lobby.answered();
+          }
           if (enacted.size() > REMEMBERED_VERSIONS) enacted.removeFirst();
           Invariant.present(enacting.remove(queue.version()), "who waits")
               .forEach(waiter -> waiter.accept(worst.orElse(replies.getFirst())));

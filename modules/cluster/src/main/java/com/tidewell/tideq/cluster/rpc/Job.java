@@ -21,7 +21,11 @@ public final class Job<T> {
   private final Loop.Timer timer;
   private Runnable epilogue = () -> {};
 
-  private Job(Loop loop, CompletableFuture<T> future, long patienceMillis) {
+  /** What its caller holds until it is over. */
+  final long pinnedBytes;
+
+  private Job(Loop loop, CompletableFuture<T> future, long patienceMillis, long pinnedBytes) {
+    this.pinnedBytes = pinnedBytes;
     this.future = future;
     this.loop = loop;
     timer =
@@ -40,19 +44,28 @@ public final class Job<T> {
 
   public static <T> CompletableFuture<T> start(
       Loop loop, long patienceMillis, Consumer<Job<T>> firstStep) {
-    var job = new Job<T>(loop, new CompletableFuture<>(), patienceMillis);
-    firstStep.accept(job);
-    return job.future;
+    return new Job<T>(loop, new CompletableFuture<>(), patienceMillis, 0).begin(firstStep);
+  }
+
+  /** For a client's call, which holds memory while it waits. A {@link Lobby} may refuse it. */
+  public static <T> CompletableFuture<T> startPinning(
+      Loop loop, long pinnedBytes, Consumer<Job<T>> firstStep) {
+    return Job.<T>completing(loop, new CompletableFuture<>(), pinnedBytes).begin(firstStep);
   }
 
   /** For background work whose outcome nobody waits for. */
   public static <T> Job<T> detached(Loop loop) {
-    return completing(loop, new CompletableFuture<>());
+    return completing(loop, new CompletableFuture<>(), 0);
   }
 
   /** For a caller that holds its future already. */
-  public static <T> Job<T> completing(Loop loop, CompletableFuture<T> future) {
-    return new Job<>(loop, future, PATIENCE_MILLIS);
+  public static <T> Job<T> completing(Loop loop, CompletableFuture<T> future, long pinnedBytes) {
+    return new Job<>(loop, future, PATIENCE_MILLIS, pinnedBytes);
+  }
+
+  private CompletableFuture<T> begin(Consumer<Job<T>> firstStep) {
+    firstStep.accept(this);
+    return future;
   }
 
   /** Runs a step on the job's loop, unless the job is over by then. Safe for any thread. */

@@ -67,7 +67,12 @@ public final class Exchange implements Queues {
   }
 
   Directory directory() {
-    return context.backend().directory();
+    return context.backend().directory().pinning(http.heldBytes());
+  }
+
+  /** The route, if this node's copy gives it at once. */
+  @Nullable Queue knownQueue(QueueName name) {
+    return context.backend().directory().known(name.account(), name.name());
   }
 
   Admin admin() {

@@ -38,7 +38,7 @@ public final class Refusals {
           SqsError.UNAVAILABLE.because("The queue's shard is overloaded. Try again shortly.");
       case NO_ROOM_TO_WAIT ->
           SqsError.UNAVAILABLE.because(
-              "The queue's shard does not answer, and too many calls wait for it."
+              "The queue's shard or the catalog does not answer, and too many calls wait for it."
                   + " The call may or may not have taken effect.");
       case STALE_ROUTE ->
           SqsError.UNAVAILABLE.because("The queue is being changed. Try again shortly.");

@@ -11,7 +11,6 @@ import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Looks a queue up, checks the caller's access, and runs a step until its route was current. */
@@ -63,12 +62,15 @@ final class Routes {
   private static <T> CompletableFuture<T> run(
       Exchange exchange, QueueName name, OnRoute<T> step, int tries) {
     exchange.checkPrefix(name);
-    var found = exchange.directory().queue(name.account(), name.name());
+    var known = exchange.knownQueue(name);
     // Nearly always it is known at once, and a stage costs as much as the look-up.
     var outcome =
-        found.state() == Future.State.SUCCESS
-            ? runOnce(exchange, found.resultNow(), step)
-            : found.thenCompose(queue -> runOnce(exchange, queue, step));
+        known != null
+            ? runOnce(exchange, known, step)
+            : exchange
+                .directory()
+                .queue(name.account(), name.name())
+                .thenCompose(queue -> runOnce(exchange, queue, step));
     return outcome.exceptionallyCompose(failure ->
         Refusals.is(failure, Refusal.STALE_ROUTE) && tries < MAX_TRIES
             ? run(exchange, name, step, tries + 1)

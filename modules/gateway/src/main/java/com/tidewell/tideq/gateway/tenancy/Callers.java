@@ -51,11 +51,13 @@ public final class Callers {
     return caller;
   }
 
-  public CompletableFuture<Caller> find(String keyId) {
+  public CompletableFuture<Caller> find(String keyId, long pinnedBytes) {
     if (Credentials.namesAdmin(keyId))
-      return tenants.adminKeys().list().thenApply(_ -> admin(keyId));
+      return tenants.adminKeys().list(pinnedBytes).thenApply(_ -> admin(keyId));
     long version = tenants.version();
-    return tenants.find(keyId).thenApply(access -> make(access, open(access), version));
+    return tenants
+        .find(keyId, pinnedBytes)
+        .thenApply(access -> make(access, open(access), version));
   }
 
   /** Throws unless the key still works, as far as this node's copy knows. */

@@ -1,0 +1,89 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's queues, for a caller on that loop that pins so much memory while it waits. */
+record QueueDirectory(
+    Loop loop,
+    Catalog catalog,
+    QueueIndex index,
+    Routes routes,
+    QueueChanges changes,
+    long pinnedBytes)
+    implements Directory {
+  @Override
+  public Directory pinning(long bytes) {
+    return new QueueDirectory(loop, catalog, index, routes, changes, bytes);
+  }
+
+  @Override
+  public @Nullable Queue known(long account, String name) {
+    return routes.known(new QueueName(account, name));
+  }
+
+  @Override
+  public CompletableFuture<Queue> queue(long account, String name) {
+    var key = new QueueName(account, name);
+    var known = routes.known(key);
+    if (known != null) return CompletableFuture.completedFuture(known);
+    return start(job -> routes.find(job, key, false));
+  }
+
+  @Override
+  public @Nullable Queue queueOf(long subject) {
+    return index.withSubject(subject);
+  }
+
+  @Override
+  public CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
+    return start(job -> changes.create(job, new QueueName(account, name), settings, false));
+  }
+
+  @Override
+  public CompletableFuture<Queue> update(
+      long account, String name, UnaryOperator<QueueSettings> change) {
+    return start(
+        job -> catalog.sync(job, () -> changes.update(job, new QueueName(account, name), change)));
+  }
+
+  @Override
+  public CompletableFuture<Queue> delete(long account, String name) {
+    return start(job -> catalog.sync(job, () -> changes.delete(job, new QueueName(account, name))));
+  }
+
+  @Override
+  public CompletableFuture<List<Queue>> list(
+      long account, String prefix, String afterName, int max) {
+    boolean fromPrefix = prefix.compareTo(afterName) > 0;
+    var from = new QueueName(account, fromPrefix ? prefix : afterName);
+    return start(job ->
+        catalog.sync(
+            job,
+            () ->
+                job.succeed(
+                    catalog.tables().queues.sorted().tailMap(from, fromPrefix).values().stream()
+                        .takeWhile(entry ->
+                            entry.queue().account() == account
+                                && entry.queue().name().startsWith(prefix))
+                        .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
+                        .map(QueueEntry::queue)
+                        .limit(max)
+                        .toList())));
+  }
+
+  private <T> CompletableFuture<T> start(Consumer<Job<T>> firstStep) {
+    return Job.startPinning(loop, pinnedBytes, firstStep);
+  }
+}
