@@ -87,6 +87,49 @@ class SlowShardTest {
     assertThat(lost).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
+  @Test
+  void aCallThatWaitsForACongestedLinkGoesBeforeNewOnesToAnyShard() {
+    var cluster = new TestCluster(3, 3, 6);
+    var queues = cluster.queueOnEachShard(1);
+    cluster.simulation.runFor(15_000);
+    var ledBy2 =
+        queues.stream().filter(queue -> cluster.leader(TestCluster.shardOf(queue)) == 2).toList();
+    assertThat(ledBy2).hasSize(2);
+    for (var queue : ledBy2) cluster.send(1, queue, "first");
+    cluster.network.congest(1, 2);
+    var putOff = cluster.call(1, ledBy2.getFirst(), cluster.sendOf("put off"));
+    cluster.simulation.runFor(1_010);
+    assertThat(putOff).isNotDone();
+
+    cluster.network.heal();
+    var newer = cluster.call(1, ledBy2.getLast(), cluster.sendOf("newer"));
+    cluster.network.congest(1, 2);
+    cluster.simulation.runFor(1_000);
+
+    assertThat(newer).isCompleted();
+    assertThat(putOff).isCompleted();
+  }
+
+  @Test
+  void callsThatWaitForACongestedLinkGoWhenItClearsOrTheirShardHasAnotherLeader() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    cluster.simulation.runFor(5_000);
+    cluster.send(4, queue, "first");
+    int leader = cluster.leader(0);
+    for (Runnable relief : List.<Runnable>of(cluster.network::heal, () -> cluster.kill(leader))) {
+      cluster.network.congest(4, leader);
+      var putOff = send(cluster, 4, queue, 10);
+      cluster.simulation.runFor(300);
+      assertThat(putOff).noneMatch(CompletableFuture::isDone);
+
+      relief.run();
+      cluster.simulation.runFor(300);
+
+      assertThat(putOff).allSatisfy(call -> assertThat(call).isCompleted());
+    }
+  }
+
   private static boolean hasMajority(TestCluster cluster, Queue queue) {
     return cluster.hosts(TestCluster.shardOf(queue)).size() > 1;
   }

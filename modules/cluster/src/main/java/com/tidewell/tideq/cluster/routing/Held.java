@@ -39,6 +39,9 @@ final class Held {
   /** When to send it again. */
   long dueMillis;
 
+  /** The peer for whose link it waits in {@link Lines}, or 0. */
+  int inLineFor;
+
   Held(
       long id,
       long subject,

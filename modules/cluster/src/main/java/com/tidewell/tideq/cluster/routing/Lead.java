@@ -38,6 +38,11 @@ final class Lead {
     return node != 0 && nowMillis - heardMillis < TIME_FRESH_MILLIS;
   }
 
+  /** The peer that calls go to first. */
+  int firstHop() {
+    return via != 0 ? via : node;
+  }
+
   void probed(long nowMillis) {
     if (unansweredMillis == NEVER) unansweredMillis = nowMillis;
   }
@@ -79,7 +84,7 @@ final class Lead {
   }
 
   void linkLost(int peer) {
-    if (peer == (via != 0 ? via : node)) redirect(0, 0);
+    if (peer == firstHop()) redirect(0, 0);
   }
 
   private void redirect(int leader, int relay) {

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.routing;
 
+import static com.tidewell.tideq.cluster.rpc.Lobby.STALL_MILLIS;
+
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.catalog.Topology;
@@ -32,9 +34,6 @@ final class Route {
    */
   private static final long BUSY_MILLIS = 2_000;
 
-  /** After this long without an answer, calls must leave memory for those to other shards. */
-  private static final long STALL_MILLIS = 500;
-
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
   private static final Reply NO_ROOM_TO_WAIT = new Reply.Refused(Refusal.NO_ROOM_TO_WAIT);
@@ -43,6 +42,7 @@ final class Route {
   private final Post post;
   private final Topology topology;
   private final Budget budget;
+  private final Lines lines;
   private final Caller direct;
   private final Pinned pinned;
   private final Lead lead = new Lead();
@@ -66,7 +66,8 @@ final class Route {
   /** Whether the router ticks this route. */
   boolean ticking;
 
-  Route(int shard, Post post, Topology topology, Budget budget) {
+  Route(int shard, Post post, Topology topology, Budget budget, Lines lines) {
+    this.lines = lines;
     this.shard = shard;
     this.post = post;
     this.topology = topology;
@@ -223,14 +224,20 @@ final class Route {
   }
 
   private void send(Held call, long now) {
+    if (call.hasPayload() && lead.node != direct.node() && lines.mustWait(lead.firstHop())) {
+      lines.join(lead.firstHop(), call, () -> sendInTurn(call, post.loop().nowMillis()));
+      call.sentTo = 0;
+      postpone(call, call.giveUpMillis);
+    } else {
+      lines.leave(call);
+      sendInTurn(call, now);
+    }
+  }
+
+  private void sendInTurn(Held call, long now) {
     if (!lead.isUsable(now) || now >= call.giveUpMillis) {
       call.sentTo = 0;
       postpone(call, call.giveUpMillis);
-    } else if (call.hasPayload()
-        && lead.node != direct.node()
-        && post.peers().isCongested(lead.via != 0 ? lead.via : lead.node)) {
-      call.sentTo = 0;
-      postpone(call, now);
     } else {
       var request = call.nextAttempt(lead.time, now);
       call.sentTo = lead.node;
@@ -255,6 +262,7 @@ final class Route {
 
   private void release(Held call) {
     calls.remove(call.id);
+    lines.leave(call);
     if (!call.parks()) prompt--;
     bytes -= call.bytes;
     pinned.add(-call.pinnedBytes);

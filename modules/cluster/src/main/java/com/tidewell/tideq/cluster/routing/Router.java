@@ -33,6 +33,7 @@ public final class Router {
   private final Loop loop;
   private final Topology topology;
   private final Budget budget;
+  private final Lines lines;
   private final @Nullable Route[] routes;
 
   /**
@@ -51,6 +52,7 @@ public final class Router {
     this.loop = post.loop();
     this.topology = topology;
     budget = new Budget(maxHeldBytes, maxStalledBytes);
+    lines = new Lines(post.peers());
     routes = new Route[topology.shards()];
   }
 
@@ -88,6 +90,7 @@ public final class Router {
     var route = route(part.shard());
     long id = ++lastId;
     dropAllIfPaused(now);
+    lines.advance();
     var refusal =
         route.hold(
             new Held(
@@ -141,7 +144,7 @@ public final class Router {
   private Route route(int shard) {
     var route = routes[shard];
     if (route == null) {
-      route = new Route(shard, post, topology, budget);
+      route = new Route(shard, post, topology, budget, lines);
       routes[shard] = route;
     }
     return route;
@@ -180,6 +183,7 @@ public final class Router {
       if (route.ticking) ticking.add(route);
       if (route.unansweredMillis(now) > OUTAGE_MILLIS) troubleMillis = now;
     }
+    lines.advance();
     if (!ticking.isEmpty()) setTimer(now);
   }
 
