@@ -163,7 +163,7 @@ class ShieldTest {
     model.runFor(5_000);
     model.measure(5);
 
-    assertThat(tenant.done()).isLessThanOrEqualTo(5 * CAPACITY / 5);
+    assertThat(tenant.done()).isLessThanOrEqualTo(5 * CAPACITY / 8);
   }
 
   @Test
@@ -261,6 +261,44 @@ class ShieldTest {
     assertThat(steady.refused).isZero();
     model.measure(5);
     assertThat(steady.longestWaitMillis).isZero();
+  }
+
+  /** It has no usual rate yet, so its backlog is slowed like a flood. */
+  @ParameterizedTest
+  @CsvSource({"2000, 9000, 500", "2000, 9000, 2000", "1500, 20000, 1000", "5000, 9000, 2000"})
+  void aTenantOfFourSecondsIsRefusedNothingAfterAStallAndSparedAfterFiveMinutes(
+      int perSecond, int stallMillis, int connections) {
+    var young = model.flow(2, Kind.SEND, perSecond);
+    young.connections = connections;
+    model.runFor(4_000);
+    model.stalled = true;
+    young.perSecond = perSecond * 3 / 2;
+    model.runFor(stallMillis);
+    model.stalled = false;
+
+    model.measure(305);
+    assertThat(young.refused).isZero();
+
+    model.measure(5);
+    assertThat(young.done()).isGreaterThan(5 * CAPACITY * 9 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aFloodThatMetColdNodesIsRefusedNothingAndSparedAfterFiveMinutes(int coldPerMillis) {
+    model.runFor(2_000);
+    model.servedPerMillis = coldPerMillis;
+    var flood = flood(2, Kind.SEND);
+    flood.connections = 1_000;
+    model.runFor(10_000);
+    model.servedPerMillis = CAPACITY / 1000;
+
+    model.measure(300);
+    assertThat(flood.refused).isZero();
+    assertThat(flood.done()).isGreaterThan(300 * CAPACITY / 20);
+
+    model.measure(5);
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 9 / 10);
   }
 
   @CanIgnoreReturnValue
