@@ -220,6 +220,7 @@ public final class Recording implements Closeable {
   public void close() throws IOException {
     traffic.abandon();
     report.say("calls that did not succeed: %s", wire.failures());
+    report.say("calls that the limit on open files held back: %d", wire.waited());
     wire.close();
     history.close();
   }

@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -58,6 +59,7 @@ public final class Wire implements AutoCloseable {
   private final SSLSocketFactory tlsSockets;
   private final Map<Integer, Pool> pools = new TreeMap<>();
   private final Multiset<String> failures = ConcurrentHashMultiset.create();
+  private final LongAdder waited = new LongAdder();
   private final List<Integer> nodes;
 
   public Wire(ClusterFile cluster) {
@@ -131,7 +133,10 @@ public final class Wire implements AutoCloseable {
    */
   <T> T whenFree(int node, Supplier<T> call) {
     Semaphore room = requireNonNull(pools.get(node)).room();
-    Wait.toAcquire(room);
+    if (room.hasQueuedThreads() || !room.tryAcquire()) {
+      waited.increment();
+      Wait.toAcquire(room);
+    }
     try {
       return call.get();
     } finally {
@@ -185,6 +190,11 @@ public final class Wire implements AutoCloseable {
       return Optional.of(answer.json());
     }
     throw new CallFailedException(action, outcome);
+  }
+
+  /** How many calls found no free connection. They were offered later than was meant. */
+  long waited() {
+    return waited.sum();
   }
 
   /** How often calls have ended in each way other than success. */

@@ -40,6 +40,7 @@ class WireTest {
 
       assertThat(begun).hasValue(9);
       assertThat(wire.whenFree(2, () -> "answered")).isEqualTo("answered");
+      assertThat(wire.waited()).isEqualTo(50 - 9);
       answer.complete("answered");
       callers.forEach(Wait::toEnd);
       assertThat(begun).hasValue(50);
