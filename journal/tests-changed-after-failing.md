@@ -69,3 +69,23 @@ of an empty receive, all 86 tests of the queue module passed. `ViewTest` now has
 - **A shard's notes of repeated attempts had no bound.** Two changes met: a router repeats a call that a shard refuses as busy, and a shard
   notes each repeated receive for 60 s. So a busy shard could hold a minute of receives. That was reasoned, not seen in a heap. Receives
   are no longer noted past 4,096 entries. Visibility changes always are, since a late one could shorten a lease.
+
+## A third review
+
+This one covers every change to an existing test or to the harness since `d31f2aa`.
+
+| Change | Verdict |
+|---|---|
+| `677ac75`: the harness's calls wait for a share of its open files | Every check is as strict: no call is dropped, and the wait is outside the recorded span. `overload` needs 4,000 connections a node and gets 6,000. **But with a low limit a run offered less load, and nothing showed it.** It now prints how many calls waited. |
+| `57d55c1`: a kill is repeated | As strict. |
+| `ReplicationTest.proposalsOfOneTurnCostOneAppendAndOneAckAFollower` begins with a barrier | As strict: still exactly two appends and four messages. The barrier only flushes the answers that followers now put off, and `ScriptedPeersTest` bounds those. |
+| `aFloodThatMetColdNodes...` was rewritten for the shield, and then deleted | **Weaker.** It asked for over 10% of capacity 5 s after the nodes were warm. The shield now gives 6% for five minutes, so it would fail. That follows from the documented rate, and was not tested. `ShieldTest` now asks for no refusal, over 5%, and 90% after five minutes. |
+| The steady tenant of `ShieldTest` runs 10 s before its stall, not 4 | **Weaker,** since a usual rate now takes eight seconds. With 4 s, four of the six cases take 358 to 1,145 s to catch up, where the test allows 90. The manual states that limit. Those four are back, and ask for no refusal and full speed after five minutes. |
+| A flooder keeps a tenth, not a fifth. Its connections went from 2,000 to 1,500, and a backlog's time from 260 to 330 s. | The first is the product's change, and the others follow from it by arithmetic. Another test keeps 6,000 connections. **One upper bound had stayed at a fifth,** twice the share. It is now an eighth. |
+| `aFloodOfLongPollsIsHeldLikeAnyOther` and `aFlooderThatCutsItsConnectionsIsLetGo` were deleted | Both are back, the first with a second size. The second now shows that the flooder was held first. |
+| The load model's calls wait for a connection, where they were dropped | Stricter: a backlog must now be worked off. |
+| `BalancingTest.tradesFollowAGrowthWithoutARest` allows 7 s and 25 s, not 30 s | The original was wrong. Over eight seeds it takes 28.7 to 30.4 s with the old steering and 27.9 to 30.1 s with the new, by where in a round of 6 s it starts. A sixth round still fails it. So does the rest after a growth, which we put back to see. |
+| `SlowShardTest` allows 5 extra entries, not 20. A flood after a hiccup may cost a quiet tenant 6 ms, not 25. | Stricter. |
+| `ConnectionTest` expects a moved client's connection to stay open | Follows the product, and keeps the case of a pipelined call. |
+
+`ReliefTest` became `OverworkTest` with the same assertions. The rest merged plumbing, followed a new parameter, or gained assertions.
