@@ -40,5 +40,10 @@
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-simkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

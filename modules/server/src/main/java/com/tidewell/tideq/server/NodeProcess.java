@@ -157,10 +157,7 @@ public final class NodeProcess {
         Acceptor.listen(
             socketAddress("clientListen", config.clientListen()),
             loops,
-            (channel, lane) -> {
-              tls.secureClient(channel);
-              serveClient(channel, lane);
-            });
+            tls.securing(this::serveClient, loops));
     HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
     tls.followRenewals();
     LOG.info(

@@ -2,13 +2,16 @@ package com.tidewell.tideq.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.transport.Acceptor;
 import com.tidewell.tideq.transport.LinkSecurity;
 import com.tidewell.tideq.transport.tls.ClientTls;
 import com.tidewell.tideq.transport.tls.Identity;
+import com.tidewell.tideq.transport.tls.Newcomers;
 import com.tidewell.tideq.transport.tls.PeerTls;
-import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -55,8 +58,20 @@ public final class NodeTls {
         : LinkSecurity.withTls(config.secretBytes(), peers, config.tlsOnLoopback());
   }
 
-  void secureClient(Channel channel) {
-    if (clients != null) clients.secure(channel);
+  /** Puts TLS in front of that server of clients, if their port uses it. */
+  Acceptor.Server securing(Acceptor.Server server, List<? extends Loop> loops) {
+    var tls = clients;
+    if (tls == null) return server;
+    var newcomers = loops.stream().map(loop -> new Newcomers(loop, tls::isBackedUp)).toList();
+    return (channel, lane) ->
+        newcomers
+            .get(lane)
+            .add(
+                channel,
+                () -> {
+                  tls.secure(channel);
+                  server.serve(channel, lane);
+                });
   }
 
   /** Polls, because file watches miss the symbolic links that renewal tools swap. */

@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 
 /** TLS on the client port. */
@@ -25,8 +26,11 @@ public final class ClientTls {
           + "\r\n\r\n"
           + ADVICE;
 
+  static final int BACKED_UP_HANDSHAKES = 128;
+
   private final LiveContext context;
   private final Executor handshakes;
+  private final AtomicInteger waitingHandshakes = new AtomicInteger();
 
   /**
    * A handshake's arithmetic runs on that executor. After an outage all clients dial at once, and
@@ -46,7 +50,12 @@ public final class ClientTls {
   public void secure(Channel channel) {
     channel
         .pipeline()
-        .addLast(context.current().newHandler(channel.alloc(), handshakes), new Failures());
+        .addLast(context.current().newHandler(channel.alloc(), this::workOut), new Failures());
+  }
+
+  /** Whether so many handshakes wait for the executor that more should not begin. */
+  public boolean isBackedUp() {
+    return waitingHandshakes.get() >= BACKED_UP_HANDSHAKES;
   }
 
   /**
@@ -54,6 +63,14 @@ public final class ClientTls {
    */
   public void refresh() {
     context.refresh();
+  }
+
+  private void workOut(Runnable handshake) {
+    waitingHandshakes.incrementAndGet();
+    handshakes.execute(() -> {
+      waitingHandshakes.decrementAndGet();
+      handshake.run();
+    });
   }
 
   /** A failed handshake is the client's business, and must not fill our log. */

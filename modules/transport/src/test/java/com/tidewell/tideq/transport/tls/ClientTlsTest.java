@@ -20,12 +20,14 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.interfaces.ECPrivateKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -141,6 +143,25 @@ class ClientTlsTest {
       busy.cancel(true);
       newcomer.get().close();
     }
+  }
+
+  @Test
+  void itIsBackedUpWhileManyHandshakesWaitForTheirThread() throws Exception {
+    var waiting = new LinkedBlockingQueue<Runnable>();
+    tls = new ClientTls(certificateFile(), keyFile(), waiting::add);
+    var clients = new ArrayList<FutureTask<SSLSocket>>();
+    var held = new ArrayList<Runnable>();
+    while (!tls.isBackedUp()) {
+      clients.add(new FutureTask<>(this::connect));
+      Thread.startVirtualThread(clients.getLast());
+      held.add(waiting.take());
+    }
+
+    held.forEach(Runnable::run);
+
+    assertThat(held).hasSize(ClientTls.BACKED_UP_HANDSHAKES);
+    assertThat(tls.isBackedUp()).isFalse();
+    for (var client : clients) client.get().close();
   }
 
   @Test
