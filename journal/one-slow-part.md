@@ -55,7 +55,7 @@ The same test refused 0 of 388, and 0 of 44 and of 124 with a slower client. In 
 - **A limit for every shard, healthy or not,** is simpler. It would halve the long polls that one busy queue can have, and refuse the largest message on a small node.
 - **Refusing all calls to a stalled shard** would end the holding of calls through a failover, which SDKs need.
 
-Left open: the first half second, and calls that wait for the catalog.
+Left open: the first half second.
 
 **This is probably not what refused the nine.** Their bodies were small, 22,469 calls could hardly fill 256 MB, and that refusal was never logged, while theirs was.
 One run of four nodes with the same faults had no instant 503. It did show another bug. A client's retry of a receive ends its first attempt, but a slow gateway's own
@@ -64,6 +64,64 @@ history dates a retry from its first attempt.
 
 Their time, 11 s into the cut, is when calls held by node 3 gave up and their jobs went on, among them the one that widens and deletes a queue. One path there refuses after only
 a catalog barrier: a shard rejects a queue's latest change. We found no way to reach it, and it now logs a warning. Every 503 is logged with its reason.
+
+## Calls that wait for the catalog
+
+These had no limit either: unknown keys and queues, management calls, and calls under a stale route. Reading found one more. Calls to a queue whose change
+is pending on a dead shard wait outside the router, which so knew nothing of their memory. A `Job` now carries what its caller pins, and waits in a `Lobby` with the dead shards' rule
+and an eighth of the gateway's budget. `SilentCatalogTest` has each kind. It was not run on real processes.
+
+- **A limit that always holds** is simpler. But every call to a busy queue waits for a moment when that queue is changed, and would be refused.
+- **Ending waits after half a second** frees nothing, if clients retry at once. So a stall lasts until there is an answer, or until nobody waits.
+- **Counting in the gateway** would have spared a parameter. It cannot tell a wait for the catalog from one for a shard, and does not see a stale route's.
+
+A known key and queue cost what they did. An operator's calls with a known key are not limited.
+
+## A restarted node with TLS
+
+On separate machines, calls made in the 5 s after a node reopened its port had hung for 11 to 15 s. Those logs were gone, and 20 further restarts there did not show it.
+On one machine we ran `faults record` on three nodes, killed one, and started it again on one core. At `--rate 400` its slowest call took 3.2 s. At 600, with
+three busy processes on that core, the hang appeared, in the same first seconds.
+
+Our first guess was the line for the handshake threads. We put begun handshakes first and closed those that waited 4 s. It changed nothing (662 calls over 10 s):
+a handshake passes those threads only once, and few waited so long. Timestamps then showed **turns of 1.5 to 2.9 s**. A new connection waited 1 to 2 s for its
+hello to be read, 1 to 2 s for a thread and 2 s more to finish. Only then did its call begin, and take 2 to 5 s. The client dialled again for each call that was kept waiting.
+
+`Newcomers` now leaves connections unread, and begins 64 a turn while the threads keep up. After 4 s it closes one.
+
+| Build | Calls over 10 s | Slowest, s | The machine's load average |
+|---|--:|--:|--:|
+| Before | 245 | 15.0, timed out | 10 |
+| Before | 4,570 | 15.0, timed out | 13 |
+| Before, with the timestamps | 2,962 | 13.9 | 30 |
+| With `Newcomers` | 1 | 10.3 | 68 |
+| With `Newcomers` | 88 | 11.0 | 11 |
+
+Each row is one run, and counts the calls other than receives that were sent to that node. **A call whose connection is closed before its handshake is never sent, and is not in a history,**
+so the fix's rows leave out those that it turned away. The node is no faster, and its first calls still take 6 to 9 s, a few over 10. We cannot show that the separate machines' hang had this cause.
+
+- **A limit on handshakes under way** would let a few silent connections keep everyone out.
+- **Closing the excess at once** would refuse a crowd that a healthy node takes in a second.
+
+## A call that is put off
+
+A call that found its link congested tried again at each tick, while new calls took the gaps between ticks. `SlowShardTest` shows one overtaken. Now each loop has a line for each link,
+for all its shards, and a new call first moves that line on. Replication and other loops can still fill a link ahead of it.
+
+## Leads on a replica that is behind
+
+A shard [had stalled for 18 s](separate-machines.md#third-round) while one of its nodes took snapshots. The state's leader serves, and cannot while its own stream replica
+is behind. `LaggingReplicaTest` withholds one group's entries from a replica, and shows two faults of `Steering`. Whether either was that stall is not known.
+
+| Found | Stall | Now |
+|---|---|---|
+| Each lead is won by a node that is behind in the other group. Each was offered only to the other's leader, though the third replica could have taken both. | Until one catches up | The state's lead goes to the third, if the stream's leader is unfit or has not taken it. |
+| Both leads were handed to the preferred node at once, if it lacked 1,000 entries at most. The state's could arrive alone. | 3 s, again after each trial | The state's lead follows once the stream's has arrived. |
+
+An election can still give the state's lead to such a replica, for 3 s. Yielding sooner could swap the two leads for ever where a hand-over is slow, and was not tried.
+
+The change made `BalancingTest.tradesFollowAGrowthWithoutARest` fail, by 0.1 s. Its limit of 30 s was exactly five rounds of trades, and with the old steering 8 of 16 seeds
+missed it; with the new, 2. It now allows 7 s for the first round and 25 s for the other four. It still fails if trades rest after a growth.
 
 ## A loop that is fed faster than it works
 

@@ -133,9 +133,9 @@ This time 116 machines could be had. [Balancing](balancing-by-weight.md), [wide 
 | What happened | Cause | Fix |
 |---|---|---|
 | On 1,000 nodes, creating 8,000 queues ran all three catalog replicas out of heap within a minute. | We think two things. Each of 1,000 polls may be answered with a page of 256 KB, from a heap of 80 MB, and a replica that falls behind gets polls for full pages. And the [planner](balancing-by-weight.md#a-planner-that-blocked-the-catalog) held the leader's loop. No heap was dumped. | Pages shrink with the number of shards, to 8 KB here. The three were restarted with that alone, and took 16,000 queues. |
-| **Open.** On 81 nodes, in a closed loop, about one shard's share of calls stalled for 18 s, and 5,219 got 503. | Not found. It began as trades were ending and leads were being passed among nodes 1 to 3, and one of those was slow to install its snapshots. Leaders were not being recorded. | None. With leaders recorded, it did not return in the growth or the two ten-minute runs, which moved over 300 replicas. |
+| **Open.** On 81 nodes, in a closed loop, about one shard's share of calls stalled for 18 s, and 5,219 got 503. | Not found. It began as trades were ending and leads were being passed among nodes 1 to 3, and one of those was slow to install its snapshots. Leaders were not being recorded. | None. With leaders recorded, it did not return in the growth or the two ten-minute runs, which moved over 300 replicas. [Two ways to such a stall](one-slow-part.md#leads-on-a-replica-that-is-behind) were closed later. |
 | In batches, with a window of 2,000 a node, one of 81 nodes fell behind on a slowed machine and stayed so for 40 s. 43,334 attempts got 503. | Probably resends over a link that was only slow. | The router has since come to resend less. This run was not repeated with that. |
-| In two runs of batches, 3 and 9 sends waited the full 10 s, those 9 on one loop, while p99.9 was under 2 s. | Our guess: a call that is put off for a congested link is overtaken by new ones. | None |
+| In two runs of batches, 3 and 9 sends waited the full 10 s, those 9 on one loop, while p99.9 was under 2 s. | Our guess: a call that is put off for a congested link is overtaken by new ones. | [A line for each link](one-slow-part.md#a-call-that-is-put-off). The runs were not repeated. |
 
 Runs that misled:
 
