@@ -91,9 +91,27 @@ Seeds 1 to 102,000 passed on the commit with this fix, "Distrust a dead run's la
 its successor again". The checks were then [made stricter](tests-changed-after-failing.md), and seeds 1
 to 36,000 passed on a later commit.
 
-## Open: a dedup key that outlives its window
+## A dedup key that outlived its window
 
 Seeds 93947 and 99969 failed in a later sweep of 102,000. A key from the first storm was reused at 381 and
 388 s, and the send was answered with the old message's ID, so the new message was never stored. Our
 reading, not yet proven: each restart of a whole idle group loses up to a minute of log time, and the
-window is counted in log time. The seeds join `failed-seeds.txt` with the fix.
+window is counted in log time. [The fix](separate-machines.md) made a stream with live keys write its time.
+
+## A copy of a release that came after the next change
+
+Seeds 121146 and 123065 broke `NO_EARLY_REDELIVERY`. A worker changed a message's timeout to 0 and then to some seconds, and both were acknowledged.
+The network then delivered a copy of the first request, which released the message again. Two failures in 4,000 seeds, after over 100,000 without one, made us
+blame that day's changes to routing. That was wrong: 123065 fails on `602f2fb` too.
+
+A shard noted only the changes that a router had *repeated*, and this was a first attempt. TCP makes no copies, but `Peers` allows them. Thinking it through gave a second
+way, which TCP does allow: an attempt is slow on its way to the leader, the lead moves, the repeat is answered there, and the lead comes back before the first arrives.
+
+| Option | Verdict |
+|---|---|
+| Note every change for a minute | About 700 MB at 100,000 changes a second, by arithmetic. It does not cover the second way. |
+| Order a receipt's changes by their deadlines | Gateways see the shard's time at different moments. In 123065 the later change had the earlier deadline. |
+| Keep the last change's ID in the lease | Changes the stored format, and does not know the last but one. |
+| **The highest ID for each router, and the leader's term in each request** | Chosen. A doubtful attempt is not dropped but sent back, so a wrong guess costs a round trip. |
+
+`LateChangeTest` has both ways. The term made it peer protocol 3. As no build had been released, the code for protocol 1's one-way links went.

@@ -3,13 +3,10 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.SimNetwork;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,28 +48,6 @@ class FailoverTest {
     cluster.simulation.runUntil(300, () -> send.isDone() && poll.isDone());
 
     assertThat(bodies(poll.join())).containsExactly("job");
-  }
-
-  @Test
-  void repeatOfAnAnsweredVisibilityChangeDoesNotUndoTheNextOne() {
-    var cluster = new TestCluster(1, 3, 1);
-    var queue = cluster.create(1, "jobs");
-    int leader = cluster.leader(0);
-    int gateway = leader % 3 + 1;
-    cluster.send(gateway, queue, "job");
-    var message = cluster.finish(cluster.poll(gateway, queue, 0)).messages().getFirst();
-    var receipt = new Receipt(message.sequence(), message.claim());
-    cluster.network.delay(gateway, leader, 1_200);
-
-    cluster.finish(
-        cluster.call(
-            gateway, queue, new Call.ChangeVisibility(List.of(new Call.Change(receipt, 0)))));
-    cluster.finish(
-        cluster.call(
-            leader, queue, new Call.ChangeVisibility(List.of(new Call.Change(receipt, 600)))));
-    cluster.simulation.runFor(5_000);
-
-    assertThat(cluster.drain(leader, queue)).isEmpty();
   }
 
   @Test

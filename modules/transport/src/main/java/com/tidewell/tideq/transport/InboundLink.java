@@ -56,7 +56,7 @@ final class InboundLink extends LinkHandler {
 
   /** A peer with more loops dials each of ours several times. Those would oust one another. */
   private boolean isWayBack(Hello hello) {
-    return hello.kind() != LinkKind.ONE_WAY && hello.lane() < mesh.lanes();
+    return hello.lane() < mesh.lanes();
   }
 
   private void answer(Channel channel, Hello hello) {

@@ -76,12 +76,11 @@ class WirePropertiesTest {
   }
 
   @Property(tries = 20)
-  void aPeerOfTheFirstProtocolGetsNothingBackOnItsLink(@ForAll @IntRange(min = 1) int from) {
-    var hello =
-        new Encoder(16).number(1).number(1).number(from).number(2).number(0).bytes(Bytes.EMPTY);
+  void aPeerWithOnlyOlderProtocolsIsToldApart(@ForAll @IntRange(min = 1, max = 2) int newest) {
+    var hello = new Encoder(16).number(1).number(newest).toBytes();
 
-    assertThat(Hello.decode(new Decoder(hello.toBytes())))
-        .isEqualTo(new Hello(from, 2, 0, Bytes.EMPTY, LinkKind.ONE_WAY));
+    assertThatThrownBy(() -> Hello.decode(new Decoder(hello)))
+        .hasMessageContaining("protocols 1 to " + newest);
   }
 
   static byte[] wire(List<Bytes> contents) {

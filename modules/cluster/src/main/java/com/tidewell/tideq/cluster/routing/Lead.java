@@ -21,6 +21,8 @@ final class Lead {
   /** 0, or a follower that passes messages on because the leader cannot be reached from here. */
   int via;
 
+  long term;
+
   /** Rises whenever the attempts under way must be taken for lost. */
   int epoch;
 
@@ -31,8 +33,6 @@ final class Lead {
 
   /** When the first probe was sent that no leader has answered. */
   private long unansweredMillis = NEVER;
-
-  private long term;
 
   boolean isUsable(long nowMillis) {
     return node != 0 && nowMillis - heardMillis < TIME_FRESH_MILLIS;

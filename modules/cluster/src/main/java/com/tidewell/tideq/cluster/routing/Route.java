@@ -244,7 +244,8 @@ final class Route {
       call.epoch = lead.epoch;
       postpone(
           call, now + call.waitLeftMillis(now) + (RESEND_MILLIS << Math.min(call.attempts - 1, 2)));
-      post.toShard(lead.node, shard, new ToShard.Ask(caller(), call.id, call.attempts, request));
+      post.toShard(
+          lead.node, shard, new ToShard.Ask(caller(), call.id, call.attempts, lead.term, request));
     }
   }
 

@@ -113,7 +113,7 @@ public final class ShardHost {
       answer(ask, new Reply.Refused(Refusal.STALE_ROUTE));
     } else if (ask.request().call() instanceof Call.Receive
         || ask.request().call() instanceof Call.ChangeVisibility) {
-      if (!repeats.isOvertaken(ask, post.loop().nowMillis())) handleOnce(ask);
+      handleUnlessLate(ask);
     } else {
       engine.handle(ask.request(), reply -> answer(ask, reply));
     }
@@ -121,6 +121,18 @@ public final class ShardHost {
 
   private boolean isClosed(Request request) {
     return topology.isClosed(shard, request.subject()) && !(request.call() instanceof Call.Drop);
+  }
+
+  /**
+   * Nothing is known here of the attempts that another term's leader answered. A router that still
+   * waits for a call asks again when it is told to.
+   */
+  private void handleUnlessLate(ToShard.Ask ask) {
+    if (ask.term() != term || repeats.mayBeCopy(ask)) {
+      answer(ask, new Reply.Retry(state.leader()));
+    } else if (!repeats.isOvertaken(ask, post.loop().nowMillis())) {
+      handleOnce(ask);
+    }
   }
 
   /** A second attempt joins one that is still under way, or both could take effect. */

@@ -10,8 +10,12 @@ import com.tidewell.tideq.base.MalformedException;
 sealed interface ToShard extends Encodable {
   Caller caller();
 
-  /** An attempt at a call. All attempts at one call have the same ID. */
-  record Ask(Caller caller, long id, int attempt, Request request) implements ToShard {}
+  /**
+   * An attempt at a call. All attempts at one call have the same ID.
+   *
+   * @param term the one in which the addressee said that it leads
+   */
+  record Ask(Caller caller, long id, int attempt, long term, Request request) implements ToShard {}
 
   /** Ends a receive that is waiting. */
   record Cancel(Caller caller, long id) implements ToShard {}
@@ -23,7 +27,12 @@ sealed interface ToShard extends Encodable {
   default void encode(Encoder out) {
     switch (this) {
       case Ask ask ->
-          out.u8(1).value(ask.caller).fixed64(ask.id).number(ask.attempt).value(ask.request);
+          out.u8(1)
+              .value(ask.caller)
+              .fixed64(ask.id)
+              .number(ask.attempt)
+              .number(ask.term)
+              .value(ask.request);
       case Cancel cancel -> out.u8(2).value(cancel.caller).fixed64(cancel.id);
       case Probe probe -> out.u8(3).value(probe.caller);
     }
@@ -31,7 +40,9 @@ sealed interface ToShard extends Encodable {
 
   static ToShard decode(Decoder in) {
     return switch (in.u8()) {
-      case 1 -> new Ask(Caller.decode(in), in.fixed64(), in.smallNumber(), Request.decode(in));
+      case 1 ->
+          new Ask(
+              Caller.decode(in), in.fixed64(), in.smallNumber(), in.number(), Request.decode(in));
       case 2 -> new Cancel(Caller.decode(in), in.fixed64());
       case 3 -> new Probe(Caller.decode(in));
       default -> throw new MalformedException("unknown message to a shard");

@@ -41,6 +41,6 @@ class RepeatsTest {
 
   private boolean isOvertaken(long id, int attempt, Call<?> call) {
     var request = new Request(1, 1, new ShardTime(0, 0), call);
-    return repeats.isOvertaken(new ToShard.Ask(new Caller(1, 0, 0), id, attempt, request), 0);
+    return repeats.isOvertaken(new ToShard.Ask(new Caller(1, 0, 0), id, attempt, 1, request), 0);
   }
 }

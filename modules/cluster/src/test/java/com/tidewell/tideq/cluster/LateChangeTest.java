@@ -1,0 +1,83 @@
+package com.tidewell.tideq.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.SimNetwork.Weather;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A worker releases a message and then hides it again. No straggler may release it once more. */
+class LateChangeTest {
+  private final TestCluster cluster = new TestCluster(1, 3, 1);
+  private final Queue queue = cluster.create(1, "jobs");
+  private final int leader = cluster.leader(0);
+  private final int gateway = leader % 3 + 1;
+
+  @Test
+  void repeatOfAnAnsweredChangeDoesNotUndoTheNextOne() {
+    var receipt = receiveOne();
+    cluster.network.delay(gateway, leader, 1_200);
+
+    cluster.finish(change(gateway, receipt, 0));
+    cluster.finish(change(leader, receipt, 600));
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.drain(leader, queue)).isEmpty();
+  }
+
+  @Test
+  void copyMadeByTheNetworkDoesNotUndoTheNextChange() {
+    var receipt = receiveOne();
+
+    for (int round = 0; round < 10; round++) {
+      cluster.network.setWeather(new Weather(100, 400, 0, 1, 0.5, 400));
+      cluster.finish(change(gateway, receipt, 0));
+      cluster.network.setWeather(Weather.FAIR);
+      cluster.finish(change(leader, receipt, 600));
+      cluster.simulation.runFor(1_000);
+
+      assertThat(cluster.drain(leader, queue)).isEmpty();
+    }
+  }
+
+  @Test
+  void attemptThatArrivesWhenItsNodeLeadsAgainDoesNotUndoTheNextChange() {
+    int third = gateway % 3 + 1;
+    var receipt = receiveOne();
+    cluster.network.delay(gateway, leader, 8_000);
+    var release = change(gateway, receipt, 0);
+    cluster.simulation.runFor(10);
+
+    passLead(leader, third);
+    cluster.finish(release);
+    cluster.finish(change(third, receipt, 600));
+    passLead(third, leader);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.drain(leader, queue)).isEmpty();
+  }
+
+  private Receipt receiveOne() {
+    cluster.send(gateway, queue, "job");
+    var message = cluster.finish(cluster.poll(gateway, queue, 0)).messages().getFirst();
+    return new Receipt(message.sequence(), message.claim());
+  }
+
+  private CompletableFuture<?> change(int via, Receipt receipt, int seconds) {
+    return cluster.call(
+        via, queue, new Call.ChangeVisibility(List.of(new Call.Change(receipt, seconds))));
+  }
+
+  private void passLead(int from, int to) {
+    for (int group : List.of(Groups.stream(0), Groups.state(0))) {
+      var node = cluster.node(from);
+      node.backend(0).loop().execute(() -> node.replicas().get(group).transferLeadership(to));
+      cluster.eventually(1_000, () -> cluster.leaders(group).equals(List.of(to)));
+    }
+  }
+}
