@@ -115,3 +115,14 @@ way, which TCP does allow: an attempt is slow on its way to the leader, the lead
 | **The highest ID for each router, and the leader's term in each request** | Chosen. A doubtful attempt is not dropped but sent back, so a wrong guess costs a round trip. |
 
 `LateChangeTest` has both ways. The term made it peer protocol 3. As no build had been released, the code for protocol 1's one-way links went.
+
+## Two seeds that accused the wrong party
+
+Of the next 100,000 seeds, two failed. Neither changed the product.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 161517, `FIFO_ORDER` | Two clients' sends began and ended in the same microsecond on the same node. The checker knows a batch by its times, and demanded an order of them. | Each simulated batch begins a few nanoseconds earlier than the last. The seed runs as before, and passes. |
+| 2002740, damage never repaired | A body was written while node 3 was cut off. A bit of it was flipped on node 1, which nobody noticed. Node 2 was wiped before node 3 had caught up. That is two losses at once, which the faults mean to avoid. | Once a file has been damaged, a further loss waits until the replicas are level. The body is then repaired from node 2. Seeds 1 to 2,000 make 4,385 losses, where they made 4,362. |
+
+The second is a real way to lose a message, with two failed disks, and the manual now states it. A faster scrub would only narrow it.

@@ -15,8 +15,11 @@ import java.util.List;
 
 /** What clients have seen, in the checker's terms. */
 public final class History {
+  private static final int NANOS_PER_MICRO = 1_000;
+
   private final World world;
   private final List<Event> events = new ArrayList<>();
+  private int batches;
 
   public History(World world) {
     this.world = world;
@@ -41,12 +44,13 @@ public final class History {
   }
 
   void sent(TestQueue queue, List<Letter> letters, Answer<List<Long>> answer) {
+    var call = toldApart(call(queue, answer));
     for (int i = 0; i < letters.size(); i++) {
       var letter = letters.get(i);
       long id = answer.ok() ? answer.get().get(i) : Fingerprint.NONE;
       long body = fingerprint(letter.outgoing().payload());
       int delayMillis = letter.outgoing().delaySeconds() * 1000;
-      add(new Event.Send(call(queue, answer), letter.key(), body, letter.group(), delayMillis, id));
+      add(new Event.Send(call, letter.key(), body, letter.group(), delayMillis, id));
     }
   }
 
@@ -126,6 +130,12 @@ public final class History {
     }
     var outcome = answer.ok() ? Outcome.OK : Outcome.UNKNOWN;
     return new Call(queue.id(), answer.node(), answer.startNanos(), answer.endNanos(), outcome);
+  }
+
+  /** The checker knows a batch by its times, and simulated time has only microseconds. */
+  private Call toldApart(Call call) {
+    long startNanos = call.startNanos() - batches++ % NANOS_PER_MICRO;
+    return new Call(call.queue(), call.node(), startNanos, call.endNanos(), call.outcome());
   }
 
   private static long fingerprint(Bytes body) {

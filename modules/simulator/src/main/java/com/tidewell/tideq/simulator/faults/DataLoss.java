@@ -23,6 +23,7 @@ final class DataLoss {
   private final Partitions partitions;
   private final Runnable mendAll;
   private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
+  private boolean mayHideDamage;
 
   DataLoss(World world, Partitions partitions, Runnable mendAll) {
     this.world = world;
@@ -86,13 +87,20 @@ final class DataLoss {
 
   private boolean becomesSound() {
     mendAll.run();
-    return world.comesTrue(SOUND_WITHIN_MILLIS, () -> world.isSound() && world.isRepaired());
+    return world.comesTrue(SOUND_WITHIN_MILLIS, () -> world.isSound() && world.isRepaired())
+        && (!mayHideDamage || world.groups().stream().allMatch(this::becomesLevel));
+  }
+
+  /** A damaged copy that nobody has read yet is a lost one, so the other two must exist. */
+  private boolean becomesLevel(int group) {
+    return world.comesTrue(SOUND_WITHIN_MILLIS, () -> world.isLevel(group));
   }
 
   private void damageFile(SimDisk disk) {
     var file = dice.anyOf(disk.files(dice.oneIn(10) ? "identity" : "log"));
     int position = dice.random().nextInt(Math.max(1, disk.usedBytes(file)));
     int kind = dice.between(0, 6);
+    mayHideDamage = true;
     world.trace.say("fault", "damage of kind %d to %s at %d", kind, file, position);
     switch (kind) {
       case 0 -> disk.truncate(file, position);

@@ -74,6 +74,14 @@ public final class World {
         && groups().stream().allMatch(this::isSound);
   }
 
+  /** Whether every replica of the group has all that its leader has. */
+  public boolean isLevel(int group) {
+    return leader(group)
+        .filter(leader ->
+            status(leader, group).members().stream().allMatch(member -> member.lagEntries() == 0))
+        .isPresent();
+  }
+
   /** Whether no node knows of a damaged segment. */
   public boolean isRepaired() {
     return machines.stream()
