@@ -144,6 +144,48 @@ Runs that misled:
 - The ten minutes at 75,000 on 27 nodes, which the manual had before, had a send p50 of 30 ms and a p99 of about 100.
 - Six starts came after their `--start-at`, and were made again. In one of them 26 of 33 generators ran, at 208,590 a second.
 
+## The recordings of earlier builds
+
+These had the manual's setup, at `--rate` 400 or 500, on machines that were 66 to 100% busy. "Safe" means that every other promise held.
+
+| Nodes' build | Workload | Faults | Acknowledged sends: 3 nodes, 4 nodes | Verdict |
+|---|---|---|---|---|
+| `4a1dab4` | Basic\* | A power cut of one node, and 2 of all. Lost, doubled and reordered packets. A disk at 20 operations a second, an old copy of a disk, a clock 10 minutes off, a new machine, a drain. | 357,000; 377,865 | No violation |
+| `099fbb9` | Mixed† | 4 power cuts of one node, and one of all. 4 one-way partitions and a split in halves. 5 pauses of 7 s, orderly stops, an old copy of a disk, a new machine, a drain. | 603,534; 601,351 | No violation |
+| `39c9bd2` | Mixed | Power cuts of one node and of all, partitions, a pause, an old copy of a disk, a wiped disk, a drain. | 366,187; 410,969 | Safe, but **`KEEPS_SERVING` broken** 233 and 861 times by a pacing of tenants that has been removed |
+| `d500c28` | Mixed | A power cut of one node, and 3 of all. A full, a partial and 3 one-way partitions. A pause of 16 s, a copied disk, a wiped disk, a drain. | 389,120; 463,820 | Safe, but **`KEEPS_SERVING` broken** 1 and 9 times, in a cut that began 7 s after another node's pause ended |
+| `d500c28` | Mixed | 3 pauses, a full and 2 one-way partitions, each of 15 s and 20 s or more after the last fault. An old copy of a disk, a power cut of all. | 411,115; 447,669 | No violation, also with `--isolated` for all six |
+
+\* Standard, purged, FIFO and dead-letter queues only. † Without the late repeats, the wide dead-letter queue and its purged sources.
+
+From here on the workload is the mixed one, and each pause or cut of one node was checked with `--isolated`. None of these broke a promise.
+
+| Nodes' build | Faults | Acknowledged sends: 3 nodes, 4 nodes |
+|---|---|---|
+| `7af6b48` | Four recordings, whose files are lost. | 2.14 million in all |
+| `bfd8471` | A pause of 16 s and a one-way cut 7 s after it, 2 more cuts, 4 restarts in 42 s, power cuts of one node and of all, an old image of a disk, a wiped disk. | 652,540; 665,863 |
+| `bfd8471` | A pause, a cut and a pause, 7 s apart. Two power cuts of all in 12 s, and two during a rebuild. | 620,493; 639,890 |
+| `bfd8471`, at `--rate 500` | A node down for 45 s, a stalled disk, lost packets, a clock jump, power cuts during a drain, the pause and cut, a split in halves. | 769,321; 781,232 |
+| `4fab819` | Five pauses and cuts 3 to 7 s apart, restarts, an old image of a disk, a power cut of all, a wiped disk. | 611,000; 642,733 |
+| `bfd8471` | The same up to the power cut, on the same machines. | 462,602; 484,715 |
+
+The last two rows, and the manual's, had slower machines than the three before them. What the verdicts did not show:
+
+| Seen | What came of it |
+|---|---|
+| On `7af6b48` the shield slowed the steady tenant 147 times around restarts, and 210 calls were refused. | `bfd8471` ended that. It still did so after a pause, which loses no link: calls took 0.7 s for 10 s. `d8f85ef` ended that too, and the shield has not risen in a recording since. |
+| A node that was cut off for 20 s stayed ready, while each call to it waited 10 s for a 503. | `8e0ffe4` turns it unready. |
+| On `7af6b48`, calls made just after a node reopened its port hung for 11 to 15 s. | We saw the same once a second power cut followed: it sends no reset, so calls under way run into the client's 15 s. A [starved node](one-slow-part.md#a-restarted-node-with-tls) does it too. Which it was then is not known. |
+| On the slower machines the longest call through a reopened node took 6.9 s on `bfd8471`, 9.5 s on `4fab819` and 11.6 s on `e6dd33b`. | Open. The first two are one run each, and the last is the worst of three with other faults, so this shows no trend. Nor does it show a gain from letting TLS clients in a few at a turn. |
+| On `4fab819` a node logged a refusal for overload 6 s after it resumed, 1 s before the next cut. | None. Some seconds later it would have broken `KEEPS_SERVING`. |
+
+The recordings of `bfd8471` and `4fab819` passed although those builds let [a late visibility change undo the next](what-the-simulator-found.md). Only the simulator found that.
+
+The manual's damaged copy was meant to be an old image. We had not synced the copy, and take the power cut that followed to have emptied its files. A true image needs the
+`identity` file's inode, which a hard link keeps; a plain copy is recognised at once.
+
+As a control, an `--isolated` that named the wrong node was reported, for both promises.
+
 ## Which build
 
 | Runs | Commit |

@@ -87,5 +87,9 @@ This one covers every change to an existing test or to the harness since `d31f2a
 | `BalancingTest.tradesFollowAGrowthWithoutARest` allows 7 s and 25 s, not 30 s | The original was wrong. Over eight seeds it takes 28.7 to 30.4 s with the old steering and 27.9 to 30.1 s with the new, by where in a round of 6 s it starts. A sixth round still fails it. So does the rest after a growth, which we put back to see. |
 | `SlowShardTest` allows 5 extra entries, not 20. A flood after a hiccup may cost a quiet tenant 6 ms, not 25. | Stricter. |
 | `ConnectionTest` expects a moved client's connection to stay open | Follows the product, and keeps the case of a pipelined call. |
+| `WirePropertiesTest` expects a peer of protocol 1 to be refused | Follows the product, which dropped that protocol. It covers protocol 2 as well. |
+| A test went from `FailoverTest` to `LateChangeTest` | The same steps and assertion, beside two new cases. |
+| The simulator starts each batch up to 999 ns earlier | As strict. Its times are whole microseconds, and the checker orders a send after another call only if it began strictly later. |
+| After a file's damage, the simulator's next loss waits for level replicas | The original was past the fault model: two copies of a body were lost. The count of losses did not fall, and `wiped-node-votes` is still caught, by 10 of 103 seeds. The other planted bugs were not run for this review. |
 
 `ReliefTest` became `OverworkTest` with the same assertions. The rest merged plumbing, followed a new parameter, or gained assertions.
