@@ -173,7 +173,7 @@ The last two rows, and the manual's, had slower machines than the three before t
 
 | Seen | What came of it |
 |---|---|
-| On `7af6b48` the shield slowed the steady tenant 147 times around restarts, and 210 calls were refused. | `bfd8471` ended that. It still did so after a pause, which loses no link: calls took 0.7 s for 10 s. `d8f85ef` ended that too, and the shield has not risen in a recording since. |
+| On `7af6b48` the shield slowed the steady tenant 147 times around restarts, and 210 calls were refused. | `bfd8471` ended that. It still did so after a pause, which loses no link: calls took 0.7 s for 10 s. `d8f85ef` ended that too, and the shield rose in no recording of a later build. |
 | A node that was cut off for 20 s stayed ready, while each call to it waited 10 s for a 503. | `8e0ffe4` turns it unready. |
 | On `7af6b48`, calls made just after a node reopened its port hung for 11 to 15 s. | We saw the same once a second power cut followed: it sends no reset, so calls under way run into the client's 15 s. A [starved node](one-slow-part.md#a-restarted-node-with-tls) does it too. Which it was then is not known. |
 | On the slower machines the longest call through a reopened node took 6.9 s on `bfd8471`, 9.5 s on `4fab819` and 11.6 s on `e6dd33b`. | Open. The first two are one run each, and the last is the worst of three with other faults, so this shows no trend. Nor does it show a gain from letting TLS clients in a few at a turn. |
