@@ -173,6 +173,9 @@ after either it slows nobody. The price is that a flood during a recovery, or wh
 The next recording had no false alarm after a kill, and one after a pause, which loses no link. So a pause of its own, and a shard's silence, count too.
 The silence is 0.4 s, because an election can end it before the router's half second has marked a stall.
 
+On `dac365c` the quiet p99 went from 8.4 to 8.6 ms in one run of `flood.sh`, and from 9.4 to 11.2 in another. The full-size `overload` scenario had passed three runs on earlier builds,
+with 93% and 89% of capacity (`01bc403`) and 128% (`b09c069`).
+
 ## Open
 
 A backlog that is worked off over thousands of connections cannot be told from a flood, since the demand beyond the connections is not

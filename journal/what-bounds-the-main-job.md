@@ -60,6 +60,25 @@ The generator only signs, writes, reads and compares, and needs 65 µs a message
 We had blamed cold queues and copies of bodies. The last two rows say that both together are a seventh. The rest is the same for every call,
 which is why batches of 10 cost under half.
 
+## A quiet host, for twenty minutes
+On one morning the same closed loop gave 124,228 a second at 139 µs, and 75 minutes later 65,000 at 290. The generator's cost rose with it, from 51 to 95 µs. The guest had
+its huge pages throughout, and in the slow state a dependent load in 16 MB took 165 to 200 ns. So half of the cost that three rounds had chased was the neighbours'.
+
+While it lasted, 100,000 a second held for ten minutes with a send p99 of 28 ms. We used the rest on the tail, one run of 16 s each:
+
+| At 100,000 a second | CPU a message | Send p50 / p99 / p99.9, ms |
+|---|--:|---|
+| As shipped: G1, seven loops | 159 µs | 5.1 / 19 / 28 |
+| Generational Shenandoah | 173 µs | 6.3 / 42 / 69 |
+| ZGC | 171 µs | 6.2 / 29 / 61 |
+| Six loops | 155 µs | 5.5 / 39 / 64 |
+| Seven generator threads, not twelve | 155 µs | 4.5 / 1,656 / 1,944, of which the generator started 1,630 late |
+
+We had expected a concurrent collector to win once there was CPU to spare for it. But the loops are 72% busy, so its 8% costs more in queueing than the pauses did.
+A young pause is 6 ms twice a second: 2.5 ms for 27,000 dirty cards, and 1.8 ms to copy 15 MB. Over ten minutes a second's p99 drifts from 18 to 25 ms, as the dedup window fills and records retire.
+Eight loops and ten collector threads were tried just as the host slowed, and nothing can be read from those runs. The last row explains the spikes once seen with eight generator threads only if
+they too were late starts, which was not recorded.
+
 ## The tail
 **Cores of their own (67f6e1d, removed by c0bb448).** On 12 cores that were 72% used, loops waited for a core 15 to 22% of the time. Pinning them from
 outside, in alternation, took the messages under way from 534 to 342, and to 244 with the generator kept off their cores. So a busy loop was made to pin

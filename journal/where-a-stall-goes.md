@@ -53,6 +53,10 @@ caught up within 2 s. The bystander's p99 was 16 to 66 ms a second before the pa
 two after the node woke. So the harm is still there. In three runs at 60,000 on slow hosts, the two nodes that take clients were overloaded before the
 pause (up to 324 ms), and the worst second reached 397, 672 and 741 ms.
 
+On `dac365c` at 40,000 a second, on a host where the peak was 58,000 to 68,000, the worst second was 627 ms in a pause and 527 in a cut, and the node caught up in 2 s.
+That is the limit of this machine: at 60% of the peak two nodes have about a tenth to spare, so the failover's backlog keeps their loops full for seconds, and every
+call shares their queues. Seven kills stalled for 0.41 to 0.99 s there; in the worst, a second's p99 was 0.4 s before the kill. On a faster day `20b68b2` had given 0.34, 0.39 and 1.05 s.
+
 ## A restarted node
 It listened as soon as its storage was open, and then left calls unanswered for 3.7 s while it loaded and caught up. Now the port
 opens after that rush. Waiting for readiness outright would hide the metrics and status of a node that has no quorum or is being rebuilt, so
