@@ -101,5 +101,6 @@ With about 50 million dedup keys, loading them was 54% of a restart's CPU time: 
 while indexing. The look-ups became one scan, whose gain was not timed. The 167 million messages cost next to nothing, since no
 step reads them.
 
+## Recovery in the scenarios
 On `ffdd182`, with 8 cores, `random` was healthy 18 to 34 s after each restart on three nodes, and a build just before it 40 to 51 s on five. `retry-storm` then acknowledged no send for about 20 s,
 and showed new leaders after 34 s. With 32 cores, `dac365c` showed them after 8.5 s. Why even that takes so long was not traced.

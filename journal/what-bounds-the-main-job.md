@@ -79,6 +79,9 @@ A young pause is 6 ms twice a second: 2.5 ms for 27,000 dirty cards, and 1.8 ms 
 Eight loops and ten collector threads were tried just as the host slowed, and nothing can be read from those runs. The last row explains the spikes once seen with eight generator threads only if
 they too were late starts, which was not recorded.
 
+Batches of 10 were not timed in that window. On the slow host they did 127,756 and 122,550 a second at 123 and 124 µs, and 132,529 with twice the window and twice the latency.
+Earlier builds had done 149,165 and 168,621 on faster days, so we put the miss down to the host, but have not shown that.
+
 ## The tail
 **Cores of their own (67f6e1d, removed by c0bb448).** On 12 cores that were 72% used, loops waited for a core 15 to 22% of the time. Pinning them from
 outside, in alternation, took the messages under way from 534 to 342, and to 244 with the generator kept off their cores. So a busy loop was made to pin
