@@ -231,13 +231,7 @@ class ShieldTest {
   })
   void aSteadyTenantIsRefusedNothingAfterAFailoverAndCatchesUp(
       int perSecond, int stallMillis, int connections) {
-    var steady = model.flow(2, Kind.SEND, perSecond);
-    steady.connections = connections;
-    model.runFor(10_000);
-    model.stalled = true;
-    steady.perSecond = perSecond * 3 / 2;
-    model.runFor(stallMillis);
-    model.stalled = false;
+    var steady = sendThroughAStall(perSecond, connections, 10_000, stallMillis);
 
     model.measure(90);
 
@@ -268,13 +262,7 @@ class ShieldTest {
   @CsvSource({"2000, 9000, 500", "2000, 9000, 2000", "1500, 20000, 1000", "5000, 9000, 2000"})
   void aTenantOfFourSecondsIsRefusedNothingAfterAStallAndSparedAfterFiveMinutes(
       int perSecond, int stallMillis, int connections) {
-    var young = model.flow(2, Kind.SEND, perSecond);
-    young.connections = connections;
-    model.runFor(4_000);
-    model.stalled = true;
-    young.perSecond = perSecond * 3 / 2;
-    model.runFor(stallMillis);
-    model.stalled = false;
+    var young = sendThroughAStall(perSecond, connections, 4_000, stallMillis);
 
     model.measure(305);
     assertThat(young.refused).isZero();
@@ -305,6 +293,18 @@ class ShieldTest {
   private Flow flood(int account, Kind kind) {
     var flow = model.flow(account, kind, 10 * CAPACITY);
     flow.connections = 1_500;
+    return flow;
+  }
+
+  /** The tenant sends half as much again from the start of the stall. */
+  private Flow sendThroughAStall(int perSecond, int connections, int calmMillis, int stallMillis) {
+    var flow = model.flow(2, Kind.SEND, perSecond);
+    flow.connections = connections;
+    model.runFor(calmMillis);
+    model.stalled = true;
+    flow.perSecond = perSecond * 3 / 2;
+    model.runFor(stallMillis);
+    model.stalled = false;
     return flow;
   }
 }
