@@ -159,3 +159,9 @@ once more after its last barrier, with nothing between that try and its wait.
 
 So a receive is empty beside a waiting message only if another holds that message reserved at the moment when the first one's wait is over. That is the documented edge. Nothing was changed,
 and the 16 cases are still not traced.
+
+## A cut-off node that stayed ready
+
+A node once stayed ready for good, on the reasoning that taking it from a load balancer mends no shard. That forgot the node that is itself cut off: on separate machines
+one answered 200 for 20 s while every call to it waited 10 s for a 503. It now turns unready when none of its groups has had a leader for 3 s. Requiring a leader in *every* group
+was only reasoned about: one dead shard would take its last node out too. The price is that a cluster with no majority anywhere has no ready node. The CLI then uses any that answers.

@@ -23,7 +23,7 @@ public final class Router {
   /** The beat on which an idle loop wakes anyway, for its heartbeats. */
   private static final long PARKED_TICK_MILLIS = 100;
 
-  /** A silent leader is replaced a little later than this. Load alone causes no such silence. */
+  /** A silent leader is replaced a little later than this. */
   private static final long OUTAGE_MILLIS = 400;
 
   /** After a longer pause, a held call may be older than its dedup key. */
