@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all stored structures share: the version, and the checksum. */
 final class Format {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private Format() {}
 
