@@ -37,6 +37,13 @@ final class Core<R> {
   private @Nullable Leadership leadership;
   private int leader;
 
+  /**
+   * Whether this run has applied an entry of a leader that was then running. That leader either
+   * began an {@link Epoch} or knew as much itself, so the log has one that is newer than any
+   * restore of the whole group. Never saved, since a backup would restore it too.
+   */
+  private boolean hasCurrentEpoch;
+
   Core(Group group, List<Integer> founders, StateMachine<R> machine) {
     this.group = group;
     this.machine = machine;
@@ -94,7 +101,9 @@ final class Core<R> {
     election.heardFromLeader();
     clock.start(term(), log);
     leadership = new Leadership(this);
-    leadership.begin(membership);
+    // A group that has no past has given nothing out. One that accepts a loss has forgotten some.
+    boolean mayHaveForgotten = !hasCurrentEpoch || !Terms.sameEra(term(), log.lastTerm());
+    leadership.begin(membership, mayHaveForgotten && log.lastIndex() > 0);
     setLeader(group.self);
   }
 
@@ -145,9 +154,14 @@ final class Core<R> {
       case COMMAND ->
           proposals.applied(
               entry, machine.apply(entry.index(), entry.timeMillis(), entry.command(), location));
-      case MEMBERSHIP -> proposals.reached(entry.term());
+      case MEMBERSHIP -> {
+        var epoch = entry.epoch();
+        if (epoch != null) machine.begin(epoch);
+        proposals.reached(entry.term());
+      }
       case VERIFY -> verifier.applied(entry.index());
     }
+    if (leader != 0 && entry.term() == term()) hasCurrentEpoch = true;
   }
 
   /** At once, so that no call finds this replica leading before its listeners know. */

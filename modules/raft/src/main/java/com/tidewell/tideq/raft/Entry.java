@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a group's log.
@@ -14,7 +15,7 @@ record Entry(long index, long term, long timeMillis, Kind kind, long ticket, Byt
     implements Encodable {
   enum Kind {
     COMMAND,
-    /** Holds a whole {@link Membership}. Every term begins with one. */
+    /** Holds a whole {@link Membership}. Every term begins with one, perhaps with an epoch. */
     MEMBERSHIP,
     /** Each replica hashes its pages here. */
     VERIFY
@@ -24,6 +25,13 @@ record Entry(long index, long term, long timeMillis, Kind kind, long ticket, Byt
 
   /** Roughly what an entry costs beyond its command, so that empty ones are bounded too. */
   private static final int OVERHEAD_BYTES = 96;
+
+  /** What follows the members in the entry that begins an epoch. */
+  @Nullable Epoch epoch() {
+    var in = new Decoder(command);
+    var _ = Membership.decode(in);
+    return in.remaining() == 0 ? null : Epoch.decode(in);
+  }
 
   int weightBytes() {
     return command.length() + OVERHEAD_BYTES;

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Message.Ack;
 import com.tidewell.tideq.raft.Message.Pull;
@@ -54,8 +55,10 @@ final class Leadership {
     reconfiguration = new Reconfiguration(core, this, followers);
   }
 
-  void begin(Membership membership) {
-    appendMembership(membership);
+  void begin(Membership membership, boolean beginsEpoch) {
+    var command = new Encoder(48).value(membership);
+    if (beginsEpoch) command.value(Epoch.beginningNow(group.loop));
+    appendMembership(membership, command.toBytes());
     rounds.begin();
   }
 
@@ -80,8 +83,12 @@ final class Leadership {
   }
 
   void appendMembership(Membership membership) {
+    appendMembership(membership, membership.toBytes());
+  }
+
+  private void appendMembership(Membership membership, Bytes command) {
     followers.adopt(membership, log.lastIndex() + 1);
-    append(core.clock.nowMillis(), Entry.Kind.MEMBERSHIP, 0, membership.toBytes());
+    append(core.clock.nowMillis(), Entry.Kind.MEMBERSHIP, 0, command);
   }
 
   void appendVerify() {

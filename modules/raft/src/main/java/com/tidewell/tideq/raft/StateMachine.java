@@ -21,6 +21,9 @@ public interface StateMachine<R> {
    */
   R apply(long index, long timeMillis, Bytes command, Location location);
 
+  /** Applies the start of an epoch, which comes before any command of its term. */
+  default void begin(Epoch epoch) {}
+
   /**
    * Puts all that has been applied into the pages. They are shipped as snapshots and hashed to
    * compare replicas, so they must now depend on the applied entries alone: not on this node, and
