@@ -25,7 +25,7 @@ class FairShareTest {
   void tenGreedyHoldersInTurnLeaveRoomForAnother() {
     for (int i = 0; i < 10; i++) assertThat(takeAllThatIsAllowed()).isPositive();
 
-    assertThat(LIMIT - used).isBetween(7_000L, 9_000L);
+    assertThat(LIMIT - used).isBetween(9_000L, 9_500L);
     assertThat(takeAllThatIsAllowed()).isGreaterThan(500);
   }
 
