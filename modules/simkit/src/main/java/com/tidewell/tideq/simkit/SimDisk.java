@@ -106,9 +106,7 @@ public final class SimDisk {
     failNextSync = false;
   }
 
-  /**
-   * From now on a failed write or sync ends the process, as it ends a real node, and not the test.
-   */
+  /** From now on a failed sync ends the process, as it ends a real node, and not the test. */
   public void stopOnFailure() {
     stopsOnFailure = true;
   }
@@ -239,7 +237,7 @@ public final class SimDisk {
     fail("simulated failure of fsync");
   }
 
-  void fail(String why) {
+  private void fail(String why) {
     if (!stopsOnFailure || user == null) throw new UncheckedIOException(new IOException(why));
     user.kill();
     throw new Crashed();

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -78,6 +79,11 @@ final class SimMount implements Disk {
   }
 
   @Override
+  public List<String> setAsideFiles() {
+    return disk.directory().under("damaged");
+  }
+
+  @Override
   public String fingerprint(String name) {
     return Long.toString(disk.directory().get(name).inode());
   }
@@ -93,6 +99,7 @@ final class SimMount implements Disk {
         .open(() -> {
           disk.beforePagesChange();
           step();
+          if (freeBytes() == 0) throw noSpace();
         });
   }
 
@@ -110,6 +117,10 @@ final class SimMount implements Disk {
   @Override
   public void close() {
     process.kill();
+  }
+
+  private static NoSpaceException noSpace() {
+    return new NoSpaceException("no space left on the simulated disk", null);
   }
 
   private void step() {
@@ -144,7 +155,11 @@ final class SimMount implements Disk {
     public void write(long position, ByteBuffer data) {
       step();
       long growth = position + data.remaining() - file.usedBytes();
-      if (growth > 0 && growth > freeBytes()) disk.fail("no space left on the simulated disk");
+      if (growth > freeBytes()) {
+        int fitting = (int) Math.max(0, data.remaining() - (growth - freeBytes()));
+        if (fitting > 0) file.write(Math.toIntExact(position), data.slice().limit(fitting));
+        throw noSpace();
+      }
       file.write(Math.toIntExact(position), data);
     }
 

@@ -36,6 +36,7 @@ final class Checkpointer {
   private final PageDatabase database;
   private final Groups groups;
   private final Reclaimer reclaimer;
+  private final Room room;
 
   private final AtomicBoolean requested = new AtomicBoolean();
   private final AtomicLong unsavedPageBytes = new AtomicLong();
@@ -57,7 +58,9 @@ final class Checkpointer {
       LogBuffer buffer,
       Recovered recovered,
       Groups groups,
-      Reclaimer reclaimer) {
+      Reclaimer reclaimer,
+      Room room) {
+    this.room = room;
     this.settings = settings;
     this.worker = syncWaits.loop();
     this.syncWaits = syncWaits;
@@ -164,12 +167,19 @@ final class Checkpointer {
       }
       long synced = Math.max(head.syncedAddress(), buffer.syncedAddress());
       var next = new CheckpointHead(head.number() + 1, logStart, synced);
-      database.write(batch.append(next.toChange()));
-      worker.execute(() -> flush(next));
+      room.insist(
+          worker,
+          () -> database.write(batch.append(next.toChange())),
+          () -> worker.execute(() -> room.insist(worker, this::flush, () -> flushed(next))));
     }
 
-    private void flush(CheckpointHead next) {
+    /** A database that has run out of room takes no writes until much more is free. */
+    private void flush() {
+      room.require(settings.smallSegmentBytes() / 2);
       database.flush();
+    }
+
+    private void flushed(CheckpointHead next) {
       head = next;
       var note = new Note.Checkpointed(next.number()).toBytes();
       line.whenSynced(syncWaits.append(Note.GROUP, note, Bytes.EMPTY).end(), this::finish);

@@ -162,6 +162,16 @@ final class Group implements GroupStorage {
   }
 
   @Override
+  public long roomBytes() {
+    return node.room.unreservedBytes();
+  }
+
+  @Override
+  public boolean isExhausted() {
+    return node.room.isExhausted();
+  }
+
+  @Override
   public long retainedBytes() {
     return liveBytes.values().longStream().sum();
   }

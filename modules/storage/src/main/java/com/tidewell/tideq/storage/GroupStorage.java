@@ -79,6 +79,12 @@ public interface GroupStorage {
   /** Whether only the reserve is left: new messages are refused, and all else goes on. */
   boolean isFull();
 
+  /** What new messages may still take: 0 once it is full. */
+  long roomBytes();
+
+  /** Whether half the reserve is gone too. The rest is not for bodies, even if peers have them. */
+  boolean isExhausted();
+
   /** How long the oldest unsynced record of the node has waited. */
   long stalledMillis();
 

@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogBuffer {
   /** A batch that takes no more records. Room is left at its start for the header. */
-  record Batch(long start, long previousEnd, int contentBytes, int paddedBytes, long openedMillis) {
+  record Batch(
+      long start,
+      long previousEnd,
+      int contentBytes,
+      int paddedBytes,
+      long openedMillis,
+      int segmentBytes) {
     long end() {
       return start + paddedBytes;
     }
@@ -30,6 +36,12 @@ final class LogBuffer {
   private final ArrayDeque<Batch> sealed = new ArrayDeque<>();
 
   private long next;
+
+  /** The size of the open segment's file. */
+  private int segmentBytes;
+
+  private int newSegmentBytes;
+
   private long sealedEnd;
   private long openStart = NONE;
   private long openedMillis;
@@ -47,6 +59,8 @@ final class LogBuffer {
     this.ring = new ChunkRing(disk, settings);
     this.zeros = Bytes.wrap(new byte[settings.blockBytes()]);
     this.next = Addresses.start(recovered.nextSegment());
+    this.segmentBytes = settings.segmentBytes();
+    this.newSegmentBytes = segmentBytes;
     this.sealedEnd = recovered.logEnd();
     this.syncedAddress = recovered.logEnd();
   }
@@ -64,6 +78,11 @@ final class LogBuffer {
       appendedBytes.addAndGet(length);
       return location;
     }
+  }
+
+  /** Ends the open segment and later ones at that size. */
+  synchronized void limitSegments(int bytes) {
+    newSegmentBytes = bytes;
   }
 
   @Nullable Frame readCached(Location location) {
@@ -137,6 +156,7 @@ final class LogBuffer {
     if (Addresses.offset(next) > 0 && !fits(BatchHeader.BYTES + length)) {
       next = Addresses.start(Addresses.segment(next) + 1);
     }
+    if (Addresses.offset(next) == 0) segmentBytes = newSegmentBytes;
     openStart = next;
     openedMillis = clock.nowMillis();
     if (sealed.isEmpty()) unsyncedSinceMillis = openedMillis;
@@ -144,7 +164,7 @@ final class LogBuffer {
   }
 
   private boolean fits(int bytes) {
-    return Addresses.offset(next) + bytes <= settings.segmentBytes();
+    return Addresses.offset(next) + bytes <= Math.min(segmentBytes, newSegmentBytes);
   }
 
   private void seal() {
@@ -152,7 +172,13 @@ final class LogBuffer {
     int contentBytes = (int) (next - openStart);
     putZeros(Math.floorMod(-contentBytes, settings.blockBytes()));
     sealed.add(
-        new Batch(openStart, sealedEnd, contentBytes, (int) (next - openStart), openedMillis));
+        new Batch(
+            openStart,
+            sealedEnd,
+            contentBytes,
+            (int) (next - openStart),
+            openedMillis,
+            segmentBytes));
     sealedEnd = next;
     openStart = NONE;
   }

@@ -14,18 +14,22 @@ import org.jspecify.annotations.Nullable;
  * the next. Since only one batch is ever unsynced on disk, any batch proves those before it synced.
  */
 final class LogWriter {
-  private static final long NO_ROOM_RETRY_MILLIS = 100;
 
   private final Loop worker;
   private final LogBuffer buffer;
   private final Segments segments;
+  private final Room room;
+  private final StorageSettings settings;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean busy = new AtomicBoolean();
   private final LongAdder syncs = new LongAdder();
   private @Nullable DiskFile file;
+  private long fileSegment = -1;
   private int fileBytes;
 
-  LogWriter(Loop worker, LogBuffer buffer, Segments segments) {
+  LogWriter(Loop worker, LogBuffer buffer, Segments segments, Room room, StorageSettings settings) {
+    this.room = room;
+    this.settings = settings;
     this.worker = worker;
     this.buffer = buffer;
     this.segments = segments;
@@ -58,26 +62,27 @@ final class LogWriter {
       if (buffer.unsyncedBytes() > 0) wake();
       return;
     }
-    if (Addresses.offset(batch.start()) == 0 && !beginSegment(batch)) {
-      worker.schedule(NO_ROOM_RETRY_MILLIS, this::write);
-      return;
-    }
-    var target = Invariant.present(file, "the open segment");
-    buffer.write(batch, target, fileBytes);
     // A task of its own, so that a simulated power cut can fall between the write and the sync.
-    worker.execute(() -> sync(target));
+    room.insist(worker, () -> write(batch), () -> worker.execute(this::sync));
   }
 
-  private boolean beginSegment(LogBuffer.Batch first) {
+  /** A repeat puts the same bytes in the same place. */
+  private void write(LogBuffer.Batch batch) {
+    if (Addresses.segment(batch.start()) != fileSegment) beginSegment(batch);
+    buffer.write(batch, Invariant.present(file, "the open segment"), fileBytes);
+  }
+
+  private void beginSegment(LogBuffer.Batch first) {
     closeFile();
-    file = segments.begin(Addresses.segment(first.start()), first.paddedBytes());
-    if (file == null) return false;
-    fileBytes = (int) file.size();
-    return true;
+    // Room is left for the checkpoint without which no segment could be freed.
+    if (segments.spareBytes() == 0) room.require(3L * settings.smallSegmentBytes());
+    fileBytes = Math.max(first.segmentBytes(), first.paddedBytes());
+    file = segments.begin(Addresses.segment(first.start()), fileBytes);
+    fileSegment = Addresses.segment(first.start());
   }
 
-  private void sync(DiskFile target) {
-    target.sync();
+  private void sync() {
+    Invariant.present(file, "the open segment").sync();
     syncs.increment();
     buffer.oldestIsSynced();
     listeners.forEach(Runnable::run);

@@ -17,6 +17,8 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final Segments segments;
   private final LogWriter writer;
   private final Groups groups;
+  private final Ballast ballast;
+  private final SetAside setAside;
   private final Room room;
   private final Reclaimer reclaimer;
   private final Checkpointer checkpointer;
@@ -24,7 +26,9 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final Map<Loop, SyncWaits> syncWaits = new ConcurrentHashMap<>();
   private volatile Condition condition;
 
-  private NodeStorage(Disk disk, StorageSettings settings, Loop housekeeper, Recovered recovered) {
+  private NodeStorage(
+      Disk disk, StorageSettings settings, Loop housekeeper, Ballast ballast, Recovered recovered) {
+    this.ballast = ballast;
     this.disk = disk;
     this.settings = settings;
     this.housekeeper = housekeeper;
@@ -32,14 +36,17 @@ public final class NodeStorage implements Storage, AutoCloseable {
     condition = recovered.identity().condition();
     buffer = new LogBuffer(disk, settings, housekeeper, recovered);
     segments = new Segments(disk, settings, housekeeper);
-    writer = new LogWriter(disk.newWorker("log-writer"), buffer, segments);
+    setAside = new SetAside(disk);
+    room = new Room(settings, buffer, segments, recovered.pages(), ballast, setAside);
+    writer = new LogWriter(disk.newWorker("log-writer"), buffer, segments, room, settings);
     groups = new Groups(recovered.groups());
-    room = new Room(disk, settings, buffer, segments, recovered.pages());
+
     reclaimer = new Reclaimer(settings, housekeeper, buffer, segments, groups, room);
     recovered.groups().forEach((id, saved) -> reclaimer.count(id, saved.liveBytes));
     reclaimer.findDamage(segment -> !segments.isWhole(segment, logId));
     checkpointer =
-        new Checkpointer(settings, syncWaits(housekeeper), buffer, recovered, groups, reclaimer);
+        new Checkpointer(
+            settings, syncWaits(housekeeper), buffer, recovered, groups, reclaimer, room);
     writer.afterEachSync(checkpointer::noteSync);
     var coldReads = new ColdReads(disk, logId, settings.readers(), reclaimer::noteDamage);
     shared = new Group.Shared(settings, buffer, coldReads, recovered.pages(), checkpointer, room);
@@ -62,9 +69,12 @@ public final class NodeStorage implements Storage, AutoCloseable {
    */
   public static NodeStorage open(Disk disk, StorageSettings settings) {
     var housekeeper = disk.newWorker("housekeeper");
+    var fitted = settings.withMaxDiskBytes(disk.totalBytes());
+    var ballast = new Ballast(disk, fitted);
+    // Recovery writes too.
+    ballast.releaseIfNeeded();
     var recovered = Recovery.recover(disk, housekeeper.random());
-    var storage =
-        new NodeStorage(disk, settings.withMaxDiskBytes(disk.totalBytes()), housekeeper, recovered);
+    var storage = new NodeStorage(disk, fitted, housekeeper, ballast, recovered);
     housekeeper.execute(storage::tick);
     return storage;
   }
@@ -78,10 +88,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
   @Override
   public void acknowledgeCondition(Runnable done) {
     Runnable save =
-        () -> {
-          condition = Identity.save(disk, logId, Condition.SOUND).condition();
-          done.run();
-        };
+        () ->
+            room.insist(
+                housekeeper,
+                () -> condition = Identity.save(disk, logId, Condition.SOUND).condition(),
+                done);
     housekeeper.execute(condition == Condition.SOUND ? done : () -> checkpointer.force(save));
   }
 
@@ -103,6 +114,25 @@ public final class NodeStorage implements Storage, AutoCloseable {
   @Override
   public long roomBytes() {
     return Math.max(0, room.bytes());
+  }
+
+  @Override
+  public long logBytes() {
+    return room.logBytes();
+  }
+
+  @Override
+  public boolean hasSetAside() {
+    return setAside.bytes() > 0;
+  }
+
+  @Override
+  public void discardSetAsideIfShort() {
+    housekeeper.execute(() ->
+        setAside.discardWhile(() -> {
+          room.measure();
+          return room.isShort();
+        }));
   }
 
   public StorageStats stats() {
@@ -144,6 +174,8 @@ public final class NodeStorage implements Storage, AutoCloseable {
   }
 
   private void tick() {
+    ballast.restore();
+    if (hasSetAside() && room.isShort()) setAside.measure();
     reclaimer.tick();
     checkpointer.tick(room.isShort());
     housekeeper.schedule(settings.tickMillis(), this::tick);

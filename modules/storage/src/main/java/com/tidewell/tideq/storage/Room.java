@@ -1,41 +1,58 @@
 package com.tidewell.tideq.storage;
 
-import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageDatabase;
 
-/** How much more the node may store. Measured on the housekeeping worker, read on any thread. */
+/**
+ * How much more the node may store. As that shrinks, the node is first <i>short</i>, then
+ * <i>full</i> and then <i>exhausted</i>. Safe for any thread.
+ */
 final class Room {
-  private final Disk disk;
+  private static final long RETRY_MILLIS = 100;
+
+  /** Tenants are refused from about a sixteenth, and dead records must have gone before that. */
+  private static final int SHORT_DIVISOR = 12;
+
   private final StorageSettings settings;
   private final LogBuffer buffer;
   private final Segments segments;
   private final PageDatabase database;
+  private final Ballast ballast;
+  private final SetAside setAside;
 
   /** The count of appended bytes at which no room is left, so that a burst is seen at once. */
   private volatile long limitBytes;
 
+  private volatile long logBytes;
   private volatile long pagesBytes;
 
   Room(
-      Disk disk,
       StorageSettings settings,
       LogBuffer buffer,
       Segments segments,
-      PageDatabase database) {
-    this.disk = disk;
+      PageDatabase database,
+      Ballast ballast,
+      SetAside setAside) {
     this.settings = settings;
     this.buffer = buffer;
     this.segments = segments;
     this.database = database;
+    this.ballast = ballast;
+    this.setAside = setAside;
     measure();
   }
 
-  void measure() {
+  synchronized void measure() {
     long writtenBytes = buffer.syncedBytes();
     pagesBytes = database.sizeBytes();
-    long allowed =
-        settings.maxDiskBytes() - segments.usedBytes(buffer.syncedAddress()) - pagesBytes;
-    limitBytes = writtenBytes + Math.min(allowed, disk.freeBytes() + segments.spareBytes());
+    logBytes = segments.usedBytes(buffer.syncedAddress());
+    long deviceBytes = ballast.releaseIfNeeded();
+    long allowed = settings.maxDiskBytes() - logBytes - pagesBytes - setAside.bytes();
+    limitBytes = writtenBytes + Math.min(allowed, deviceBytes + segments.spareBytes());
+    // Only whole segments are freed, so the log must fit into what is left several times over.
+    boolean cramped = deviceBytes < 4L * settings.segmentBytes();
+    buffer.limitSegments(cramped ? settings.smallSegmentBytes() : settings.segmentBytes());
   }
 
   /** What is left, the reserve included. */
@@ -43,16 +60,47 @@ final class Room {
     return limitBytes - buffer.appendedBytes();
   }
 
-  boolean isFull() {
-    return bytes() < settings.reserveBytes();
+  /** What is left for new messages. */
+  long unreservedBytes() {
+    return Math.max(0, bytes() - settings.reserveBytes());
   }
 
   /** Whether to give up comforts, so as not to get full. */
   boolean isShort() {
-    return bytes() < settings.reserveBytes() * 3 / 2;
+    return unreservedBytes() < Math.max(settings.reserveBytes() / 2, logBytes / SHORT_DIVISOR);
+  }
+
+  boolean isFull() {
+    return unreservedBytes() == 0;
+  }
+
+  boolean isExhausted() {
+    return bytes() < settings.reserveBytes() / 2;
+  }
+
+  long logBytes() {
+    return logBytes;
   }
 
   long pagesBytes() {
     return pagesBytes;
+  }
+
+  /** For a step of {@link #insist} that should not begin with less than this free on the device. */
+  void require(long bytes) {
+    if (ballast.releaseIfNeeded() < bytes)
+      throw new NoSpaceException("fewer than " + bytes + " bytes are free", null);
+  }
+
+  /** Repeats a step until the device has had room for it, and then goes on. */
+  void insist(Loop worker, Runnable step, Runnable next) {
+    try {
+      step.run();
+    } catch (NoSpaceException _) {
+      measure();
+      worker.schedule(RETRY_MILLIS, () -> insist(worker, step, next));
+      return;
+    }
+    next.run();
   }
 }

@@ -3,6 +3,7 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -71,17 +72,20 @@ final class Segments {
     return highest;
   }
 
-  /** Makes the file of a new segment, whose name and size are durable; null if there is no room. */
-  @Nullable DiskFile begin(long number, int leastBytes) {
-    int bytes = Math.max(settings.segmentBytes(), leastBytes);
+  /** Makes the file of a new segment, whose name and size are durable. */
+  DiskFile begin(long number, int bytes) {
     var spare = takeSpare();
-    // As much again is left for the checkpoint without which no segment could be freed.
-    if (spare == null && disk.freeBytes() < 2L * bytes) return null;
     String source = spare == null ? spareName(number) : spare.name;
     var file = disk.openToWrite(source, true);
-    if (file.size() != bytes) file.resize(bytes);
-    file.sync();
-    disk.rename(source, name(number));
+    try {
+      if (file.size() != bytes) file.resize(bytes);
+      file.sync();
+      disk.rename(source, name(number));
+    } catch (NoSpaceException e) {
+      file.close();
+      disk.delete(source);
+      throw e;
+    }
     disk.syncDirectory(DIRECTORY);
     inUse.put(number, new Segment(number, bytes, worker.nowMillis()));
     return file;
@@ -91,11 +95,10 @@ final class Segments {
   void free(Segment segment) {
     inUse.remove(segment.number);
     var spare = new Spare(spareName(segment.number), size(disk, name(segment.number)));
-    if (spare.bytes != settings.segmentBytes()) {
+    if (spare.bytes != settings.segmentBytes() || !tryToRename(name(segment.number), spare.name)) {
       disk.delete(name(segment.number));
       return;
     }
-    disk.rename(name(segment.number), spare.name);
     synchronized (this) {
       spares.add(spare);
     }
@@ -141,6 +144,16 @@ final class Segments {
 
   synchronized long spareBytes() {
     return spares.stream().mapToLong(Spare::bytes).sum();
+  }
+
+  /** A new name can take a block of the directory. */
+  private boolean tryToRename(String from, String to) {
+    try {
+      disk.rename(from, to);
+      return true;
+    } catch (NoSpaceException _) {
+      return false;
+    }
   }
 
   /** A spare that a crash leaves half shrunk gets its size back when it is used. */

@@ -34,4 +34,16 @@ public interface Storage {
 
   /** What may still be stored, the reserve included. */
   long roomBytes();
+
+  /** The size of the log, as of the last second or so. */
+  long logBytes();
+
+  /** Whether {@code damaged/} holds anything. */
+  boolean hasSetAside();
+
+  /**
+   * Deletes as much of {@code damaged/} as it takes not to be short of room. The caller knows that
+   * other nodes hold all that this one held.
+   */
+  void discardSetAsideIfShort();
 }

@@ -120,6 +120,16 @@ public record StorageSettings(
     return 8 * keepBytes;
   }
 
+  /** See {@link Ballast}. */
+  long ballastBytes() {
+    return Math.min(2L * segmentBytes, 32 * MIB);
+  }
+
+  /** The size of new segments while the device is all but full. */
+  int smallSegmentBytes() {
+    return (int) Math.max(ballastBytes() / 8 / blockBytes, 1) * blockBytes;
+  }
+
   /** How often room is measured, and checkpoints and evacuation are considered. */
   long tickMillis() {
     return checkpointMillis / 5;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.storage.local.LocalDisk;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,7 +20,7 @@ class SegmentsTest {
       var worker = disk.newWorker("housekeeper");
       var segments = new Segments(disk, SETTINGS, worker);
       for (int number = 1; number <= 3; number++) {
-        Objects.requireNonNull(segments.begin(number, 0)).close();
+        segments.begin(number, SETTINGS.segmentBytes()).close();
       }
       List.copyOf(segments.newestFirst()).forEach(segments::free);
 

@@ -91,6 +91,16 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public long roomBytes() {
+    return real.roomBytes();
+  }
+
+  @Override
+  public boolean isExhausted() {
+    return real.isExhausted();
+  }
+
+  @Override
   public boolean isFull() {
     return faults.full || real.isFull();
   }

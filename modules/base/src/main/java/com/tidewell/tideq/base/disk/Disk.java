@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A node's data directory: files, one sorted database of pages, and threads that may wait for them.
  *
  * <p>Calls block, so after start-up only {@linkplain #newWorker workers} touch files. Any thread
- * may call. A failure is an {@link java.io.UncheckedIOException}. Names are relative paths.
+ * may call. A failure is an {@link java.io.UncheckedIOException}, and for lack of room a {@link
+ * NoSpaceException}. Names are relative paths.
  */
 public interface Disk extends AutoCloseable {
   /** A loop whose tasks may block on this disk. */
@@ -46,6 +47,9 @@ public interface Disk extends AutoCloseable {
 
   /** Durably moves a top-level file or directory, if it exists, into {@code damaged/}. */
   void setAside(String name);
+
+  /** The names of all files below {@code damaged/}, sorted. */
+  List<String> setAsideFiles();
 
   /** What stays the same when a file is written or renamed, and differs in any copy of it. */
   String fingerprint(String name);

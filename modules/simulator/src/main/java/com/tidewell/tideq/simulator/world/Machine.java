@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.world;
 
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.storage.NodeStorage;
@@ -68,6 +69,9 @@ public final class Machine {
       boots.add(new Boot(id, process, storage, world.shape, world.network));
     } catch (SimDisk.Crashed _) {
       world.trace.count("crashes during recovery", 1);
+    } catch (NoSpaceException _) {
+      process.kill();
+      world.trace.count("starts without room", 1);
     }
   }
 

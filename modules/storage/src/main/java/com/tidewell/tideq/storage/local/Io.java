@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage.local;
 
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,7 +18,28 @@ final class Io {
     void run() throws IOException;
   }
 
+  /** A write can fail for lack of room while the file system still shows this much. */
+  private static final long NEXT_TO_NOTHING_BYTES = 1 << 20;
+
   private Io() {}
+
+  /** For a call that takes room. Never for a sync, whose failure may have lost earlier writes. */
+  static <T> T take(Path subject, Call<T> call) {
+    try {
+      return get(subject, call);
+    } catch (UncheckedIOException e) {
+      throw isOutOfSpace(subject, e) ? new NoSpaceException(String.valueOf(e.getMessage()), e) : e;
+    }
+  }
+
+  /** Java hides the error's number. Its text depends on the locale, and free space can return. */
+  private static boolean isOutOfSpace(Path subject, UncheckedIOException e) {
+    String text = String.valueOf(e.getMessage());
+    var directory = subject.resolveSibling("").toFile();
+    return text.contains("No space left on device")
+        || text.contains("Disk quota exceeded")
+        || (directory.getTotalSpace() > 0 && directory.getUsableSpace() < NEXT_TO_NOTHING_BYTES);
+  }
 
   static <T extends @Nullable Object> T get(Path subject, Call<T> call) {
     try {

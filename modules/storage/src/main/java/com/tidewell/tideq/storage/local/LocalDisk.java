@@ -10,11 +10,13 @@ import com.tidewell.tideq.base.disk.DiskFile;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -126,7 +128,7 @@ public final class LocalDisk implements Disk {
   public DiskFile openToWrite(String name, boolean aligned) {
     var path = root.resolve(name);
     createDirectory(Objects.requireNonNull(path.getParent()));
-    return new LocalFile(path, Io.get(path, () -> openChannel(path, aligned)), 1);
+    return new LocalFile(path, Io.take(path, () -> openChannel(path, aligned)), 1);
   }
 
   @Override
@@ -154,6 +156,21 @@ public final class LocalDisk implements Disk {
     move(root.resolve(name), root.resolve(DAMAGED, name + "-" + number));
     syncDirectory(DAMAGED);
     syncDirectory("");
+  }
+
+  @Override
+  public List<String> setAsideFiles() {
+    var path = root.resolve(DAMAGED);
+    try (var files = Files.walk(path)) {
+      return files
+          .filter(file -> Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS))
+          .map(file -> root.relativize(file).toString())
+          .sorted()
+          .toList();
+    } catch (IOException | UncheckedIOException _) {
+      // There is none, or an operator is removing it.
+      return List.of();
+    }
   }
 
   /** An inode's number alone would not do: a file system hands out a freed one again at once. */
@@ -226,14 +243,14 @@ public final class LocalDisk implements Disk {
   }
 
   private static void move(Path from, Path to) {
-    Io.run(from, () -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
+    Io.take(from, () -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
   }
 
   private static void createDirectory(Path directory) {
     var parent = directory.getParent();
     if (parent == null || Files.isDirectory(directory)) return;
     createDirectory(parent);
-    Io.run(directory, () -> Files.createDirectories(directory));
+    Io.take(directory, () -> Files.createDirectories(directory));
     sync(parent);
   }
 

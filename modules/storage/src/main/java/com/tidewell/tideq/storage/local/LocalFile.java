@@ -30,13 +30,14 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void resize(long bytes) {
-    Io.run(
+    Io.take(
         path,
         () -> {
           // A channel can only shrink its file.
           try (var file = new RandomAccessFile(path.toFile(), "rw")) {
             file.setLength(bytes);
           }
+          return bytes;
         });
   }
 
@@ -59,7 +60,7 @@ final class LocalFile implements DiskFile {
   @Override
   public void write(long position, ByteBuffer data) {
     long end = position + data.remaining();
-    while (data.hasRemaining()) Io.run(path, () -> channel.write(data, end - data.remaining()));
+    while (data.hasRemaining()) Io.take(path, () -> channel.write(data, end - data.remaining()));
   }
 
   /** This is fdatasync, which covers the file's size too. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
+import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageChange;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import com.tidewell.tideq.base.disk.PageView;
@@ -157,6 +158,10 @@ final class RocksPages implements PageDatabase {
     var status = e.getStatus();
     if (status != null && status.getCode() == Status.Code.Corruption) {
       return new CorruptPagesException(directory + ": " + e.getMessage(), e);
+    }
+    // It resumes by itself once there is room, and flushes what it had kept in memory to new files.
+    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+      return new NoSpaceException(directory + ": " + e.getMessage(), e);
     }
     return new UncheckedIOException(new IOException(directory + ": " + e.getMessage(), e));
   }

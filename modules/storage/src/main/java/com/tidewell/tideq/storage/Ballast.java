@@ -1,0 +1,59 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.base.disk.NoSpaceException;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file that only holds room. The reserve is a mere figure, which other programs on the device do
+ * not heed. When they have taken the rest, this file is deleted, and the node goes on in its place.
+ * Safe for any thread.
+ */
+final class Ballast {
+  static final String NAME = "ballast";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Ballast.class);
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private final Disk disk;
+  private final StorageSettings settings;
+  private long bytes;
+
+  Ballast(Disk disk, StorageSettings settings) {
+    this.disk = disk;
+    this.settings = settings;
+    bytes = Segments.size(disk, NAME);
+  }
+
+  /** Gives the file up if the device is all but full. Returns what is free, the file included. */
+  synchronized long releaseIfNeeded() {
+    long freeBytes = disk.freeBytes();
+    if (bytes == 0 || freeBytes >= settings.ballastBytes()) return freeBytes + bytes;
+    LOG.warn("The device is full, so the node gives up its ballast of {} bytes", bytes);
+    release();
+    return disk.freeBytes();
+  }
+
+  /** Writes the file again once there is ample room, so that it does not come and go. */
+  synchronized void restore() {
+    long wanted = settings.ballastBytes();
+    if (bytes >= wanted || disk.freeBytes() < Math.max(4 * wanted, settings.reserveBytes() / 2))
+      return;
+    // Zeros would take no room on a file system that compresses.
+    var noise = new byte[(int) Math.min(WRITE_BYTES, wanted)];
+    new SplittableRandom(0).nextBytes(noise);
+    try (var file = disk.openToWrite(NAME, false)) {
+      for (; bytes < wanted; bytes += noise.length) file.write(bytes, ByteBuffer.wrap(noise));
+    } catch (NoSpaceException _) {
+      release();
+    }
+  }
+
+  private void release() {
+    disk.delete(NAME);
+    bytes = 0;
+  }
+}

@@ -1,0 +1,100 @@
+package com.tidewell.tideq.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The room goes to another program, or to what recovery has set aside. */
+class FullDeviceTest {
+  private static final StorageSettings SETTINGS = StorageSettings.tiny();
+
+  private final TestNode node = TestNode.started(1);
+
+  @Test
+  void smallRecordsAndCheckpointsGoOnAfterAnotherProgramHasTakenEveryByte() {
+    node.churn(1, 50_000);
+    node.disk.leaveFree(0);
+
+    long writtenBytes = node.storage.stats().writtenBytes();
+    while (node.storage.stats().writtenBytes() < writtenBytes + 5 * SETTINGS.ballastBytes()) {
+      node.commit(1, "a delete");
+      node.simulation.runFor(50);
+    }
+    node.checkpoint(1);
+    assertThat(node.group(1).isExhausted()).isTrue();
+
+    node.disk.freeUp();
+    node.simulation.runFor(1_000);
+    assertThat(node.group(1).isFull()).isFalse();
+    assertThat(node.disk.usedBytes(Ballast.NAME)).isEqualTo(SETTINGS.ballastBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void nothingIsLostToAProgramThatTakesEachByteAsItIsFreed(long seed) {
+    var victim = TestNode.started(seed);
+    var history = new Shelf.History();
+    var shelf = new Shelf(victim.group(1), history);
+    int calmSteps = victim.simulation.random().nextInt(1, 60);
+    for (int step = 0; step < 200; step++) {
+      shelf.add();
+      if (step % 3 == 0) shelf.remove(victim.simulation.random());
+      for (int millis = 0; millis < 20; millis++) {
+        if (step >= calmSteps) victim.disk.leaveFree(0);
+        victim.simulation.runFor(1);
+      }
+    }
+    assertThat(history.acknowledged).isLessThan(history.steps.size());
+
+    victim.disk.freeUp();
+    victim.checkpoint(1);
+    victim.simulation.runUntil(() -> history.acknowledged == history.steps.size());
+    victim.cutPowerAndStart();
+
+    assertThat(victim.storage.condition()).isEqualTo(Storage.Condition.SOUND);
+    var recovered = new Shelf(victim.group(1), history);
+    recovered.verifyRecovered();
+    var unread = recovered.verifyBodies();
+    victim.simulation.runUntil(() -> unread.get() == 0);
+  }
+
+  @Test
+  void nodeStartsOnADeviceThatWasFilledWhileItWasDown() {
+    node.commit(1, "kept");
+    node.process.kill();
+    node.disk.leaveFree(0);
+
+    node.start();
+
+    assertThat(node.replay(1)).containsExactly("kept");
+    node.commit(1, "a delete");
+  }
+
+  @Test
+  void setAsideLogGoesOnlyWhenAskedAndOnlyAsFarAsItsRoomIsNeeded() {
+    var small = TestNode.started(1, SETTINGS.withMaxDiskBytes(4 << 20));
+    var old = new Shelf(small.group(1), new Shelf.History());
+    while (small.storage.logBytes() < 5 << 19) add(small, old);
+    small.disk.corruptPages(true);
+    small.start();
+    int files = small.disk.files("damaged").size();
+
+    small.storage.discardSetAsideIfShort();
+    var refill = new Shelf(small.group(1), new Shelf.History());
+    while (!small.group(1).isFull()) add(small, refill);
+    assertThat(small.storage.logBytes()).isLessThan(1 << 20);
+    assertThat(small.disk.files("damaged")).hasSize(files);
+
+    small.storage.discardSetAsideIfShort();
+    small.simulation.runFor(100);
+    assertThat(small.group(1).isFull()).isFalse();
+    assertThat(small.disk.files("damaged").size()).isBetween(files / 2, files - 1);
+  }
+
+  private static void add(TestNode node, Shelf shelf) {
+    shelf.add();
+    node.simulation.runFor(5);
+  }
+}
