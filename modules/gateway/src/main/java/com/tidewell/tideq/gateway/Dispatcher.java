@@ -131,6 +131,7 @@ final class Dispatcher implements HttpService {
     /** Checks the signature first, so that naming a tenant's key gets nobody into its line. */
     void arrive(Caller caller) {
       signatures.verify(call, signature, caller.secret());
+      call.markSigned();
       gate.arrive(caller, this);
     }
 

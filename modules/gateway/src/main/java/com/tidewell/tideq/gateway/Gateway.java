@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.http.ConnectionBudget;
 import com.tidewell.tideq.gateway.http.Connections;
 import com.tidewell.tideq.gateway.http.MemoryBudget;
 import com.tidewell.tideq.gateway.tenancy.Usage;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 public final class Gateway {
   private final GatewaySettings settings;
   private final MemoryBudget budget;
-  private final MemoryBudget footprints;
+  private final ConnectionBudget footprints;
   private final Usage usage;
   private final Pages pages;
   private final Consumer<Traffic> watcher;
@@ -32,7 +33,7 @@ public final class Gateway {
     this.watcher = watcher;
     this.settings = settings;
     budget = new MemoryBudget(settings.maxHeldBytes());
-    footprints = new MemoryBudget(2 * settings.maxHeldBytes());
+    footprints = new ConnectionBudget(2 * settings.maxHeldBytes(), settings.maxConnections());
     // The budget counts a body twice, so calls that wait can take half of it.
     usage = new Usage(settings.maxHeldBytes() / 4);
   }

@@ -10,10 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param publicUrl what queue URLs start with; if null, the host that each request names
  * @param maxHeldBytes the most memory, over all loops, that unanswered calls may hold. Open
  *     connections may take twice as much again.
+ * @param maxConnections as many as the limit on open files allows
  */
-public record GatewaySettings(Bytes clusterSecret, @Nullable String publicUrl, long maxHeldBytes) {
+public record GatewaySettings(
+    Bytes clusterSecret, @Nullable String publicUrl, long maxHeldBytes, int maxConnections) {
   @Override
   public String toString() {
-    return "publicUrl=" + publicUrl + ", maxHeldBytes=" + maxHeldBytes;
+    return "publicUrl="
+        + publicUrl
+        + ", maxHeldBytes="
+        + maxHeldBytes
+        + ", maxConnections="
+        + maxConnections;
   }
 }

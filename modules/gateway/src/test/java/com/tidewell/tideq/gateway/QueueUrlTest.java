@@ -10,7 +10,8 @@ class QueueUrlTest {
   @Test
   void behindALoadBalancerEveryUrlHasThePublicAddressAndWorks() {
     var node =
-        new TestNode(new GatewaySettings(TestNode.SECRET, "https://queues.example.com/", 1 << 20));
+        new TestNode(
+            new GatewaySettings(TestNode.SECRET, "https://queues.example.com/", 1 << 20, 100));
     String url = "https://queues.example.com/111122223333/jobs";
 
     assertThat(node.call("CreateQueue", CREATE).text("/QueueUrl")).isEqualTo(url);

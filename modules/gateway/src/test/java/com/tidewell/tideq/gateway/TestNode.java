@@ -42,7 +42,7 @@ final class TestNode {
   }
 
   TestNode(long maxHeldBytes) {
-    this(new GatewaySettings(SECRET, null, maxHeldBytes));
+    this(new GatewaySettings(SECRET, null, maxHeldBytes, Integer.MAX_VALUE));
   }
 
   TestNode(GatewaySettings settings) {

@@ -14,6 +14,7 @@ import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import com.tidewell.tideq.storage.local.LocalDisk;
 import com.tidewell.tideq.transport.Acceptor;
+import com.tidewell.tideq.transport.ConnectionLimit;
 import com.tidewell.tideq.transport.Mesh;
 import com.tidewell.tideq.transport.NettyLoop;
 import io.netty.channel.Channel;
@@ -39,6 +40,7 @@ public final class NodeProcess {
   private static final int EXIT_FAILED = 70;
 
   private final NodeConfig config;
+  private final OpenFiles files = OpenFiles.ofThisProcess();
   private final NodeTls tls;
   private final List<NettyLoop> loops;
   private final Node node;
@@ -96,11 +98,14 @@ public final class NodeProcess {
     gateway =
         new Gateway(
             new GatewaySettings(
-                config.secretBytes(), config.publicUrl(), config.memoryBytes() / 16),
+                config.secretBytes(),
+                config.publicUrl(),
+                config.memoryBytes() / 16,
+                files.clientConnections()),
             monitor,
             monitor::watch);
     addresses.learnFrom(node);
-    mesh.join().listen(socketAddress("peerListen", config.peerListen()));
+    mesh.join().listen(socketAddress("peerListen", config.peerListen()), files.forStrangers());
   }
 
   /** Makes the directory of a node that has never run. */
@@ -157,6 +162,7 @@ public final class NodeProcess {
         Acceptor.listen(
             socketAddress("clientListen", config.clientListen()),
             loops,
+            new ConnectionLimit(files.forClientPort()),
             tls.securing(this::serveClient, loops));
     HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
     tls.followRenewals();
@@ -165,6 +171,10 @@ public final class NodeProcess {
         config.id(),
         config.clientListen(),
         config.usesClientTls() ? "with TLS" : "in plain text");
+    LOG.info(
+        "A limit of {} open files allows {} client connections",
+        files.limit(),
+        files.clientConnections());
   }
 
   private void serveClient(Channel channel, int lane) {

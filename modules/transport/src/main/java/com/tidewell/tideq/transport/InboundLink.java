@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The end of a link that was dialled. It offers the way back to this loop's sender. */
 final class InboundLink extends LinkHandler {
   private final Mesh mesh;
+  private final Strangers strangers;
   private NettyLoop loop;
 
   /** Until our greeter has let us answer, the peer may send nothing more. */
@@ -16,14 +17,16 @@ final class InboundLink extends LinkHandler {
 
   private boolean offered;
 
-  InboundLink(Mesh mesh, NettyLoop loop) {
+  InboundLink(Mesh mesh, NettyLoop loop, Strangers strangers) {
     super(mesh, LinkSecurity.End.LISTENER);
+    this.strangers = strangers;
     this.mesh = mesh;
     this.loop = loop;
   }
 
   @Override
   void onHello(Channel channel, Hello hello) {
+    strangers.recognise(channel);
     expectBatches(channel);
     var lane = mesh.loop(hello.lane());
     channel

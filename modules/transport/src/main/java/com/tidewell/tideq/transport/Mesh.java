@@ -67,18 +67,28 @@ public final class Mesh {
     return lanes.get(lane);
   }
 
-  /** Starts to accept links, and returns the listening channel. */
-  public Channel listen(InetSocketAddress address) throws IOException {
-    return Acceptor.listen(address, loops, this::accept);
+  /**
+   * Starts to accept links, and returns the listening channel.
+   *
+   * @param maxStrangers how many connections may be open that have not shown the cluster's secret
+   */
+  public Channel listen(InetSocketAddress address, int maxStrangers) throws IOException {
+    var strangers = new Strangers(maxStrangers);
+    return Acceptor.listen(
+        address,
+        loops,
+        strangers.limit(),
+        (channel, loopIndex) -> accept(channel, loopIndex, strangers));
   }
 
-  private void accept(Channel channel, int loopIndex) {
+  private void accept(Channel channel, int loopIndex, Strangers strangers) {
     var peer = channel.remoteAddress();
     if (peer == null || !mayLink(peer)) {
       LinkHandler.close(channel);
       return;
     }
-    var link = new InboundLink(this, loop(loopIndex));
+    strangers.add(channel);
+    var link = new InboundLink(this, loop(loopIndex), strangers);
     channel.pipeline().addLast(link);
     security.protect(channel, LinkSecurity.End.LISTENER, peer);
     link.challenge(channel);

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ConnectTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,7 +133,14 @@ final class OutboundLink {
     redialAtMillis = loop.nowMillis() + REDIAL_MILLIS;
     var address = mesh.address(peer);
     if (address == null) return;
-    var dialled = Sockets.newLink();
+    Channel dialled;
+    try {
+      dialled = Sockets.newLink();
+    } catch (ChannelException e) {
+      // The system is out of files. To the layers above that is one more lost message.
+      mesh.complain(address, e.toString());
+      return;
+    }
     channel = dialled;
     dialled.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     if (kind == LinkKind.BULK) LinkHandler.expectBatches(dialled);

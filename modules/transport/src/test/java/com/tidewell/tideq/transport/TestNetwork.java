@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 final class TestNetwork implements AutoCloseable {
   static final Bytes SECRET = Bytes.utf8("this cluster");
   static final long STAMP = 42;
+  static final int MAX_STRANGERS = 32;
 
   private static final int PORT = Ports.shard(1);
 
@@ -87,7 +88,7 @@ final class TestNetwork implements AutoCloseable {
       peers.onLinkLost(lost::add);
       address =
           (InetSocketAddress)
-              mesh.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+              mesh.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), MAX_STRANGERS)
                   .localAddress();
       addresses.put(id, address);
     }

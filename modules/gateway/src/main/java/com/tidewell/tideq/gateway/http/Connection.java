@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +29,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int PLAIN_BYTES = 2_560;
 
   private static final int ENCRYPTED_BYTES = 8 << 10;
+
+  /** Longer than a call takes, unless it is a long poll, is being held, or its client is slow. */
+  private static final long LINGER_MILLIS = 1_000;
+
+  /** Goes with a connection that moves to another loop. */
+  private static final AttributeKey<Boolean> SIGNED = AttributeKey.valueOf("signed");
 
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
 
@@ -53,6 +60,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final MemoryBudget budget;
   private final HttpService service;
   private final Runnable moveAway;
+  private final boolean encrypted;
   private final ChannelFutureListener onClose = _ -> close();
 
   private Phase phase = Phase.IDLE;
@@ -75,6 +83,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean keepAlive;
   private boolean answerHasBody;
   private boolean taking;
+  private boolean signed;
 
   Connection(
       Connections connections,
@@ -87,6 +96,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.budget = budget;
     this.service = service;
+    encrypted = channel.pipeline().get(SslHandler.class) != null;
+    signed = channel.hasAttr(SIGNED);
   }
 
   void start() {
@@ -132,6 +143,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(false);
     channel.pipeline().remove(this);
     channel.closeFuture().removeListener(onClose);
+    if (signed) channel.attr(SIGNED).set(true);
     letGo();
     moveAway.run();
   }
@@ -145,15 +157,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   boolean isEncrypted() {
-    return channel.pipeline().get(SslHandler.class) != null;
+    return encrypted;
   }
 
   int footprintBytes() {
     return isEncrypted() ? ENCRYPTED_BYTES : PLAIN_BYTES;
   }
 
+  void markSigned() {
+    if (signed) return;
+    signed = true;
+    connections.trust(this);
+  }
+
+  boolean isSigned() {
+    return signed;
+  }
+
+  /** Until it has carried a signed call, an unfinished request or an unread answer is no work. */
   boolean isIdle() {
-    return phase == Phase.IDLE;
+    return signed ? phase == Phase.IDLE : phase != Phase.SERVING;
+  }
+
+  boolean isLingering(long nowMillis) {
+    return nowMillis - (deadlineMillis - phase.limitMillis) >= LINGER_MILLIS;
+  }
+
+  /** How many are counted with this one. */
+  int tenantsConnections() {
+    return tally == null ? 0 : tally.get();
   }
 
   /** Lets the call that is being served take that much longer. */

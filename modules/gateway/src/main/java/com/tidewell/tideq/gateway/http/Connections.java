@@ -1,9 +1,8 @@
 package com.tidewell.tideq.gateway.http;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
-import java.util.LinkedHashMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,18 +22,14 @@ public final class Connections {
   /** A loop's load takes some tenths of a second to show what a move has changed. */
   private static final long MOVE_GAP_MILLIS = 10;
 
-  /** How many connections are looked at to find an idle one that can make room. */
-  private static final int EVICTION_TRIES = 64;
-
   private final Loop loop;
-  private final MemoryBudget footprints;
+  private final ConnectionBudget footprints;
   private final MemoryBudget budget;
   private final HttpService service;
   private final ResponseEncoder encoder;
   private final HeadParser parser = new HeadParser();
 
-  /** With the bytes that each is counted as, and the next to make room first. */
-  private final LinkedHashMap<Connection, Integer> open = new LinkedHashMap<>();
+  private final Evictions open = new Evictions();
 
   private long awakeMillis;
   private long nextMoveMillis;
@@ -42,7 +37,8 @@ public final class Connections {
   private long turnAwayUntilMillis = Long.MIN_VALUE;
 
   /** The first budget is for calls, and the second for the connections themselves. */
-  public Connections(Loop loop, MemoryBudget budget, MemoryBudget footprints, HttpService service) {
+  public Connections(
+      Loop loop, MemoryBudget budget, ConnectionBudget footprints, HttpService service) {
     this.footprints = footprints;
     this.loop = loop;
     this.budget = budget;
@@ -50,15 +46,15 @@ public final class Connections {
     encoder = new ResponseEncoder(loop);
     awakeMillis = loop.nowMillis();
     loop.onNextBeat(SWEEP_MILLIS, this::sweep);
+    footprints.onShortage(() -> loop.execute(this::evict));
   }
 
   public void accept(Channel channel, Runnable moveAway) {
     var connection = new Connection(this, channel, budget, service, moveAway);
-    int bytes = connection.footprintBytes();
-    if (nowMillis() < turnAwayUntilMillis || !makeRoom(bytes)) {
+    if (nowMillis() < turnAwayUntilMillis || !makeRoom(connection.footprintBytes())) {
       connection.close();
     } else {
-      open.put(connection, bytes);
+      open.add(connection);
       connection.start();
     }
   }
@@ -88,7 +84,7 @@ public final class Connections {
     awakeMillis = now;
     if (paused) {
       turnAwayUntilMillis = now + TURN_AWAY_MILLIS;
-      List.copyOf(open.keySet()).forEach(Connection::close);
+      open.all().forEach(Connection::close);
     }
     return now;
   }
@@ -101,26 +97,36 @@ public final class Connections {
     return encoder;
   }
 
+  /** Takes an open connection that has carried its first signed call. */
+  void trust(Connection connection) {
+    open.promote(connection);
+  }
+
   void forget(Connection connection) {
-    Integer bytes = open.remove(connection);
-    if (bytes != null) footprints.release(bytes);
+    if (open.remove(connection)) footprints.release(connection.footprintBytes());
     if (whenEmpty != null && open.isEmpty()) whenEmpty.run();
   }
 
-  /** Idle connections give way, or whoever opened enough of them would lock all others out. */
   private boolean makeRoom(int bytes) {
-    for (int tries = 0; !footprints.tryHold(bytes); tries++) {
-      if (tries == EVICTION_TRIES || open.isEmpty()) return false;
-      var oldest = open.firstEntry();
-      if (oldest.getKey().isIdle()) oldest.getKey().close();
-      else open.putLast(oldest.getKey(), oldest.getValue());
+    while (!footprints.tryHold(bytes)) {
+      if (!evict()) {
+        footprints.reportShortage();
+        return false;
+      }
     }
     return true;
   }
 
+  @CanIgnoreReturnValue
+  private boolean evict() {
+    var evicted = open.pick(awakeMillis);
+    if (evicted != null) evicted.close();
+    return evicted != null;
+  }
+
   private void sweep() {
     long now = nowMillis();
-    open.keySet().stream()
+    open.all().stream()
         .filter(connection -> connection.isOverdue(now))
         .toList()
         .forEach(Connection::expire);

@@ -93,6 +93,11 @@ public final class HttpCall {
     if (!abandoned) connection.extendDeadline(millis);
   }
 
+  /** Its signature is good, so its connection is no longer among the first to give way. */
+  public void markSigned() {
+    if (!abandoned) connection.markSigned();
+  }
+
   /**
    * Counts the connection there, and nowhere else, for as long as it is open. If that makes too
    * many, the answer closes it instead. A proxy's next call on it may be anyone's, so neither

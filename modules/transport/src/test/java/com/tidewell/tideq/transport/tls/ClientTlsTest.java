@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.transport.Acceptor;
+import com.tidewell.tideq.transport.ConnectionLimit;
 import com.tidewell.tideq.transport.NettyLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -59,6 +60,7 @@ class ClientTlsTest {
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             List.of(loop),
+            new ConnectionLimit(1_000),
             (channel, _) -> {
               tls.secure(channel);
               channel.pipeline().addLast(new Echo());
@@ -108,6 +110,7 @@ class ClientTlsTest {
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             loops,
+            new ConnectionLimit(1_000),
             (channel, index) -> {
               tls.secure(channel);
               channel.pipeline().addLast(new Echo());

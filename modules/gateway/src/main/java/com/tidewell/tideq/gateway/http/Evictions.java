@@ -1,0 +1,68 @@
+package com.tidewell.tideq.gateway.http;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's connections, and which of them gives way to a new one. Some must, or whoever opened
+ * enough of them would lock all others out.
+ */
+final class Evictions {
+  /** How many connections of a kind are looked at. */
+  private static final int TRIES = 64;
+
+  /**
+   * Every connection is unsigned until its first call has been read. If the last few were taken
+   * too, each new client would oust the one before.
+   */
+  private static final int SIGNED_PER_SPARED = 16;
+
+  /** Each has the next to look at first. */
+  private final LinkedHashSet<Connection> unsigned = new LinkedHashSet<>();
+
+  private final LinkedHashSet<Connection> signed = new LinkedHashSet<>();
+
+  void add(Connection connection) {
+    (connection.isSigned() ? signed : unsigned).add(connection);
+  }
+
+  /** Returns whether it was here. */
+  boolean remove(Connection connection) {
+    return signed.remove(connection) || unsigned.remove(connection);
+  }
+
+  void promote(Connection connection) {
+    if (unsigned.remove(connection)) signed.add(connection);
+  }
+
+  boolean isEmpty() {
+    return unsigned.isEmpty() && signed.isEmpty();
+  }
+
+  List<Connection> all() {
+    return Stream.concat(unsigned.stream(), signed.stream()).toList();
+  }
+
+  /** One that has never carried a signed call, else an idle one, else a long call's. */
+  @Nullable Connection pick(long nowMillis) {
+    boolean few = unsigned.size() <= signed.size() / SIGNED_PER_SPARED;
+    var found = few ? null : pickFrom(unsigned, nowMillis);
+    if (found == null) found = pickFrom(signed, nowMillis);
+    return found == null && few ? pickFrom(unsigned, nowMillis) : found;
+  }
+
+  /** Of the long calls, that of the tenant with the most connections. */
+  private static @Nullable Connection pickFrom(LinkedHashSet<Connection> line, long nowMillis) {
+    Connection best = null;
+    for (int tries = Math.min(TRIES, line.size()); tries > 0; tries--) {
+      var next = line.removeFirst();
+      line.add(next);
+      if (next.isIdle()) return next;
+      if (next.isLingering(nowMillis)
+          && (best == null || next.tenantsConnections() > best.tenantsConnections())) best = next;
+    }
+    return best;
+  }
+}

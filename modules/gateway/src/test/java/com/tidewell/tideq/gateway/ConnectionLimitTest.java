@@ -1,0 +1,74 @@
+package com.tidewell.tideq.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.gateway.TestNode.Socket;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConnectionLimitTest {
+  private static final int MAX = 64;
+  private static final String JOBS = "{'QueueUrl':'jobs'}";
+
+  private final TestNode node =
+      new TestNode(new GatewaySettings(TestNode.SECRET, null, 64 << 20, MAX));
+
+  @BeforeEach
+  void createQueues() {
+    for (var key : List.of(FakeCatalog.TENANT, FakeCatalog.STRANGER))
+      node.exchange(node.request(key, "AmazonSQS.CreateQueue", "{'QueueName':'jobs'}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "POST / HT", "GET /health/live HTTP/1.1\r\nHost: x\r\n\r\n"})
+  void connectionsWithoutASignedCallGiveWayBeforeOlderOnesWithOne(String sent) {
+    var workers = many(MAX / 2, () -> receive(FakeCatalog.TENANT));
+
+    var crowd = many(10 * MAX, () -> node.connect().write(sent));
+
+    assertThat(countOpen(workers)).isEqualTo(MAX / 2);
+    assertThat(countOpen(crowd)).isEqualTo(MAX / 2);
+    assertThat(node.call("ReceiveMessage", JOBS).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aNewClientIsNotOustedByTheNextWhileOldOnesAreIdle() {
+    many(MAX, () -> receive(FakeCatalog.TENANT));
+
+    assertThat(countOpen(many(3, node::connect))).isEqualTo(3);
+  }
+
+  @Test
+  void theLongCallsOfTheTenantWithMostConnectionsGiveWay() {
+    node.shards.holding = true;
+    var few = many(4, () -> receive(FakeCatalog.STRANGER));
+    var most = many(MAX - 4, () -> receive(FakeCatalog.TENANT));
+    assertThat(node.connect().channel().isOpen()).as("while all calls are new").isFalse();
+    node.loop.runFor(1_000);
+
+    var later = many(4, () -> receive(FakeCatalog.STRANGER));
+
+    assertThat(countOpen(few) + countOpen(later)).isEqualTo(8);
+    assertThat(countOpen(most)).isEqualTo(MAX - 8);
+  }
+
+  private Socket receive(AccessKey key) {
+    return node.connect().write(node.request(key, "AmazonSQS.ReceiveMessage", JOBS));
+  }
+
+  @CanIgnoreReturnValue
+  private static List<Socket> many(int count, Supplier<Socket> connect) {
+    return Stream.generate(connect).limit(count).toList();
+  }
+
+  private static long countOpen(List<Socket> sockets) {
+    return sockets.stream().filter(socket -> socket.channel().isOpen()).count();
+  }
+}
