@@ -5,6 +5,7 @@ import com.tidewell.tideq.storage.PageReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Predicate;
 
 /** Walks all the unreleased messages of a saved index, a batch at a time. */
@@ -15,15 +16,50 @@ final class BacklogCursor {
   private static final int ROWS_PER_SEEK = 64;
 
   private final ArrayDeque<BodyRef> ahead = new ArrayDeque<>();
+
+  /** Closed pages, or subjects, which hold the tails. The other kind is walked first. */
+  private final RowKind lastKind;
+
+  private final long untilMillis;
   private Bytes position;
   private boolean sawLastRow;
 
-  BacklogCursor(Bytes position) {
+  private BacklogCursor(Bytes position, RowKind lastKind, long untilMillis) {
+    this.lastKind = lastKind;
     this.position = position;
+    this.untilMillis = untilMillis;
   }
 
+  /** For an index that does not change. */
   static BacklogCursor atStart() {
-    return new BacklogCursor(RowKind.INDEX_PAGE.key());
+    return new BacklogCursor(RowKind.INDEX_PAGE.key(), RowKind.SUBJECT, Long.MAX_VALUE);
+  }
+
+  static BacklogCursor overHeldNow(StreamContext context) {
+    return overHeldNow(context, RowKind.SUBJECT.key());
+  }
+
+  /**
+   * For the live index. It leaves later messages out, so it ends however fast they come. Tails come
+   * first, or one that closed meanwhile would be missed in both places.
+   */
+  static BacklogCursor overHeldNow(StreamContext context, Bytes position) {
+    context.index().save();
+    return new BacklogCursor(position, RowKind.INDEX_PAGE, context.appliedTimeMillis());
+  }
+
+  /** Takes from the front those that pass the filter, until they make a batch. */
+  static List<BodyRef> takeBatch(Queue<BodyRef> refs, int batchBytes, Predicate<BodyRef> filter) {
+    var batch = new ArrayList<BodyRef>();
+    long bytes = 0;
+    while (!refs.isEmpty() && bytes < batchBytes && batch.size() < MAX_BATCH_BODIES) {
+      var ref = refs.remove();
+      if (filter.test(ref)) {
+        batch.add(ref);
+        bytes += ref.bodyBytes();
+      }
+    }
+    return batch;
   }
 
   /** The first row that has not been read. */
@@ -41,40 +77,32 @@ final class BacklogCursor {
    */
   List<BodyRef> next(PageReader index, int batchBytes, Predicate<BodyRef> filter) {
     if (ahead.isEmpty() && !sawLastRow) readRows(index);
-    var batch = new ArrayList<BodyRef>();
-    long bytes = 0;
-    while (!ahead.isEmpty() && bytes < batchBytes && batch.size() < MAX_BATCH_BODIES) {
-      var ref = ahead.removeFirst();
-      if (filter.test(ref)) {
-        batch.add(ref);
-        bytes += ref.bodyBytes();
-      }
-    }
-    return batch;
+    return takeBatch(ahead, batchBytes, filter);
   }
 
-  /** The rows of closed pages are followed directly by those of subjects, which hold the tails. */
+  /** As {@link #next}, for the live index. */
+  List<BodyRef> nextHeld(StreamContext context) {
+    return next(context.state().table(), context.settings().batchBytes(), context.index()::holds);
+  }
+
   private void readRows(PageReader index) {
+    boolean inTails = RowKind.SUBJECT.owns(position);
     var keys = new ArrayList<Bytes>();
     index.scan(
         position,
-        RowKind.SUBJECT.end(),
+        (inTails ? RowKind.SUBJECT : RowKind.INDEX_PAGE).end(),
         (key, row) -> {
           var id = RowKind.pageOf(key);
-          var page =
-              RowKind.SUBJECT.owns(key)
-                  ? Subject.decode(id.subject(), row).tail
-                  : IndexPage.decode(id, row);
+          var page = inTails ? Subject.decode(id.subject(), row).tail : IndexPage.decode(id, row);
           for (long rest = page.filled(); rest != 0; rest &= rest - 1) {
-            ahead.add(page.ref(SlotPage.firstOf(rest)));
+            int slot = SlotPage.firstOf(rest);
+            if (page.timeMillis(slot) <= untilMillis) ahead.add(page.ref(slot));
           }
           keys.add(key);
           return keys.size() < ROWS_PER_SEEK && ahead.size() < MAX_BATCH_BODIES;
         });
-    if (keys.isEmpty()) {
-      sawLastRow = true;
-    } else {
-      position = RowKind.after(keys.getLast());
-    }
+    if (!keys.isEmpty()) position = RowKind.after(keys.getLast());
+    else if (!lastKind.owns(position)) position = lastKind.key();
+    else sawLastRow = true;
   }
 }

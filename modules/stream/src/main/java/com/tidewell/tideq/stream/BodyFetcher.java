@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gets bodies from the other replicas, checks them against the index, and stores them here. */
 final class BodyFetcher {
@@ -19,6 +22,8 @@ final class BodyFetcher {
    * @param lackingNodes the nodes that answered, and do not have the missing ones
    */
   record Result(Map<BodyRef, Bytes> bodies, List<BodyRef> missing, List<Integer> lackingNodes) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(BodyFetcher.class);
 
   private final StreamContext context;
   private final Map<Long, Round> waiting = new TreeMap<>();
@@ -36,7 +41,26 @@ final class BodyFetcher {
 
   /** Asks one replica after another for what is still missing, starting with this node. */
   void fetch(List<BodyRef> wanted, int firstNode, long timeoutMillis, Consumer<Result> done) {
-    new Round(wanted, context.otherMembers(firstNode).iterator(), timeoutMillis, done).askNext();
+    new Round(wanted, context.otherReplicas(firstNode).iterator(), timeoutMillis, done).askNext();
+  }
+
+  /** Stores a true copy, unless another has come meanwhile. Returns whether it is still live. */
+  @CanIgnoreReturnValue
+  boolean keep(BodyRef ref, Bytes body) {
+    if (context.index().isReleased(ref.subject(), ref.sequence())) return false;
+    var store = context.bodies();
+    boolean repairs = store.gaps().has(ref.subject(), ref.sequence());
+    if (store.lacks(ref)) store.copy(ref.subject(), ref.sequence(), body);
+    // A lost segment means thousands of repairs, so only the 1st, 2nd, 4th and so on are logged.
+    if (repairs && Long.bitCount(store.gaps().filledCount()) == 1) {
+      LOG.warn(
+          "Group {} repaired message {} of subject {} ({} repairs so far)",
+          context.group(),
+          ref.sequence(),
+          ref.subject(),
+          store.gaps().filledCount());
+    }
+    return true;
   }
 
   void receive(int node, BodyMessage.Reply reply) {
@@ -86,7 +110,7 @@ final class BodyFetcher {
           var ref = missing.get(i);
           var answer = answers.get(i);
           if (answer.status() == BodyMessage.Status.HERE && ref.matches(answer.body())) {
-            keep(ref, answer.body());
+            if (keep(ref, answer.body())) bodies.put(ref, answer.body());
             helpfulNode = node;
           } else if (answer.status() != BodyMessage.Status.RELEASED) {
             stillMissing.add(ref);
@@ -96,12 +120,6 @@ final class BodyFetcher {
         lackingNodes.add(node);
       }
       askNext();
-    }
-
-    private void keep(BodyRef ref, Bytes body) {
-      if (context.index().isReleased(ref.subject(), ref.sequence())) return;
-      context.bodies().copy(ref.subject(), ref.sequence(), body);
-      bodies.put(ref, body);
     }
   }
 

@@ -1,29 +1,28 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Gather;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads bodies, and repairs from a peer any that this node lacks or holds damaged. */
 final class BodyReader {
-  private static final Logger LOG = LoggerFactory.getLogger(BodyReader.class);
   private static final long PEER_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_REPAIRS = 1_024;
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
+  private final Mender mender;
   private final Map<BodyRef, List<Consumer<@Nullable Bytes>>> repairs = new HashMap<>();
-  private long repairedCount;
 
-  BodyReader(StreamContext context, BodyFetcher fetcher) {
+  BodyReader(StreamContext context, BodyFetcher fetcher, Mender mender) {
     this.context = context;
     this.fetcher = fetcher;
+    this.mender = mender;
   }
 
   void read(BodyRef ref, Consumer<@Nullable Bytes> done) {
@@ -40,8 +39,20 @@ final class BodyReader {
             });
   }
 
+  /** Reads these from the disk, and says of each whether it is sound. The others are mended. */
+  void check(List<BodyRef> batch, Consumer<List<Boolean>> done) {
+    Gather.<BodyRef, Boolean>all(
+        batch,
+        (ref, sound) ->
+            context
+                .bodies()
+                .readFromDisk(ref, body -> sound.accept(body != null || !mender.unreadable(ref))),
+        done);
+  }
+
   /** Gives the body once a good copy is stored here, or null if none could be had. */
   void repair(BodyRef ref, Consumer<@Nullable Bytes> done) {
+    mender.unreadable(ref);
     var waiting = repairs.get(ref);
     if (waiting != null) {
       waiting.add(done);
@@ -59,25 +70,8 @@ final class BodyReader {
           result -> {
             repairs.remove(ref);
             var body = result.bodies().get(ref);
-            if (body != null) countRepair(ref);
             callbacks.forEach(callback -> callback.accept(body));
           });
-    }
-  }
-
-  long repairedCount() {
-    return repairedCount;
-  }
-
-  private void countRepair(BodyRef ref) {
-    // A lost segment means thousands of repairs, so only the 1st, 2nd, 4th and so on are logged.
-    if (Long.bitCount(++repairedCount) == 1) {
-      LOG.warn(
-          "Group {} repaired message {} of subject {} from a peer ({} repairs so far)",
-          context.group(),
-          ref.sequence(),
-          ref.subject(),
-          repairedCount);
     }
   }
 }

@@ -10,10 +10,12 @@ final class BodyServer {
   static final int MAX_BATCHES = 4;
 
   private final StreamContext context;
+  private final Mender mender;
   private long readingBytes;
 
-  BodyServer(StreamContext context) {
+  BodyServer(StreamContext context, Mender mender) {
     this.context = context;
+    this.mender = mender;
   }
 
   void serve(int node, BodyMessage.Request request) {
@@ -34,17 +36,19 @@ final class BodyServer {
   }
 
   private void answer(BodyRef ref, Consumer<BodyMessage.Answer> done) {
-    if (!ref.equals(context.index().find(ref.subject(), ref.sequence()))) {
+    if (!context.index().holds(ref)) {
       done.accept(withoutBody(ref));
       return;
     }
-    // No repair here, or two replicas that lack a body would wait for each other.
+    // The answer does not wait for a repair, or two replicas that lack a body would wait for each
+    // other.
     context
         .bodies()
         .read(
             ref,
             body -> {
               if (context.isClosed()) return;
+              if (body == null) mender.unreadable(ref);
               done.accept(
                   body != null
                       ? new BodyMessage.Answer(BodyMessage.Status.HERE, body)

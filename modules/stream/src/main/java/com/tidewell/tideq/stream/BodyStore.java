@@ -3,6 +3,7 @@ package com.tidewell.tideq.stream;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Location;
+import com.tidewell.tideq.storage.LogRecord;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +22,23 @@ final class BodyStore {
   private final Pages table;
   private final RowCache<LocationPage> pages;
   private final Manifest manifest;
+  private final Gaps gaps;
 
   BodyStore(GroupStorage storage, Pages table, long cacheBytes) {
     this.storage = storage;
     this.table = table;
     pages = new RowCache<>(cacheBytes * 7 / 8, this::load, this::write);
     manifest = new Manifest(table, storage.segmentBytes(), cacheBytes / 8);
+    gaps = new Gaps(table);
+  }
+
+  Gaps gaps() {
+    return gaps;
+  }
+
+  /** Whether this node has no copy, or one that is known to be bad. */
+  boolean lacks(BodyRef ref) {
+    return locate(ref.subject(), ref.sequence()) == null || gaps.has(ref.subject(), ref.sequence());
   }
 
   @Nullable Location locate(long subject, long sequence) {
@@ -44,6 +56,7 @@ final class BodyStore {
     manifest.add(page, location);
     page.put(slot, location);
     pages.changed(page);
+    gaps.fill(subject, sequence);
   }
 
   /**
@@ -55,6 +68,7 @@ final class BodyStore {
   }
 
   void drop(PageId id, long slots) {
+    gaps.forget(id, slots);
     var page = pages.get(id.subject(), id.number());
     if ((page.filled() & slots) == 0) return;
     page.spent |= page.lastSlot() == PageId.SLOTS - 1;
@@ -74,8 +88,15 @@ final class BodyStore {
     if (location == null || cached != null) {
       done.accept(ref.takeFrom(cached));
     } else {
-      storage.read(location, record -> done.accept(ref.takeFrom(record)));
+      storage.read(location, record -> take(ref, location, record, done));
     }
+  }
+
+  /** As {@link #read}, but a good copy in memory does not hide a bad one on the disk. */
+  void readFromDisk(BodyRef ref, Consumer<@Nullable Bytes> done) {
+    var location = locate(ref.subject(), ref.sequence());
+    if (location == null) done.accept(null);
+    else storage.read(location, record -> take(ref, location, record, done));
   }
 
   /** For reading only. */
@@ -104,6 +125,14 @@ final class BodyStore {
   void save() {
     pages.writeBack();
     manifest.save();
+  }
+
+  /** A record that was moved and freed during its read is no sign of damage. */
+  private void take(
+      BodyRef ref, Location from, @Nullable LogRecord record, Consumer<@Nullable Bytes> done) {
+    var body = ref.takeFrom(record);
+    if (body != null || from.equals(locate(ref.subject(), ref.sequence()))) done.accept(body);
+    else read(ref, done);
   }
 
   private void clear(LocationPage page, long slots) {

@@ -39,7 +39,7 @@ final class Crowding {
     long nowMillis = context.loop().nowMillis();
     if (nowMillis < nextNoticeMillis) return;
     nextNoticeMillis = nowMillis + NOTICE_GAP_MILLIS;
-    for (int node : context.otherMembers(0)) context.send(node, new BodyMessage.Crowded());
+    for (int node : context.otherReplicas(0)) context.send(node, new BodyMessage.Crowded());
     if (nowMillis < nextWarningMillis) return;
     nextWarningMillis = nowMillis + WARNING_GAP_MILLIS;
     LOG.warn(

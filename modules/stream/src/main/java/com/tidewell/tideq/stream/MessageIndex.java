@@ -106,6 +106,10 @@ final class MessageIndex {
     return page.has(slot) ? page.ref(slot) : null;
   }
 
+  boolean holds(BodyRef ref) {
+    return ref.equals(find(ref.subject(), ref.sequence()));
+  }
+
   boolean isReleased(long subject, long sequence) {
     return sequence <= subject(subject).last && find(subject, sequence) == null;
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of a stream. Make, use and close it on its group's loop. */
@@ -22,7 +23,9 @@ public final class ReplicatedStream implements Stream {
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
+  private final Mender mender;
   private final BodyReader reader;
+  private final LocalCopies copies;
   private final BodyServer server;
   private final Crowding crowding;
 
@@ -34,18 +37,25 @@ public final class ReplicatedStream implements Stream {
   }
 
   public ReplicatedStream(GroupHost host, StreamSettings settings) {
-    context = new StreamContext(host, settings);
-    fetcher = new BodyFetcher(context);
-    reader = new BodyReader(context, fetcher);
-    server = new BodyServer(context);
-    crowding = new Crowding(context);
+    this(host, settings, List::of);
+  }
 
-    machine = new StreamMachine(context, fetcher, crowding);
+  /** The hosts are the nodes that run a replica now, be they members of the group or not. */
+  public ReplicatedStream(GroupHost host, StreamSettings settings, Supplier<List<Integer>> hosts) {
+    context = new StreamContext(host, settings, hosts);
+    fetcher = new BodyFetcher(context);
+    mender = new Mender(context, fetcher);
+    reader = new BodyReader(context, fetcher, mender);
+    copies = new LocalCopies(context, reader, mender);
+    server = new BodyServer(context, mender);
+    crowding = new Crowding(context);
+    machine = new StreamMachine(context, fetcher, mender, crowding);
     host.storage().evacuateWith(Evacuation.evacuator(context, reader));
     replica = host.start(machine);
     context.setReplica(replica);
 
     host.peers().listen(Ports.bodies(host.group()), this::receive);
+    mender.start();
     new Scrubber(context, reader).start();
     context.later(TICK_MILLIS, this::tick);
   }
@@ -179,9 +189,13 @@ public final class ReplicatedStream implements Stream {
     }
   }
 
-  /** How many bodies this replica has repaired from its peers since it started. */
+  public LocalCopies copies() {
+    return copies;
+  }
+
+  /** How many bodies this replica has repaired since it started. */
   public long repairedBodies() {
-    return reader.repairedCount();
+    return context.bodies().gaps().filledCount();
   }
 
   /** The memory that the dedup window takes. Beyond a few thousand keys it is off the heap. */

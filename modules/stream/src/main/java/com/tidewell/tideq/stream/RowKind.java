@@ -9,6 +9,7 @@ enum RowKind {
   // In the replicated table.
   DEDUP_BOUNDS('B'),
   DEDUP_ENTRIES('D'),
+  EPOCH('E'),
   INDEX_PAGE('I'),
   SUBJECT('J'),
   SOURCE('O'),
@@ -16,8 +17,10 @@ enum RowKind {
 
   // In the node-local table.
   SCRUB_CURSOR('c'),
+  GAPS('g'),
   LOCATIONS('l'),
   MANIFEST('m'),
+  GAP_COUNT('n'),
   PRUNING_OWED('p');
 
   private static final int KEY_BYTES = 1 + 2 * Long.BYTES;

@@ -1,15 +1,15 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Gather;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every held body now and then, so that damage is repaired while the other copies are good.
- * It walks the index and not the locations, so it also finds bodies that this node never got.
+ * Reads every held body from the disk now and then, so that damage is repaired while the other
+ * copies are good. It walks the index and not the locations, so it also finds bodies that this node
+ * never got. Its pace follows the backlog, so two reads of a body are at most two passes and a rest
+ * apart.
  */
 final class Scrubber {
-  /** Damage comes in stretches, so after a repair this many batches follow each other closely. */
+  /** Damage comes in stretches, so after a find this many batches follow each other closely. */
   private static final int HURRIED_STEPS = 64;
 
   private static final long HURRIED_PAUSE_MILLIS = 20;
@@ -18,21 +18,26 @@ final class Scrubber {
   private static final int RESTING_STEPS = 360;
 
   /** Rarely, since each write makes an idle node take a checkpoint. */
-  private static final int STEPS_PER_SAVE = 64;
+  private static final long SAVE_MILLIS = 600_000;
 
   private final StreamContext context;
   private final BodyReader reader;
-  private BacklogCursor cursor;
-  private long seenRepairs;
+  private @Nullable BacklogCursor cursor;
+
+  /** What this node held as the pass began. */
+  private long passBytes;
+
+  /** Steps follow a timetable, so that the time that reads take is no delay. */
+  private double dueMillis;
+
+  private long savedMillis;
+  private long seenGaps;
   private int hurriedSteps;
   private int restingSteps;
-  private int unsavedSteps;
 
   Scrubber(StreamContext context, BodyReader reader) {
     this.context = context;
     this.reader = reader;
-    var saved = context.localTable().get(RowKind.SCRUB_CURSOR.key());
-    cursor = saved == null ? BacklogCursor.atStart() : new BacklogCursor(saved);
   }
 
   void start() {
@@ -42,43 +47,64 @@ final class Scrubber {
   }
 
   private void step() {
-    if (restingSteps > 0) restingSteps--;
-    if (restingSteps > 0 || context.storage().isBackedUp()) {
-      pause();
+    if (restingSteps > 0 && !hasFoundDamage()) {
+      restingSteps--;
+      context.later(context.settings().scrubPauseMillis(), this::step);
       return;
     }
-    var batch = cursor.next(context.state().table(), context.settings().batchBytes(), this::isHeld);
-    if (cursor.isFinished()) {
-      endPass();
-    } else if (!batch.isEmpty() && ++unsavedSteps >= STEPS_PER_SAVE) {
-      unsavedSteps = 0;
-      context.localTable().put(RowKind.SCRUB_CURSOR.key(), cursor.position());
+    if (context.storage().isBackedUp()) {
+      context.later(HURRIED_PAUSE_MILLIS, this::step);
+      return;
     }
-    Gather.<BodyRef, @Nullable Bytes>all(batch, reader::read, _ -> pause());
+    var walk = cursor != null ? cursor : beginPass();
+    var batch = walk.nextHeld(context);
+    if (walk.isFinished()) {
+      endPass();
+    } else if (context.loop().nowMillis() - savedMillis >= SAVE_MILLIS) {
+      savedMillis = context.loop().nowMillis();
+      context.localTable().put(RowKind.SCRUB_CURSOR.key(), walk.position());
+    }
+    long bytes = batch.stream().mapToLong(BodyRef::bodyBytes).sum();
+    reader.check(batch, _ -> pauseAfter(bytes));
   }
 
-  private boolean isHeld(BodyRef ref) {
-    return context.index().find(ref.subject(), ref.sequence()) != null;
+  private BacklogCursor beginPass() {
+    var saved = context.localTable().get(RowKind.SCRUB_CURSOR.key());
+    cursor =
+        saved == null
+            ? BacklogCursor.overHeldNow(context)
+            : BacklogCursor.overHeldNow(context, saved);
+    restingSteps = 0;
+    passBytes = Math.max(1, context.storage().retainedBytes());
+    savedMillis = context.loop().nowMillis();
+    dueMillis = (double) savedMillis;
+    return cursor;
   }
 
   private void endPass() {
-    cursor = BacklogCursor.atStart();
+    cursor = null;
     restingSteps = RESTING_STEPS;
     hurriedSteps = 0;
-    unsavedSteps = 0;
     var key = RowKind.SCRUB_CURSOR.key();
     if (context.localTable().get(key) != null) context.localTable().delete(key);
   }
 
-  private void pause() {
-    if (reader.repairedCount() > seenRepairs) {
-      seenRepairs = reader.repairedCount();
+  private boolean hasFoundDamage() {
+    return context.bodies().gaps().openedCount() > seenGaps;
+  }
+
+  private void pauseAfter(long bytes) {
+    if (hasFoundDamage()) {
+      seenGaps = context.bodies().gaps().openedCount();
       hurriedSteps = HURRIED_STEPS;
       restingSteps = 0;
     }
-    boolean hurried = hurriedSteps > 0;
-    if (hurried) hurriedSteps--;
-    context.later(
-        hurried ? HURRIED_PAUSE_MILLIS : context.settings().scrubPauseMillis(), this::step);
+    var settings = context.settings();
+    double pauseMillis = (double) settings.scrubPassMillis() * bytes / passBytes;
+    dueMillis +=
+        Math.min(
+            pauseMillis, hurriedSteps > 0 ? HURRIED_PAUSE_MILLIS : settings.scrubPauseMillis());
+    if (hurriedSteps > 0) hurriedSteps--;
+    context.later(Math.max(1, (long) dueMillis - context.loop().nowMillis()), this::step);
   }
 }

@@ -4,16 +4,12 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.storage.PageReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the bodies that a received snapshot lists and this node lacks. They go straight into the
  * body store, which checkpoints save, so another attempt starts with what this one got.
  */
 final class SnapshotBodies {
-  private static final Logger LOG = LoggerFactory.getLogger(SnapshotBodies.class);
-
   /** All that a donor reads at a time. Each takes 40 to 100 ms between busy nodes. */
   private static final int BATCHES_IN_FLIGHT = BodyServer.MAX_BATCHES;
 
@@ -23,12 +19,13 @@ final class SnapshotBodies {
 
   /**
    * How often the donor must say that it lacks a body, with no other replica giving it, before the
-   * snapshot goes on without. One lost body must not keep a replica out for ever.
+   * snapshot goes on with a recorded gap. One lost body must not keep a replica out for ever.
    */
   private static final int DENIALS_TO_GIVE_UP = 3;
 
   private final StreamContext context;
   private final BodyFetcher fetcher;
+  private final Mender mender;
   private final Pruner pruner;
   private final PageReader snapshot;
   private final int donorNode;
@@ -42,12 +39,14 @@ final class SnapshotBodies {
   SnapshotBodies(
       StreamContext context,
       BodyFetcher fetcher,
+      Mender mender,
       Pruner pruner,
       PageReader snapshot,
       int donorNode,
       Runnable done) {
     this.context = context;
     this.fetcher = fetcher;
+    this.mender = mender;
     this.pruner = pruner;
     this.snapshot = snapshot;
     this.donorNode = donorNode;
@@ -55,10 +54,12 @@ final class SnapshotBodies {
   }
 
   void start() {
+    context.setPreparingSnapshot(true);
     stepAfter(0);
   }
 
   void cancel() {
+    context.setPreparingSnapshot(false);
     ended = true;
   }
 
@@ -91,17 +92,13 @@ final class SnapshotBodies {
     } else if (context.storage().isBackedUp() || context.peers().isCongested(donorNode)) {
       stepAfter(PAUSE_MILLIS);
     } else {
-      var batch = cursor.next(snapshot, context.settings().batchBytes(), this::isLacking);
+      var batch = cursor.next(snapshot, context.settings().batchBytes(), context.bodies()::lacks);
       if (!batch.isEmpty()) {
         inFlight++;
         fetch(batch, FIRST_TIMEOUT_MILLIS, 0);
       }
       stepAfter(0);
     }
-  }
-
-  private boolean isLacking(BodyRef ref) {
-    return context.bodies().locate(ref.subject(), ref.sequence()) == null;
   }
 
   private void fetch(List<BodyRef> batch, long timeoutMillis, int earlierDenials) {
@@ -111,6 +108,7 @@ final class SnapshotBodies {
         donorNode,
         timeoutMillis,
         result -> {
+          if (ended || context.isClosed()) return;
           var missing = result.missing();
           int denials = earlierDenials + (result.lackingNodes().contains(donorNode) ? 1 : 0);
           if (!missing.isEmpty() && denials < DENIALS_TO_GIVE_UP) {
@@ -119,13 +117,7 @@ final class SnapshotBodies {
             context.later(PAUSE_MILLIS, () -> fetch(missing, longer, denials));
             return;
           }
-          if (!missing.isEmpty()) {
-            LOG.error(
-                "Group {} found no copy of {} bodies, such as {}. The scrub will keep looking",
-                context.group(),
-                missing.size(),
-                missing.getFirst());
-          }
+          missing.forEach(mender::missing);
           inFlight--;
           stepAfter(0);
         });

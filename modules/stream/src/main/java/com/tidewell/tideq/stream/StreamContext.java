@@ -10,6 +10,7 @@ import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Pages;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one stream replica share: its host, its current state and its bodies. */
@@ -19,14 +20,17 @@ final class StreamContext {
 
   private final GroupHost host;
   private final StreamSettings settings;
+  private final Supplier<List<Integer>> hosts;
   private final BodyStore bodies;
   private final DedupBudget.Share dedupShare;
   private @Nullable StreamState state;
   private @Nullable Replica<?> replica;
+  private boolean preparingSnapshot;
   private boolean closed;
 
-  StreamContext(GroupHost host, StreamSettings settings) {
+  StreamContext(GroupHost host, StreamSettings settings, Supplier<List<Integer>> hosts) {
     this.host = host;
+    this.hosts = hosts;
     this.settings = settings;
     dedupShare = settings.dedupBudget().newShare();
     bodies =
@@ -86,14 +90,31 @@ final class StreamContext {
     this.replica = replica;
   }
 
-  /** The group's other nodes, as far as this replica knows them, the preferred one first. */
-  List<Integer> otherMembers(int preferredNode) {
+  long appliedTimeMillis() {
+    return Invariant.present(replica, "the replica").appliedTimeMillis();
+  }
+
+  /** While it is, the body store has bodies and gaps that the index does not list yet. */
+  boolean isPreparingSnapshot() {
+    return preparingSnapshot;
+  }
+
+  void setPreparingSnapshot(boolean preparing) {
+    preparingSnapshot = preparing;
+  }
+
+  /**
+   * The other nodes that may have bodies, the preferred one first. Raft's members are not enough: a
+   * newcomer knows none before its snapshot, and one that was removed keeps its data for a while.
+   */
+  List<Integer> otherReplicas(int preferredNode) {
     var nodes = new LinkedHashSet<Integer>();
-    nodes.add(preferredNode);
     if (replica != null) {
       nodes.add(replica.leader());
       replica.status().members().forEach(member -> nodes.add(member.node()));
     }
+    nodes.addAll(hosts.get());
+    if (nodes.contains(preferredNode)) nodes.addFirst(preferredNode);
     nodes.remove(0);
     nodes.remove(peers().self());
     return List.copyOf(nodes);

@@ -13,11 +13,13 @@ import java.util.List;
 final class StreamMachine implements StateMachine<StreamOutcome> {
   private final StreamContext context;
   private final BodyFetcher fetcher;
+  private final Mender mender;
   private final Crowding crowding;
   private final Pruner pruner;
   private final List<Stream.Listener> listeners = new ArrayList<>();
 
-  StreamMachine(StreamContext context, BodyFetcher fetcher, Crowding crowding) {
+  StreamMachine(StreamContext context, BodyFetcher fetcher, Mender mender, Crowding crowding) {
+    this.mender = mender;
     this.crowding = crowding;
     this.context = context;
     this.fetcher = fetcher;
@@ -36,6 +38,7 @@ final class StreamMachine implements StateMachine<StreamOutcome> {
     context.setState(
         new StreamState(pages, context.bodies(), listeners, cacheBytes, context.dedupShare()));
     if (isSnapshot) {
+      context.setPreparingSnapshot(false);
       pruner.start();
       listeners.forEach(Stream.Listener::reloaded);
     } else {
@@ -59,7 +62,7 @@ final class StreamMachine implements StateMachine<StreamOutcome> {
 
   @Override
   public Runnable prepare(PageReader snapshot, int donorNode, Runnable done) {
-    var transfer = new SnapshotBodies(context, fetcher, pruner, snapshot, donorNode, done);
+    var transfer = new SnapshotBodies(context, fetcher, mender, pruner, snapshot, donorNode, done);
     transfer.start();
     return transfer::cancel;
   }

@@ -5,11 +5,16 @@ package com.tidewell.tideq.stream;
  *
  * @param cacheBytes heap for index and location pages
  * @param batchBytes the bodies that evacuation, the scrub or one request to a peer takes at a time
- * @param scrubPauseMillis the pause between two batches of the scrub while it finds no damage
+ * @param scrubPauseMillis the longest pause between two batches of the scrub
+ * @param scrubPassMillis the longest that the scrub takes over the whole backlog
  * @param dedupBudget shared with the node's other streams
  */
 public record StreamSettings(
-    long cacheBytes, int batchBytes, long scrubPauseMillis, DedupBudget dedupBudget) {
+    long cacheBytes,
+    int batchBytes,
+    long scrubPauseMillis,
+    long scrubPassMillis,
+    DedupBudget dedupBudget) {
   /** Settings for a stream that has a node to itself. */
   public static StreamSettings defaults() {
     return of(8 << 20, new DedupBudget(1 << 30));
@@ -18,6 +23,6 @@ public record StreamSettings(
   /** Settings for a stream that may use about this much heap. */
   public static StreamSettings of(long heapBytes, DedupBudget dedupBudget) {
     int batchBytes = Math.clamp(heapBytes / 16, 32 << 10, 1 << 20);
-    return new StreamSettings(heapBytes * 3 / 4, batchBytes, 10_000, dedupBudget);
+    return new StreamSettings(heapBytes * 3 / 4, batchBytes, 10_000, 23 * 3_600_000, dedupBudget);
   }
 }

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedStream {
   static final int GROUP = 1;
+  static final long SCRUB_PASS_MILLIS = 600_000;
 
   private static final RaftSettings RAFT = RaftSettings.defaults().withWindow(256, 1 << 20);
 
@@ -240,7 +241,7 @@ final class SimulatedStream {
     var storage = new FaultyStorage(host.storage(), faults(node.id()));
     var budget = new DedupBudget(dedupLimitBytes.getOrDefault(node.id(), 1L << 30));
     // Small enough that the tests evict rows, split batches and need snapshots.
-    var settings = new StreamSettings(32 << 10, 16 << 10, 10_000, budget);
+    var settings = new StreamSettings(32 << 10, 16 << 10, 10_000, SCRUB_PASS_MILLIS, budget);
     return new Member(
         new ReplicatedStream(new Host(host, storage), settings), storage, node.loop());
   }

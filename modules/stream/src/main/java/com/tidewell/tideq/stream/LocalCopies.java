@@ -1,0 +1,96 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Bytes;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whether one replica is a full copy of its stream's bodies. It belongs to their loop. */
+public final class LocalCopies {
+  /** How many bodies a check has read, and how many of those were damaged or absent. */
+  public record Checked(long bodies, long badBodies) {}
+
+  /** A move has one ticket, and so has each operator who verifies the shard. */
+  private static final int MAX_TICKETS = 16;
+
+  private final StreamContext context;
+  private final BodyReader reader;
+  private final Mender mender;
+
+  private final SequencedSet<Long> waiting = new LinkedHashSet<>();
+  private final SequencedMap<Long, Checked> ended = new LinkedHashMap<>();
+  private @Nullable Pass running;
+
+  LocalCopies(StreamContext context, BodyReader reader, Mender mender) {
+    this.context = context;
+    this.reader = reader;
+    this.mender = mender;
+  }
+
+  /** The gaps that are known. Only a {@link #check} and the scrub find those that nobody reads. */
+  public BodyHealth health() {
+    return mender.health();
+  }
+
+  /** Reads this node's copy from its disk. Null if that is bad or absent; no peer is asked. */
+  public void read(long subject, long sequence, Consumer<@Nullable Bytes> done) {
+    var ref = context.isClosed() ? null : context.index().find(subject, sequence);
+    if (ref == null) done.accept(null);
+    else context.bodies().readFromDisk(ref, done);
+  }
+
+  /**
+   * Reads every live body from the disk, a batch at a time, and mends what it can. That may take an
+   * hour, so the first call with a ticket begins it, and calls give null until it has ended. A
+   * restart forgets the tickets, and the next call begins anew.
+   */
+  public @Nullable Checked check(long ticket) {
+    if (context.isClosed()) return null;
+    var outcome = ended.get(ticket);
+    if (outcome != null || (running != null && running.tickets.contains(ticket))) return outcome;
+    if (waiting.size() < MAX_TICKETS) waiting.add(ticket);
+    if (running == null) beginNext();
+    return null;
+  }
+
+  private void beginNext() {
+    running = waiting.isEmpty() ? null : new Pass(List.copyOf(waiting));
+    waiting.clear();
+    if (running != null) context.later(0, running::step);
+  }
+
+  private final class Pass {
+    private final List<Long> tickets;
+    private final BacklogCursor cursor = BacklogCursor.overHeldNow(context);
+    private long readBodies;
+    private long badBodies;
+
+    Pass(List<Long> tickets) {
+      this.tickets = tickets;
+    }
+
+    void step() {
+      if (cursor.isFinished()) {
+        mender.afterTrying(this::end);
+        return;
+      }
+      reader.check(
+          cursor.nextHeld(context),
+          sound -> {
+            readBodies += sound.size();
+            badBodies += sound.stream().filter(each -> !each).count();
+            context.later(1, this::step);
+          });
+    }
+
+    private void end() {
+      tickets.forEach(ticket -> ended.put(ticket, new Checked(readBodies, badBodies)));
+      while (ended.size() > 2 * MAX_TICKETS) ended.pollFirstEntry();
+      beginNext();
+    }
+  }
+}
