@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstReceiveWallMillis for display; 0 if it was never received
  * @param origin null unless it is a dead letter
  * @param redrivenWallMillis 0, or when a redrive sent it anew, which replaces its send time
+ * @param serial what its ID and its FIFO sequence number are made from. Unlike {@code sequence}, it
+ *     is not given out again by a cluster that has been restored from a backup.
  */
 public record Message(
     long sequence,
@@ -23,8 +25,44 @@ public record Message(
     int receiveCount,
     long firstReceiveWallMillis,
     @Nullable Origin origin,
-    long redrivenWallMillis)
+    long redrivenWallMillis,
+    long serial)
     implements Encodable {
+  /** A message of its stream's first epoch, in which serial and sequence numbers are equal. */
+  public Message(
+      long sequence,
+      Bytes payload,
+      State state,
+      long claim,
+      int receiveCount,
+      long firstReceiveWallMillis,
+      @Nullable Origin origin,
+      long redrivenWallMillis) {
+    this(
+        sequence,
+        payload,
+        state,
+        claim,
+        receiveCount,
+        firstReceiveWallMillis,
+        origin,
+        redrivenWallMillis,
+        sequence);
+  }
+
+  public Message withSerial(long number) {
+    return new Message(
+        sequence,
+        payload,
+        state,
+        claim,
+        receiveCount,
+        firstReceiveWallMillis,
+        origin,
+        redrivenWallMillis,
+        number);
+  }
+
   public enum State {
     VISIBLE,
     IN_FLIGHT,
@@ -34,7 +72,8 @@ public record Message(
   /**
    * The past of a dead letter.
    *
-   * @param idSubject with {@code idSequence}, where it was first sent, which its ID is made from
+   * @param idSubject with {@code idSequence}, the subject and serial number that it was first sent
+   *     under, which its ID is made from
    * @param source the part that it was moved from
    */
   public record Origin(long idSubject, long idSequence, Part source) implements Encodable {
@@ -53,7 +92,7 @@ public record Message(
     out.number(sequence).bytes(payload).choice(state).number(claim).number(receiveCount);
     out.number(firstReceiveWallMillis).bool(origin != null);
     if (origin != null) out.value(origin);
-    out.number(redrivenWallMillis);
+    out.number(redrivenWallMillis).number(serial);
   }
 
   public static Message decode(Decoder in) {
@@ -65,6 +104,7 @@ public record Message(
         in.smallNumber(),
         in.number(),
         in.bool() ? Origin.decode(in) : null,
+        in.number(),
         in.number());
   }
 }

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Reply extends Encodable {
   record Done() implements Reply {}
 
-  /** A sequence number for each message, in order. A duplicate has its original's. */
+  /**
+   * A {@linkplain Message#serial serial number} for each message, in order. A duplicate has its
+   * original's.
+   */
   record Sent(List<Long> sequences) implements Reply, Places {
     @Override
     public Part part(int index, Part asked) {
@@ -23,7 +26,7 @@ public sealed interface Reply extends Encodable {
     }
   }
 
-  /** For each key, in order, the sequence number that it was given, or {@link #NOTHING}. */
+  /** For each key, in order, the serial number that it was given, or {@link #NOTHING}. */
   record Found(List<Long> sequences) implements Reply {
     public static final long NOTHING = -1;
 
@@ -81,9 +84,25 @@ public sealed interface Reply extends Encodable {
       long hiddenMillis,
       int receiveCount,
       int payloadBytes,
-      Message.@Nullable Origin origin) {
+      Message.@Nullable Origin origin,
+      long serial) {
+    /** A message of its stream's first epoch. */
+    public Listed(
+        long sequence,
+        Message.State state,
+        long hiddenMillis,
+        int receiveCount,
+        int payloadBytes,
+        Message.@Nullable Origin origin) {
+      this(sequence, state, hiddenMillis, receiveCount, payloadBytes, origin, sequence);
+    }
+
     public Listed from(Message.@Nullable Origin past) {
-      return new Listed(sequence, state, hiddenMillis, receiveCount, payloadBytes, past);
+      return new Listed(sequence, state, hiddenMillis, receiveCount, payloadBytes, past, serial);
+    }
+
+    public Listed withSerial(long number) {
+      return new Listed(sequence, state, hiddenMillis, receiveCount, payloadBytes, origin, number);
     }
   }
 

@@ -69,6 +69,7 @@ final class ReplyCodec {
     var origin = message.origin();
     out.bool(origin != null);
     if (origin != null) out.value(origin);
+    out.number(message.serial());
   }
 
   private static Reply.Listed listed(Decoder in) {
@@ -78,6 +79,7 @@ final class ReplyCodec {
         in.number(),
         in.smallNumber(),
         in.smallNumber(),
-        in.bool() ? Message.Origin.decode(in) : null);
+        in.bool() ? Message.Origin.decode(in) : null,
+        in.number());
   }
 }

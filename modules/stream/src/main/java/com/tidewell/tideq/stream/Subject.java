@@ -21,6 +21,8 @@ final class Subject extends RowCache.Row implements Encodable {
   /** The page of {@link #last}. */
   IndexPage tail;
 
+  Serials serials = Serials.NONE;
+
   private Subject(long id) {
     this.id = id;
     this.tail = new IndexPage(PageId.of(id, 0));
@@ -35,14 +37,16 @@ final class Subject extends RowCache.Row implements Encodable {
     subject.heldBytes = in.number();
     subject.fencedVersion = in.number();
     subject.sealed = in.bool();
-    subject.tail = IndexPage.decode(PageId.of(id, subject.last), in.rest());
+    subject.tail = new IndexPage(PageId.of(id, subject.last));
+    subject.tail.readFrom(in);
+    subject.serials = Serials.decode(in);
     return subject;
   }
 
   @Override
   public void encode(Encoder out) {
     out.number(last).number(last - floor).number(heldBytes).number(fencedVersion).bool(sealed);
-    tail.encode(out);
+    out.value(tail).value(serials);
   }
 
   boolean holdsMessages() {
@@ -55,6 +59,6 @@ final class Subject extends RowCache.Row implements Encodable {
 
   @Override
   int heapBytes() {
-    return 96 + tail.heapBytes();
+    return 96 + tail.heapBytes() + serials.heapBytes();
   }
 }

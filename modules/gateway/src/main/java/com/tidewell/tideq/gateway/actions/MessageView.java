@@ -30,7 +30,7 @@ record MessageView(Exchange exchange, List<String> systemNames, List<String> att
 
   /** A dead letter keeps the ID that it was sent with. */
   String id(Part part, Message message) {
-    return exchange.context().ids().of(part, message.sequence(), message.origin());
+    return exchange.context().ids().of(part, message.serial(), message.origin());
   }
 
   void write(Output out, Queue queue, Part part, Message message) {
@@ -67,7 +67,7 @@ record MessageView(Exchange exchange, List<String> systemNames, List<String> att
     all.put(
         "MessageDeduplicationId", fifo && origin != null ? id(part, message) : payload.dedupId());
     all.put("AWSTraceHeader", payload.traceHeader());
-    if (fifo) all.put("SequenceNumber", SendEntry.sequenceNumber(message.sequence()));
+    if (fifo) all.put("SequenceNumber", SendEntry.sequenceNumber(message.serial()));
     var source = origin == null ? null : exchange.directory().queueOf(origin.source().subject());
     if (source != null)
       all.put("DeadLetterQueueSourceArn", QueueName.of(source).arn(exchange.region()));

@@ -22,13 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class Peeking {
   private static final int DEFAULT_PAGE_SIZE = 100;
 
+  /** Where a page token leads on from. */
+  private record Cursor(long subject, long sequence) {}
+
   private Peeking() {}
 
   /** A page comes from one part. Its token leads on through that part, and then to the next. */
   static OnRoute<Result> list(Exchange exchange) {
     int max = exchange.params().integer("MaxResults", 1, Limits.MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
     var token = QueueListings.token(exchange, Handles.Kind.MESSAGE_PAGE);
-    var after = token == null ? null : new MessageIds.Place(token.number(), token.number());
+    var after = token == null ? null : new Cursor(token.number(), token.number());
     return queue -> {
       var part = after == null ? queue.parts().getFirst() : Routes.partOf(queue, after.subject());
       if (part == null) throw QueueListings.invalidToken();
@@ -65,7 +68,7 @@ final class Peeking {
     var part = Routes.partOf(queue, place.subject());
     if (part == null) return completedFuture(List.of());
     return exchange
-        .call(queue, part, new Call.Get(place.sequence()))
+        .call(queue, part, new Call.Get(place.serial()))
         .thenApply(reply ->
             reply.messages().stream()
                 .filter(message -> message.origin() == null)
@@ -76,7 +79,7 @@ final class Peeking {
   private static CompletableFuture<List<Result>> deadLetter(
       Exchange exchange, Queue queue, MessageIds.Place place) {
     return WideCalls.onEveryPart(
-            exchange, queue, new Call.FindDeadLetter(place.subject(), place.sequence()))
+            exchange, queue, new Call.FindDeadLetter(place.subject(), place.serial()))
         .thenApply(replies -> {
           var found = new ArrayList<Result>();
           for (int i = 0; i < replies.size(); i++) {
@@ -100,7 +103,7 @@ final class Peeking {
 
   private static Result describe(Exchange exchange, Part part, Reply.Listed listed) {
     return out -> {
-      out.text("MessageId", exchange.context().ids().of(part, listed.sequence(), listed.origin()));
+      out.text("MessageId", exchange.context().ids().of(part, listed.serial(), listed.origin()));
       out.text("State", name(listed.state()));
       out.number("VisibleInSeconds", Math.ceilDiv(listed.hiddenMillis(), 1000));
       out.number("ReceiveCount", listed.receiveCount());

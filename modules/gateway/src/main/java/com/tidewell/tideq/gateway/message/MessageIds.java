@@ -12,15 +12,15 @@ import javax.crypto.Cipher;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message's ID is its subject and sequence number, enciphered and written like a UUID. So no ID
- * is stored or indexed, a duplicate gets its original's, and IDs reveal nothing about traffic.
+ * A message's ID is its subject and serial number, enciphered and written like a UUID. So no ID is
+ * stored or indexed, a duplicate gets its original's, and IDs reveal nothing about traffic.
  */
 public final class MessageIds {
   private static final Pattern FORM =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   /** Where a message is stored. */
-  public record Place(long subject, long sequence) {}
+  public record Place(long subject, long serial) {}
 
   private final UnaryOperator<byte[]> encipher;
   private final UnaryOperator<byte[]> decipher;
@@ -31,15 +31,15 @@ public final class MessageIds {
     decipher = Crypto.permutation(key, Cipher.DECRYPT_MODE);
   }
 
-  public String of(long subject, long sequence) {
-    var id = permute(encipher, subject, sequence);
+  public String of(long subject, long serial) {
+    var id = permute(encipher, subject, serial);
     return new UUID(id.getLong(), id.getLong()).toString();
   }
 
   /** A dead letter keeps the ID of the place where it was first sent. */
-  public String of(Part part, long sequence, Message.@Nullable Origin origin) {
+  public String of(Part part, long serial, Message.@Nullable Origin origin) {
     return origin == null
-        ? of(part.subject(), sequence)
+        ? of(part.subject(), serial)
         : of(origin.idSubject(), origin.idSequence());
   }
 
