@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.auth.Secret;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,15 +61,28 @@ public final class Callers {
         .thenApply(access -> make(access, open(access), version));
   }
 
-  /** Throws unless the key still works, as far as this node's copy knows. */
-  void checkStanding(Caller earlier, long wallMillis) {
-    var caller = earlier.version == tenants.version() ? earlier : known(earlier.keyId());
-    if (caller == null || !caller.key.worksAt(wallMillis)) {
-      throw SqsError.UNKNOWN_KEY.because("The access key has expired or been revoked.");
-    }
-    if (caller.tenant.state() != Tenant.State.ACTIVE) {
-      throw SqsError.ACCESS_DENIED.because("The tenant is suspended.");
-    }
+  long version() {
+    return tenants.version();
+  }
+
+  /** Why the key no longer works, as far as this node's copy knows; or null. */
+  @Nullable SqsException objection(Caller earlier, long wallMillis) {
+    var caller = current(earlier);
+    if (caller == null || !caller.key.worksAt(wallMillis))
+      return SqsError.UNKNOWN_KEY.because("The access key has expired or been revoked.");
+    return caller.tenant.state() == Tenant.State.ACTIVE
+        ? null
+        : SqsError.ACCESS_DENIED.because("The tenant is suspended.");
+  }
+
+  /** A rotation may have set it since the call began. */
+  long expirySeconds(Caller earlier) {
+    var caller = current(earlier);
+    return caller == null ? 0 : caller.key.expiresSeconds();
+  }
+
+  private @Nullable Caller current(Caller earlier) {
+    return earlier.version == tenants.version() ? earlier : known(earlier.keyId());
   }
 
   boolean isFull(Caller caller, long ownerAccount) {

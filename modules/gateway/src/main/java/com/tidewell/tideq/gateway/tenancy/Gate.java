@@ -45,6 +45,8 @@ public final class Gate {
       SqsError.THROTTLED.because(
           "The tenant is over its quota of connections with a call under way.");
 
+  final LongPolls longPolls;
+
   private final Loop loop;
   private final Callers callers;
   private final Usage usage;
@@ -66,6 +68,7 @@ public final class Gate {
     this.loop = loop;
     this.callers = callers;
     this.usage = usage;
+    longPolls = new LongPolls(loop, callers);
     limiter = new Limiter(loop);
     bystanders = new Bystanders(activity);
     shield = new Shield(loop, usage, limiter, bystanders, pass -> enter(pass, loop.nowMillis()));
@@ -104,7 +107,12 @@ public final class Gate {
   }
 
   void checkStanding(Caller caller) {
-    callers.checkStanding(caller, loop.wallMillis());
+    var objection = callers.objection(caller, loop.wallMillis());
+    if (objection != null) throw objection;
+  }
+
+  boolean isInGoodStanding(Caller caller) {
+    return callers.objection(caller, loop.wallMillis()) == null;
   }
 
   boolean isFull(Caller caller, long account) {

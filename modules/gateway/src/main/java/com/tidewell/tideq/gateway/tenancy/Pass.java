@@ -27,6 +27,7 @@ public final class Pass {
   private final Gate gate;
   private boolean metered;
   private boolean parked;
+  private boolean watched;
   private boolean busy;
   private boolean timed;
 
@@ -66,6 +67,16 @@ public final class Pass {
     gate.checkStanding(caller);
   }
 
+  public boolean isInGoodStanding() {
+    return gate.isInGoodStanding(caller);
+  }
+
+  /** Sets what ends a long poll's wait, should its key stop working before the call ends. */
+  public void onLosingStanding(Runnable endWait) {
+    gate.longPolls.add(this, endWait);
+    watched = true;
+  }
+
   /** Whether the account has reached its quota of stored bytes. */
   public boolean isFull(long account) {
     return gate.isFull(caller, account);
@@ -88,6 +99,7 @@ public final class Pass {
     release(timed && succeeded && !parked);
     if (metered) caller.share.meter.calls.decrementAndGet();
     metered = false;
+    if (watched) gate.longPolls.remove(this);
   }
 
   void release(boolean sample) {

@@ -1,0 +1,62 @@
+package com.tidewell.tideq.gateway.tenancy;
+
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Loop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One loop's long polls. Each is ended when its key stops working, so that it claims nothing. */
+final class LongPolls {
+  /** The beat on which an idle loop wakes anyway. */
+  private static final long BEAT_MILLIS = 100;
+
+  private final Loop loop;
+  private final Callers callers;
+
+  /** Each with what ends its wait. */
+  private final Map<Pass, Runnable> waiting = new LinkedHashMap<>();
+
+  /** Every poll's key worked at this version of the tenants, and expires no sooner than this. */
+  private long checkedVersion;
+
+  private long firstExpirySeconds = TenantKey.NEVER;
+  private boolean ticking;
+
+  LongPolls(Loop loop, Callers callers) {
+    this.loop = loop;
+    this.callers = callers;
+  }
+
+  void add(Pass pass, Runnable end) {
+    waiting.put(pass, end);
+    // Its key was checked before it came here, and so perhaps before the last round.
+    if (!pass.isInGoodStanding()) firstExpirySeconds = 0;
+    firstExpirySeconds = Math.min(firstExpirySeconds, callers.expirySeconds(pass.caller));
+    if (!ticking) loop.onNextBeat(BEAT_MILLIS, this::tick);
+    ticking = true;
+  }
+
+  void remove(Pass pass) {
+    waiting.remove(pass);
+  }
+
+  private void tick() {
+    if (callers.version() != checkedVersion || loop.wallMillis() / 1000 >= firstExpirySeconds)
+      checkAll();
+    ticking = !waiting.isEmpty();
+    if (ticking) loop.onNextBeat(BEAT_MILLIS, this::tick);
+  }
+
+  private void checkAll() {
+    checkedVersion = callers.version();
+    firstExpirySeconds = TenantKey.NEVER;
+    for (var pass : waiting.keySet().toArray(Pass[]::new)) {
+      if (pass.isInGoodStanding()) {
+        firstExpirySeconds = Math.min(firstExpirySeconds, callers.expirySeconds(pass.caller));
+      } else {
+        var end = waiting.remove(pass);
+        if (end != null) end.run();
+      }
+    }
+  }
+}
