@@ -27,6 +27,6 @@ class HandleFuzzTest {
     for (var kind : Handles.Kind.values()) assertThat(HANDLES.open(kind, text)).isNull();
     var place = IDS.locate(text);
     if (place != null)
-      assertThat(IDS.of(place.subject(), place.sequence())).isEqualToIgnoringCase(text);
+      assertThat(IDS.of(place.subject(), place.serial())).isEqualToIgnoringCase(text);
   }
 }
