@@ -32,6 +32,13 @@ public record QueueSettings(
     implements Encodable {
   public static final int MAX_WIDTH = 64;
 
+  /** The two strings of a document, beside their characters. */
+  private static final int DOCUMENT_BYTES = 96;
+
+  public QueueSettings {
+    tags = PackedTags.of(tags);
+  }
+
   /** For a narrow queue with no named dead-letter queue, documents or tags. */
   public static QueueSettings plain(Rules rules, int visibilitySeconds, int maxMessageBytes) {
     return new QueueSettings(
@@ -84,7 +91,7 @@ public record QueueSettings(
           width,
           deadLetterQueue,
           ImmutableSortedMap.copyOf(documents),
-          ImmutableSortedMap.copyOf(tags));
+          tags);
     }
   }
 
@@ -92,6 +99,14 @@ public record QueueSettings(
     var draft = new Draft(this);
     change.accept(draft);
     return draft.settings();
+  }
+
+  /** The most heap that its names, documents and tags take. The catalog charges for it. */
+  public long textBytes() {
+    long bytes = (long) deadLetterQueue.length() + PackedTags.of(tags).encoded().length();
+    for (var document : documents.entrySet())
+      bytes += DOCUMENT_BYTES + document.getKey().length() + 2L * document.getValue().length();
+    return bytes;
   }
 
   public QueueSettings withWidth(int parts) {
@@ -110,10 +125,10 @@ public record QueueSettings(
     out.value(rules).number(visibilitySeconds).number(delaySeconds).number(waitSeconds);
     out.number(maxMessageBytes).number(width).text(deadLetterQueue);
     encode(out, documents);
-    encode(out, tags);
+    out.raw(PackedTags.of(tags).encoded());
   }
 
-  private static void encode(Encoder out, SortedMap<String, String> map) {
+  static void encode(Encoder out, SortedMap<String, String> map) {
     out.list(map.entrySet(), (to, entry) -> to.text(entry.getKey()).text(entry.getValue()));
   }
 
@@ -127,7 +142,7 @@ public record QueueSettings(
         in.smallNumber(),
         in.text(),
         decodeMap(in),
-        decodeMap(in));
+        PackedTags.decode(in));
   }
 
   private static SortedMap<String, String> decodeMap(Decoder in) {

@@ -15,6 +15,8 @@ public enum Refusal {
   UNAVAILABLE,
   DEDUP_WINDOW_FULL,
   TOO_MANY_QUEUES,
+  /** The change would take its owner beyond its share of the catalog's budget. */
+  CATALOG_FULL,
   /** The shard or the catalog is silent, and too much waits for it. It may have taken effect. */
   NO_ROOM_TO_WAIT
 }

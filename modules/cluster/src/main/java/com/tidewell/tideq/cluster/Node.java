@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.CatalogSizes;
 import com.tidewell.tideq.cluster.control.Control;
 import com.tidewell.tideq.cluster.control.LaneActivity;
 import com.tidewell.tideq.cluster.control.LaneAdmin;
@@ -84,7 +85,7 @@ public final class Node {
             peers.getFirst(),
             spec.founders().stream().map(Founder::asMember).toList(),
             spec.shards(),
-            lobbyBytes);
+            CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()));
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
     var posts = Post.connect(loops, peers, catalog.topology().lanes(loops.size()));

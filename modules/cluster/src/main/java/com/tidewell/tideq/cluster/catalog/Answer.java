@@ -11,9 +11,13 @@ import java.util.List;
 sealed interface Answer extends Encodable {
   /**
    * A quorum has confirmed the revision. {@code written} is true if it is that of the asker's
-   * write.
+   * write, and {@code overBudget} if that write is refused, with every copy of it.
    */
-  record Confirmed(long revision, boolean written) implements Answer {}
+  record Confirmed(long revision, boolean written, boolean overBudget) implements Answer {
+    Confirmed(long revision, boolean written) {
+      this(revision, written, false);
+    }
+  }
 
   /**
    * The keys whose latest change lies after {@code since} and not after {@code through}.
@@ -36,7 +40,8 @@ sealed interface Answer extends Encodable {
   @Override
   default void encode(Encoder out) {
     switch (this) {
-      case Confirmed confirmed -> out.u8(1).number(confirmed.revision).bool(confirmed.written);
+      case Confirmed confirmed ->
+          out.u8(1).number(confirmed.revision).bool(confirmed.written).bool(confirmed.overBudget);
       case Changes changes -> {
         out.u8(2).number(changes.since).number(changes.reloadAt).number(changes.through);
         out.bool(changes.complete).list(changes.entries);
@@ -47,7 +52,7 @@ sealed interface Answer extends Encodable {
 
   static Answer decode(Decoder in) {
     return switch (in.u8()) {
-      case 1 -> new Confirmed(in.number(), in.bool());
+      case 1 -> new Confirmed(in.number(), in.bool(), in.bool());
       case 2 ->
           new Changes(in.number(), in.number(), in.number(), in.bool(), in.list(Entry::decode));
       case 3 -> new Elsewhere(in.list(Member::decode), in.number());

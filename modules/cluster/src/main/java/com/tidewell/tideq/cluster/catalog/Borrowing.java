@@ -14,10 +14,12 @@ final class Borrowing {
 
   private final Exchange exchange;
   private final CatalogCopy copy;
+  private final long maxBytes;
   private final Runnable filled;
   private boolean busy;
 
-  Borrowing(Exchange exchange, CatalogCopy copy, Runnable filled) {
+  Borrowing(Exchange exchange, CatalogCopy copy, long maxBytes, Runnable filled) {
+    this.maxBytes = maxBytes;
     this.exchange = exchange;
     this.copy = copy;
     this.filled = filled;
@@ -27,10 +29,13 @@ final class Borrowing {
   void offer(int lender, long revision) {
     if (busy || revision == 0 || !copy.isBlank()) return;
     busy = true;
-    fetch(lender, revision, Bytes.EMPTY, new ArrayList<>());
+    fetch(lender, revision, Bytes.EMPTY, new ArrayList<>(), 0);
   }
 
-  private void fetch(int lender, long revision, Bytes afterKey, List<List<Entry>> pages) {
+  /** The pages wait on the heap. A catalog beyond the budget is left to the feed, for good. */
+  private void fetch(
+      int lender, long revision, Bytes afterKey, List<List<Entry>> pages, long heldBytes) {
+    if (heldBytes > maxBytes) return;
     exchange.ask(
         lender,
         Contact.METHOD,
@@ -47,7 +52,12 @@ final class Borrowing {
             filled.run();
           } else {
             pages.add(page.entries());
-            fetch(lender, revision, page.entries().getLast().key(), pages);
+            fetch(
+                lender,
+                revision,
+                page.entries().getLast().key(),
+                pages,
+                heldBytes + page.entries().stream().mapToLong(Entry::sizeBytes).sum());
           }
         });
   }

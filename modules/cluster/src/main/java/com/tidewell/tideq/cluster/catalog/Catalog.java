@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
@@ -47,18 +48,23 @@ public final class Catalog {
   private final Contact contact;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Lobby lobby;
+  private final CatalogSizes sizes;
+  private final CatalogBudget budget;
   private final long restMillis;
   private volatile @Nullable Feed feed;
   private volatile @Nullable CatalogCopy copy;
   private @Nullable Borrowing borrowing;
   private @Nullable CatalogServer server;
   private boolean barrierOpen;
+  private boolean statingBudget;
   private long wantedRevision;
 
-  public Catalog(Loop home, Peers peers, List<Member> founders, int shards, long maxStalledBytes) {
+  public Catalog(Loop home, Peers peers, List<Member> founders, int shards, CatalogSizes sizes) {
+    this.sizes = sizes;
     this.home = home;
-    lobby = new Lobby(home, maxStalledBytes);
+    lobby = new Lobby(home, sizes.stalledBytes());
     topology = new Topology(founders, shards, tables);
+    budget = new CatalogBudget(peers.self(), sizes.budgetBytes(), tables, topology);
     exchange = new Exchange(home, peers, Ports.CATALOG, topology);
     contact =
         new Contact(
@@ -85,11 +91,22 @@ public final class Catalog {
     copy = new CatalogCopy(storage, home, tables);
     copy().checkFounding(topology.fingerprint());
     copy().load();
-    feed = new Feed(home, contact, copy(), restMillis, () -> wantedRevision, this::wake);
+    feed =
+        new Feed(
+            home,
+            contact,
+            copy(),
+            restMillis,
+            () -> wantedRevision,
+            () -> {
+              wake();
+              stateBudget();
+            });
     borrowing =
         new Borrowing(
             exchange,
             copy(),
+            sizes.budgetBytes(),
             () -> {
               wake();
               feed().poll();
@@ -139,11 +156,13 @@ public final class Catalog {
   /**
    * Makes the edits atomically, if none of their keys has changed since {@code asOf}, and goes on
    * once the tables show the outcome. It gives the write's revision, or 0 if a key had changed,
-   * which an earlier attempt at this very write may have done.
+   * which an earlier attempt at this very write may have done. It refuses the job as CATALOG_FULL
+   * if the edits would take their owner beyond its share of the budget.
    */
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
     home.execute(() -> {
-      if (lobby.admit(job)) submit(job, new Question.Write(new Command.Write(asOf, edits)), next);
+      if (lobby.admit(job))
+        submit(job, new Question.Write(new Command.Write(asOf, edits, budget.allowance())), next);
     });
   }
 
@@ -181,7 +200,9 @@ public final class Catalog {
 
   /** Runs a replica of the catalog here. Call it on the home loop. */
   public Replica<?> host(GroupHost host) {
-    server = new CatalogServer(host, topology.shards(), this::elsewhere);
+    server =
+        new CatalogServer(
+            host, CatalogServer.pageBytes(topology.shards(), sizes.pageBytes()), this::elsewhere);
     server.start();
     return server.replica();
   }
@@ -212,12 +233,21 @@ public final class Catalog {
 
   private void handle(int from, Question question, Consumer<Answer> answer) {
     if (question instanceof Question.Dump(var afterKey)) {
-      answer.accept(copy().dump(afterKey));
+      answer.accept(copy().dump(afterKey, sizes.pageBytes()));
     } else if (server == null) {
       answer.accept(elsewhere());
     } else {
       server.handle(from, question, answer);
     }
+  }
+
+  private void stateBudget() {
+    var statement = statingBudget || !isInTouch() ? null : budget.statement();
+    if (statement == null) return;
+    statingBudget = true;
+    Job<Boolean> job = Job.detached(home);
+    job.whenOver(() -> statingBudget = false);
+    write(job, revision(), List.of(statement), _ -> job.succeed(true));
   }
 
   private Answer elsewhere() {
@@ -254,7 +284,12 @@ public final class Catalog {
           var outcome = (Answer.Confirmed) answer;
           var waiter =
               new Waiter(
-                  job, () -> false, _ -> next.accept(outcome.written() ? outcome.revision() : 0));
+                  job,
+                  () -> false,
+                  _ -> {
+                    if (outcome.overBudget()) job.refuse(Refusal.CATALOG_FULL);
+                    else next.accept(outcome.written() ? outcome.revision() : 0);
+                  });
           waiters.add(waiter);
           awaitRevision(List.of(waiter), outcome.revision());
         },

@@ -104,14 +104,14 @@ final class CatalogCopy {
   }
 
   /** A page of entries in the order of their keys. It is empty after the last. */
-  Answer.Changes dump(Bytes afterKey) {
+  Answer.Changes dump(Bytes afterKey, int pageBytes) {
     var page = new ArrayList<Entry>();
     var bytes = new AtomicLong();
     entries.scanFrom(
         afterKey,
         (key, value) -> {
           if (!key.equals(afterKey)) page.add(Entry.decode(new Decoder(value)));
-          return page.isEmpty() || bytes.addAndGet(value.length()) < CatalogMachine.PAGE_BYTES;
+          return page.isEmpty() || bytes.addAndGet(value.length()) < pageBytes;
         });
     return new Answer.Changes(0, 0, wholeRevision(), page.isEmpty(), page);
   }

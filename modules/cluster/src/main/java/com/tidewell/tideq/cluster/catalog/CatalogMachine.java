@@ -4,13 +4,13 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A removed key leaves a marker, which tells copies and late writers of the removal. Only the
  * newest markers are kept; whoever is older than the {@code horizon} must start afresh.
+ *
+ * <p>Entries stay in the pages. The node's own copy has them on the heap already.
  */
 final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   static final int KEPT_REMOVALS = 10_000;
-  static final int PAGE_BYTES = 256 << 10;
 
   /** More than the writes that a loss can have taken, so that no revision is used twice. */
   private static final long LEAP = 1L << 32;
@@ -31,12 +32,19 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   /** Below every key, since tables are numbered from 1. */
   private static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
 
-  private static final Comparator<Entry> BY_REVISION =
-      Comparator.comparingLong(Entry::revision).thenComparing(Entry::key);
+  /** When a key last changed. */
+  private record Stamp(long revision, Bytes key) {
+    static Stamp of(Entry entry) {
+      return new Stamp(entry.revision(), entry.key());
+    }
+  }
 
-  private final NavigableMap<Bytes, Entry> byKey = new TreeMap<>();
-  private final TreeSet<Entry> byRevision = new TreeSet<>(BY_REVISION);
-  private final TreeSet<Entry> removals = new TreeSet<>(BY_REVISION);
+  private static final Comparator<Stamp> BY_REVISION =
+      Comparator.comparingLong(Stamp::revision).thenComparing(Stamp::key);
+
+  private final TreeSet<Stamp> byRevision = new TreeSet<>(BY_REVISION);
+  private final TreeSet<Stamp> removals = new TreeSet<>(BY_REVISION);
+  private Ledger ledger = new Ledger();
   private @Nullable Pages pages;
   private long revision;
 
@@ -45,6 +53,9 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
 
   /** How many accepted losses the catalog has been restored after. */
   private long losses;
+
+  /** No later write gets a revision below this, so a restored catalog repeats no subject. */
+  private long epochStart;
 
   long losses() {
     return losses;
@@ -57,12 +68,13 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   @Override
   public void load(Pages from) {
     pages = from;
-    byKey.clear();
+    ledger = new Ledger();
     byRevision.clear();
     removals.clear();
     revision = 0;
     horizon = 0;
     losses = 0;
+    epochStart = 0;
     from.scanFrom(
         Bytes.EMPTY,
         (key, value) -> {
@@ -71,8 +83,9 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
             revision = in.number();
             horizon = in.number();
             losses = in.number();
+            epochStart = in.remaining() == 0 ? 0 : in.number();
           } else {
-            remember(Entry.decode(in));
+            index(null, Entry.decode(in));
           }
           return true;
         });
@@ -80,34 +93,82 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
 
   @Override
   public Answer.Confirmed apply(long index, long timeMillis, Bytes command, Location location) {
-    boolean written =
-        switch (Command.decode(new Decoder(command))) {
-          case Command.Write write -> write(write);
-          case Command.Restore restore -> restore(restore);
-          case Command.Leap leap -> leap(leap);
-          case Command.Reopen reopen -> reopen(reopen);
-        };
+    return switch (Command.decode(new Decoder(command))) {
+      case Command.Write write -> write(write);
+      case Command.Restore restore -> outcome(restore(restore));
+      case Command.Leap leap -> outcome(leap(leap));
+      case Command.Reopen reopen -> outcome(reopen(reopen));
+    };
+  }
+
+  @Override
+  public void begin(Epoch epoch) {
+    epochStart = epoch.skipFrom(Math.max(revision, epochStart), 6);
+  }
+
+  private Answer.Confirmed outcome(boolean written) {
     return new Answer.Confirmed(revision, written);
   }
 
-  private boolean write(Command.Write write) {
+  private Answer.Confirmed write(Command.Write write) {
     // A writer that knows a later revision than the catalog has seen writes that were lost.
     if (write.asOf() > revision
         || write.edits().stream().anyMatch(edit -> changedAt(edit.key()) > write.asOf())) {
-      return false;
+      return outcome(false);
     }
-    revision++;
-    for (var edit : write.edits()) store(new Entry(edit.key(), revision, edit.value()));
-    while (removals.size() > KEPT_REMOVALS) forget(removals.first());
-    return true;
+    for (var growth : growthOf(write)) {
+      var fence = fenceOf(growth.owner());
+      boolean fenced = changedAt(fence) > write.asOf();
+      if (!ledger.hasRoomFor(growth, write.allowance())) {
+        if (!fenced) commit(List.of(new Edit(fence, Bytes.EMPTY)));
+        return new Answer.Confirmed(revision, false, true);
+      }
+      if (fenced) return outcome(false);
+    }
+    commit(write.edits());
+    return outcome(true);
+  }
+
+  /** For each owner that the write would make hold more. */
+  private List<Ledger.Charge> growthOf(Command.Write write) {
+    if (write.allowance().equals(Allowance.UNLIMITED)) return List.of();
+    var byOwner = new TreeMap<Long, Ledger.Charge>();
+    for (var edit : write.edits()) {
+      var charge =
+          ledger.difference(find(edit.key()), new Entry(edit.key(), revision, edit.value()));
+      if (charge != null) byOwner.merge(charge.owner(), charge, Ledger.Charge::plus);
+    }
+    return byOwner.values().stream().filter(sum -> sum.bytes(write.allowance()) > 0).toList();
+  }
+
+  /**
+   * A key of no table, which each refusal marks. An older write of that owner must then be made
+   * anew, so a late copy of the refused one cannot take effect once there is room.
+   */
+  private static Bytes fenceOf(long owner) {
+    return new Encoder(11).u8(0).signed(owner).toBytes();
+  }
+
+  private void commit(List<Edit> edits) {
+    revision = Math.max(revision + 1, epochStart);
+    for (var edit : edits) store(new Entry(edit.key(), revision, edit.value()));
+    while (removals.size() > KEPT_REMOVALS) forget(removals.first().key());
   }
 
   private boolean restore(Command.Restore restore) {
     if (restore.losses() <= losses) return false;
-    var replaced = byKey.tailMap(restore.afterKey(), false);
-    if (!restore.entries().isEmpty())
-      replaced = replaced.headMap(restore.entries().getLast().key(), true);
-    List.copyOf(replaced.values()).forEach(this::forget);
+    var last = restore.entries().isEmpty() ? null : restore.entries().getLast().key();
+    var replaced = new ArrayList<Bytes>();
+    pages()
+        .scanFrom(
+            restore.afterKey(),
+            (key, _) -> {
+              if (last != null && key.compareTo(last) > 0) return false;
+              if (!key.equals(restore.afterKey()) && !key.equals(POSITION_KEY))
+                replaced.add(key.compact());
+              return true;
+            });
+    replaced.forEach(this::forget);
     restore.entries().forEach(this::store);
     return true;
   }
@@ -128,7 +189,7 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   }
 
   private void store(Entry entry) {
-    remember(entry);
+    index(find(entry.key()), entry);
     pages().put(entry.key(), entry.toBytes());
   }
 
@@ -137,7 +198,12 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
     pages()
         .put(
             POSITION_KEY,
-            new Encoder(20).number(revision).number(horizon).number(losses).toBytes());
+            new Encoder(20)
+                .number(revision)
+                .number(horizon)
+                .number(losses)
+                .number(epochStart)
+                .toBytes());
   }
 
   /**
@@ -149,37 +215,49 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
     long reloadAt = lost ? revision : poll.reloadAt();
     var page = new ArrayList<Entry>();
     long bytes = 0;
-    for (var entry : byRevision.tailSet(new Entry(Bytes.EMPTY, since + 1, Bytes.EMPTY))) {
-      if (bytes > pageBytes && entry.revision() != page.getLast().revision()) {
+    for (var stamp : byRevision.tailSet(new Stamp(since + 1, Bytes.EMPTY))) {
+      if (bytes > pageBytes && stamp.revision() != page.getLast().revision()) {
         return new Answer.Changes(since, reloadAt, page.getLast().revision(), false, page);
       }
+      var entry = stored(stamp.key());
       page.add(entry);
-      bytes += entry.key().length() + entry.value().length();
+      bytes += entry.sizeBytes();
     }
     return new Answer.Changes(since, reloadAt, revision, true, page);
   }
 
   /** The latest revision at which the key may have changed. */
   private long changedAt(Bytes key) {
-    var entry = byKey.get(key);
+    var entry = find(key);
     return entry == null ? horizon : entry.revision();
   }
 
-  private void remember(Entry entry) {
-    var before = byKey.put(entry.key(), entry);
+  private void index(@Nullable Entry before, @Nullable Entry after) {
+    ledger.replace(before, after);
     if (before != null) {
-      byRevision.remove(before);
-      removals.remove(before);
+      byRevision.remove(Stamp.of(before));
+      removals.remove(Stamp.of(before));
     }
-    byRevision.add(entry);
-    if (entry.isRemoval()) removals.add(entry);
+    if (after == null) return;
+    var stamp = Stamp.of(after);
+    byRevision.add(stamp);
+    if (after.isRemoval()) removals.add(stamp);
   }
 
-  private void forget(Entry entry) {
-    byKey.remove(entry.key());
-    byRevision.remove(entry);
-    pages().delete(entry.key());
-    if (removals.remove(entry)) horizon = Math.max(horizon, entry.revision());
+  private void forget(Bytes key) {
+    var entry = stored(key);
+    index(entry, null);
+    pages().delete(key);
+    if (entry.isRemoval()) horizon = Math.max(horizon, entry.revision());
+  }
+
+  private @Nullable Entry find(Bytes key) {
+    var row = pages().get(key);
+    return row == null ? null : Entry.decode(new Decoder(row));
+  }
+
+  private Entry stored(Bytes key) {
+    return Invariant.present(find(key), "an entry of the catalog");
   }
 
   private Pages pages() {

@@ -32,16 +32,16 @@ final class CatalogServer {
 
   private long announcedRevision;
 
-  CatalogServer(GroupHost host, int shards, Supplier<Answer> elsewhere) {
-    pageBytes = pageBytes(shards);
+  CatalogServer(GroupHost host, int pageBytes, Supplier<Answer> elsewhere) {
+    this.pageBytes = pageBytes;
     this.loop = host.loop();
     this.elsewhere = elsewhere;
     this.replica = host.start(machine);
   }
 
   /** The number of shards stands for the number of nodes that the cluster may grow to. */
-  static int pageBytes(int shards) {
-    return Math.min(CatalogMachine.PAGE_BYTES, PAGE_BYTES_TIMES_SHARDS / shards);
+  static int pageBytes(int shards, int mostBytes) {
+    return Math.min(mostBytes, PAGE_BYTES_TIMES_SHARDS / shards);
   }
 
   void start() {

@@ -11,9 +11,18 @@ import java.util.List;
 sealed interface Command extends Encodable {
   /**
    * Makes all the edits at one revision, if none of their keys has changed since {@code asOf}. That
-   * makes it safe to repeat, however late: even a key that came and went in between has changed.
+   * makes it safe to repeat, however late: even a key that came and went in between has changed. A
+   * write that makes its owner hold more must also fit the allowance.
    */
-  record Write(long asOf, List<Edit> edits) implements Command {}
+  record Write(long asOf, List<Edit> edits, Allowance allowance) implements Command {
+    void encodeFields(Encoder out) {
+      out.number(asOf).list(edits).value(allowance);
+    }
+
+    static Write decode(Decoder in) {
+      return new Write(in.number(), in.list(Edit::decode), Allowance.decode(in));
+    }
+  }
 
   /**
    * Replaces the keys after one, up to the last of the entries, or to the end if there are none.
@@ -31,7 +40,7 @@ sealed interface Command extends Encodable {
   @Override
   default void encode(Encoder out) {
     switch (this) {
-      case Write write -> out.u8(1).number(write.asOf).list(write.edits);
+      case Write write -> write.encodeFields(out.u8(8));
       case Restore restore ->
           out.u8(2).number(restore.losses).bytes(restore.afterKey).list(restore.entries);
       case Leap leap -> out.u8(4).number(leap.backupRevision);
@@ -41,10 +50,11 @@ sealed interface Command extends Encodable {
 
   static Command decode(Decoder in) {
     return switch (in.u8()) {
-      case 1 -> new Write(in.number(), in.list(Edit::decode));
+      case 1 -> new Write(in.number(), in.list(Edit::decode), Allowance.UNLIMITED);
       case 2 -> new Restore(in.number(), in.bytes(), in.list(Entry::decode));
       case 3 -> new Reopen(in.number(), in.number());
       case 4 -> new Leap(in.number());
+      case 8 -> Write.decode(in);
       default -> throw new MalformedException("unknown catalog command");
     };
   }

@@ -15,6 +15,10 @@ record Entry(Bytes key, long revision, Bytes value) implements Encodable {
     return value.length() == 0;
   }
 
+  int sizeBytes() {
+    return key.length() + value.length();
+  }
+
   @Override
   public void encode(Encoder out) {
     out.bytes(key).number(revision).bytes(value);

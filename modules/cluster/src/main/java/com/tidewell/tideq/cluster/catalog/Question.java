@@ -35,7 +35,7 @@ sealed interface Question extends Encodable {
   default void encode(Encoder out) {
     switch (this) {
       case Barrier _ -> out.u8(1);
-      case Write write -> out.u8(2).number(write.command.asOf()).list(write.command.edits());
+      case Write write -> write.command.encodeFields(out.u8(2));
       case Poll poll -> out.u8(3).number(poll.since).number(poll.reloadAt).bool(poll.park);
       case Leap leap -> out.u8(5).number(leap.command.backupRevision());
       case Dump dump -> out.u8(4).bytes(dump.afterKey);
@@ -45,7 +45,7 @@ sealed interface Question extends Encodable {
   static Question decode(Decoder in) {
     return switch (in.u8()) {
       case 1 -> new Barrier();
-      case 2 -> new Write(new Command.Write(in.number(), in.list(Edit::decode)));
+      case 2 -> new Write(Command.Write.decode(in));
       case 5 -> new Leap(new Command.Leap(in.number()));
       case 3 -> new Poll(in.number(), in.number(), in.bool());
       case 4 -> new Dump(in.bytes());

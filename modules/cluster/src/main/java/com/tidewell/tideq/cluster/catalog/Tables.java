@@ -59,6 +59,9 @@ public final class Tables {
   public final Table<String, TenantKey> adminKeys =
       new Table<>(9, TEXT, new Codec<>(Encoder::value, TenantKey::decode));
 
+  /** By node, the bytes that it has for the catalog. */
+  final Table<Integer, Long> budgets = new Table<>(20, ID, NUMBER);
+
   private final List<Table<?, ?>> all =
       List.of(
           tenants,
@@ -68,6 +71,7 @@ public final class Tables {
           members,
           placements,
           losses,
+          budgets,
           salvages,
           adminKeys,
           weights);

@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
-import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.Tenant;
@@ -87,9 +86,11 @@ final class LaneBackups implements Backups {
 
   private static String reason(Throwable failure) {
     if (!(failure instanceof RefusedException refused)) return String.valueOf(failure.getMessage());
-    return refused.refusal() == Refusal.TOO_MANY_QUEUES
-        ? "Its tenant has reached its quota of queues."
-        : "The cluster did not answer in time. Restore again.";
+    return switch (refused.refusal()) {
+      case TOO_MANY_QUEUES -> "Its tenant has reached its quota of queues.";
+      case CATALOG_FULL -> "The catalog has no room for it. Raise memoryMb on every node.";
+      default -> "The cluster did not answer in time. Restore again.";
+    };
   }
 
   private void restore(Job<Verdict> job, BackupPage.SavedTenant saved, boolean rehearsal) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** A machine and a copy joined directly, to reach pages and horizons that need many writes. */
 class CatalogCopyTest {
+  private static final int PAGE_BYTES = 256 << 10;
+
   private final Simulation simulation = new Simulation(1);
   private final SimDisk disk = new SimDisk(simulation);
   private final CatalogMachine machine = new CatalogMachine();
@@ -45,7 +47,11 @@ class CatalogCopyTest {
   @CanIgnoreReturnValue
   private boolean write(long asOf, Edit edit) {
     return machine
-        .apply(0, 0, new Command.Write(asOf, List.of(edit)).toBytes(), new Location(0, 0))
+        .apply(
+            0,
+            0,
+            new Command.Write(asOf, List.of(edit), Allowance.UNLIMITED).toBytes(),
+            new Location(0, 0))
         .written();
   }
 
@@ -64,7 +70,7 @@ class CatalogCopyTest {
 
   @CanIgnoreReturnValue
   private boolean takePage() {
-    var page = machine.changes(copy.nextPoll(false), CatalogMachine.PAGE_BYTES);
+    var page = machine.changes(copy.nextPoll(false), PAGE_BYTES);
     copy.take(page);
     simulation.<Boolean>await(done -> copy.whenDurable(() -> done.accept(true)));
     return page.complete();
@@ -78,7 +84,7 @@ class CatalogCopyTest {
   void pagesForAThousandNodesAtOnceFitTheSmallestHeap() {
     for (long account = 1; account <= 5_000; account++) put(account, "x".repeat(60) + account);
 
-    var page = machine.changes(copy.nextPoll(false), CatalogServer.pageBytes(4_000));
+    var page = machine.changes(copy.nextPoll(false), CatalogServer.pageBytes(4_000, PAGE_BYTES));
 
     assertThat(page.complete()).isFalse();
     assertThat(1_000L * page.toBytes().length()).isLessThan(10 << 20);

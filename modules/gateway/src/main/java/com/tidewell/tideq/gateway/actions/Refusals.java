@@ -27,6 +27,10 @@ public final class Refusals {
               "The queue has too many messages in flight. Delete some first.");
       case TOO_MANY_QUEUES ->
           SqsError.OVER_LIMIT.because("The tenant has reached its quota of queues.");
+      case CATALOG_FULL ->
+          SqsError.OVER_LIMIT.because(
+              "The cluster's memory for queues, tags, policies and keys has no room for more of yours."
+                  + " Delete some, or have the nodes' memoryMb raised.");
       case DISK_FULL ->
           SqsError.UNAVAILABLE.because(
               "The queue's shard is out of disk space. Receives and deletes still work.");

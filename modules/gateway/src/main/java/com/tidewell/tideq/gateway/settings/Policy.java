@@ -24,6 +24,7 @@ public final class Policy {
   static final String ATTRIBUTE = "Policy";
 
   private static final int MAX_STATEMENTS = 20;
+  private static final int CACHED_CHARACTERS = 512 << 10;
   private static final String ACTION_PREFIX = "SQS:";
   private static final Pattern PRINCIPAL =
       Pattern.compile("(\\d{12})|arn:aws[a-z-]*:iam::(\\d{12}):root");
@@ -33,7 +34,8 @@ public final class Policy {
   /** Saves parsing a policy for each call by another tenant. */
   private static final LoadingCache<String, List<Grant>> GRANTS =
       CacheBuilder.newBuilder()
-          .maximumSize(1_024)
+          .maximumWeight(CACHED_CHARACTERS)
+          .<String, List<Grant>>weigher((text, _) -> text.length())
           .build(
               CacheLoader.from(text ->
                   statements(Documents.parse(ATTRIBUTE, text)).stream()

@@ -1,0 +1,59 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.cluster.placement.Placement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the {@link Allowance} for this node's writes. Every node holds the whole catalog, so
+ * each states its budget there, and the smallest counts. It belongs to the home loop.
+ */
+final class CatalogBudget {
+  /** Both are rounded up from a heap of 30,000 queues: see journal/the-catalogs-budget.md. */
+  private static final int ENTRY_BYTES = 768;
+
+  private static final int PART_BYTES = 1280;
+
+  /** A node may hold twice the average number of parts. */
+  private static final int UNEVENNESS = 2;
+
+  private final int self;
+  private final long ownBytes;
+  private final Tables tables;
+  private final Topology topology;
+  private @Nullable Allowance allowance;
+
+  CatalogBudget(int self, long ownBytes, Tables tables, Topology topology) {
+    this.self = self;
+    this.ownBytes = ownBytes;
+    this.tables = tables;
+    this.topology = topology;
+    tables.budgets.listen((_, _, _) -> allowance = null);
+    tables.members.listen((_, _, _) -> allowance = null);
+  }
+
+  Allowance allowance() {
+    if (allowance != null) return allowance;
+    long limitBytes = ownBytes;
+    int hosts = 0;
+    for (var member : topology.members()) {
+      var stated = tables.budgets.get(member.id());
+      if (stated != null && member.id() != self) limitBytes = Math.min(limitBytes, stated);
+      if (member.role() == Member.Role.ACTIVE) hosts++;
+    }
+    int copies = UNEVENNESS * Placement.REPLICAS;
+    allowance =
+        new Allowance(limitBytes, ENTRY_BYTES, PART_BYTES * copies / Math.max(copies, hosts));
+    return allowance;
+  }
+
+  /** The edit that states this node's budget, or null if none is needed. */
+  @Nullable Edit statement() {
+    var stated = tables.budgets.get(self);
+    if (stated != null && stated == ownBytes) return null;
+    var member = topology.member(self);
+    return member == null || member.role() == Member.Role.REMOVED
+        ? null
+        : tables.budgets.put(self, ownBytes);
+  }
+}
