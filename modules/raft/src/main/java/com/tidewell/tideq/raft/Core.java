@@ -30,8 +30,8 @@ final class Core<R> {
   final List<Runnable> appliedListeners = new CopyOnWriteArrayList<>();
   final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
 
-  /** As of the last heartbeat. */
-  boolean anyDiskFull;
+  /** The room of a majority, as of the last heartbeat. */
+  long roomBytes;
 
   private final Runnable announceLeaderSoon;
   private @Nullable Leadership leadership;
@@ -47,6 +47,7 @@ final class Core<R> {
   Core(Group group, List<Integer> founders, StateMachine<R> machine) {
     this.group = group;
     this.machine = machine;
+    roomBytes = group.storage.roomBytes();
     tables = new Tables(group.storage);
     clock = new LogClock(group.loop, group.settings);
     var cleared = founders.isEmpty() ? Doubts.NEVER_TRUSTED : Doubts.NONE;

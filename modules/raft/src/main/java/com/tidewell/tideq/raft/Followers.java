@@ -14,6 +14,8 @@ final class Followers {
   private List<Progress> all = List.of();
 
   private int majority;
+  private final ToLongFunction<Progress> roomIfActive =
+      follower -> isActive(follower) ? follower.roomBytes : 0;
 
   Followers(Group group) {
     this.group = group;
@@ -78,11 +80,16 @@ final class Followers {
         || (everyVoter(heard) && majority(follower -> follower.trust != Trust.LOST));
   }
 
-  boolean isAnyDiskFull() {
-    for (var follower : all) {
-      if (follower.diskFull && isActive(follower)) return true;
-    }
-    return false;
+  /** See {@link Replica#roomBytes}. The leader writes every entry, so it must not be exhausted. */
+  long roomBytes() {
+    return group.storage.isExhausted() ? 0 : roomOfMajority();
+  }
+
+  /** Without a majority nothing commits, and the disks are not to be blamed for that. */
+  long roomOfMajority() {
+    long own = group.storage.roomBytes();
+    long room = reachedByMajority(own, roomIfActive);
+    return room > 0 || majority(this::isSound) ? room : own;
   }
 
   /** Whether new entries must wait, so that a follower can catch up. */

@@ -50,7 +50,7 @@ final class Following {
   }
 
   void onHeartbeat(int leader, Heartbeat heartbeat) {
-    if (heartbeat.round() >= round) core.anyDiskFull = heartbeat.anyDiskFull();
+    if (heartbeat.round() >= round) core.roomBytes = heartbeat.roomBytes();
     owesAck = heartbeat.round() <= round;
     round = Math.max(round, heartbeat.round());
     core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);
@@ -106,7 +106,8 @@ final class Following {
         round,
         agreedIndex,
         syncedIndex(),
-        group.storage.isFull());
+        group.storage.roomBytes(),
+        group.storage.isExhausted());
   }
 
   private Reject reject(Append append) {

@@ -54,6 +54,7 @@ final class HandOver {
     }
     // A follower that is ahead of this disk shows that the stall is not everyone's.
     if (successor == null && group.isDiskStalled()) beginWithBest(log.syncedIndex());
+    if (successor == null && isWorseOff(group.storage.roomBytes())) beginWithBest(0);
   }
 
   void advance() {
@@ -68,6 +69,11 @@ final class HandOver {
   }
 
   private boolean isFit(Progress follower) {
-    return follower.voter && followers.isSound(follower);
+    return follower.voter && followers.isSound(follower) && !isWorseOff(follower.roomBytes);
+  }
+
+  /** Whether a member with that much room is full, while a majority can take messages. */
+  private boolean isWorseOff(long roomBytes) {
+    return roomBytes == 0 && followers.roomOfMajority() > 0;
   }
 }

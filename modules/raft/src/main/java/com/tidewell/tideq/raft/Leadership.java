@@ -91,6 +91,11 @@ final class Leadership {
     append(core.clock.nowMillis(), Entry.Kind.MEMBERSHIP, 0, command);
   }
 
+  /** Whether the follower answers, and is sent new entries. */
+  boolean takesPart(Progress follower) {
+    return followers.isActive(follower) && !replication.isLeftOut(follower);
+  }
+
   void appendVerify() {
     append(core.clock.nowMillis(), Entry.Kind.VERIFY, 0, Bytes.EMPTY);
   }

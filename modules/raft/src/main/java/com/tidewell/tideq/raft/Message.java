@@ -29,9 +29,14 @@ sealed interface Message extends Encodable {
   /** Tells a replica that its term is over. */
   record NewerTerm(long term) implements Message {}
 
-  /** Every member holds the log up to {@code heldByAll}, so nobody needs to keep that part. */
+  /**
+   * The leader's sign of life.
+   *
+   * @param heldByAll every member holds the log up to here, so nobody needs to keep that part
+   * @param roomBytes see {@link Replica#roomBytes}
+   */
   record Heartbeat(
-      long term, long round, long commit, long heldByAll, long timeMillis, boolean anyDiskFull)
+      long term, long round, long commit, long heldByAll, long timeMillis, long roomBytes)
       implements FromLeader {}
 
   /** With no entries it is a probe, and is answered at once. */
@@ -47,6 +52,8 @@ sealed interface Message extends Encodable {
    * @param round the newest heartbeat that it has seen
    * @param agreed how far its log is known to equal the leader's
    * @param synced how much of that is on its disk
+   * @param roomBytes what new messages may still take of that disk
+   * @param exhausted whether half of that disk's reserve is gone too
    */
   record Ack(
       long term,
@@ -55,7 +62,8 @@ sealed interface Message extends Encodable {
       long round,
       long agreed,
       long synced,
-      boolean diskFull)
+      long roomBytes,
+      boolean exhausted)
       implements ToLeader {}
 
   /** The hint is the follower's newest entry that might match, or -1 to ask for a snapshot. */
@@ -102,7 +110,7 @@ sealed interface Message extends Encodable {
               .number(m.commit)
               .number(m.heldByAll)
               .number(m.timeMillis)
-              .bool(m.anyDiskFull);
+              .number(m.roomBytes);
       case Append m ->
           begin(out, 5)
               .number(m.previousIndex)
@@ -117,7 +125,8 @@ sealed interface Message extends Encodable {
               .number(m.round)
               .number(m.agreed)
               .number(m.synced)
-              .bool(m.diskFull);
+              .number(m.roomBytes)
+              .bool(m.exhausted);
       case Reject m -> begin(out, 8).number(m.previousIndex).signed(m.hintIndex).number(m.hintTerm);
       case TakeOver _ -> begin(out, 9);
       case Vouch m -> begin(out, 10).fixed64(m.incarnation).number(m.index);
@@ -145,7 +154,8 @@ sealed interface Message extends Encodable {
       case 1 -> new VoteRequest(term, in.bool(), in.fixed64(), in.number(), in.number());
       case 2 -> new Vote(term, in.fixed64(), Trust.decode(in));
       case 3 -> new NewerTerm(term);
-      case 4 -> new Heartbeat(term, in.number(), in.number(), in.number(), in.number(), in.bool());
+      case 4 ->
+          new Heartbeat(term, in.number(), in.number(), in.number(), in.number(), in.number());
       case 5 -> new Append(term, in.number(), in.number(), in.number(), in.list(Entry::decode));
       case 6 -> new Commit(term, in.number());
       case 7 ->
@@ -153,6 +163,7 @@ sealed interface Message extends Encodable {
               term,
               in.fixed64(),
               Trust.decode(in),
+              in.number(),
               in.number(),
               in.number(),
               in.number(),

@@ -38,7 +38,11 @@ final class Progress {
   long syncedAtLastTick;
   long round;
   int silentTicks;
-  boolean diskFull;
+  long roomBytes;
+  boolean exhausted;
+
+  /** For how long it has lacked committed entries for want of room. */
+  int starvedTicks;
 
   /** It has a caller waiting for this entry, and so is told of the commit without delay. */
   long awaitedIndex;
@@ -89,7 +93,10 @@ final class Progress {
     if (incarnation != ack.incarnation() || ack.trust().compareTo(trust) < 0) trust = ack.trust();
     incarnation = ack.incarnation();
     silentTicks = 0;
-    if (ack.round() >= round) diskFull = ack.diskFull();
+    if (ack.round() >= round) {
+      roomBytes = ack.roomBytes();
+      exhausted = ack.exhausted();
+    }
     round = Math.max(round, ack.round());
     syncedIndex = Math.max(syncedIndex, ack.synced());
     while (!inFlight.isEmpty() && inFlight.element().lastIndex <= syncedIndex) {

@@ -76,8 +76,9 @@ final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
-  public boolean isAnyDiskFull() {
-    return core.anyDiskFull || group.storage.isFull();
+  public long roomBytes() {
+    var leadership = core.leadership();
+    return leadership == null ? core.roomBytes : leadership.followers.roomBytes();
   }
 
   @Override
@@ -177,6 +178,6 @@ final class RaftReplica<R> implements Replica<R> {
       return new ReplicaStatus.Member(node, voter, 0, false, false);
     long lag = Math.max(0, appliedIndex() - follower.syncedIndex);
     return new ReplicaStatus.Member(
-        node, voter, lag, leadership.followers.isActive(follower), follower.trust != Trust.TRUSTED);
+        node, voter, lag, leadership.takesPart(follower), follower.trust != Trust.TRUSTED);
   }
 }

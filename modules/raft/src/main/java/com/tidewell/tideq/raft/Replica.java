@@ -47,8 +47,15 @@ public interface Replica<R> {
   /** Log time now: on the leader, what the next entry would get; elsewhere, an estimate. */
   long timeMillis();
 
-  /** Whether some running member has only its reserve left. A follower cannot refuse entries. */
-  boolean isAnyDiskFull();
+  /**
+   * How many bytes of new messages a sound majority has room for. One full disk does not make it 0.
+   * A follower has the figure from the leader's last heartbeat.
+   */
+  long roomBytes();
+
+  default boolean isAnyDiskFull() {
+    return roomBytes() == 0;
+  }
 
   /** Adds a listener that runs after each run of applied entries, and after a snapshot. */
   void onApplied(Runnable listener);

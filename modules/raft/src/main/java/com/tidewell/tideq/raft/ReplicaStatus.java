@@ -17,7 +17,7 @@ public record ReplicaStatus(
   /**
    * One replica of the group.
    *
-   * @param active whether it has answered the leader lately
+   * @param active whether it has answered the leader lately, and has room for its entries
    */
   public record Member(int node, boolean voter, long lagEntries, boolean active, boolean suspect) {}
 

@@ -9,7 +9,11 @@ import java.util.List;
 
 /** Brings each follower's log up to the leader's, with one append a turn while it keeps up. */
 final class Replication {
+  /** Room that another program took may be back by then, and the log is cheaper than a snapshot. */
+  private static final long STARVED_MILLIS = 5_000;
+
   private final Group group;
+  private final boolean retainsCommands;
   private final RaftLog log;
   private final Followers followers;
   private final long term;
@@ -20,6 +24,7 @@ final class Replication {
   Replication(Core<?> core, Followers followers) {
     group = core.group;
     log = core.log;
+    retainsCommands = core.machine.retainsCommands();
     term = core.term();
     this.followers = followers;
     reader = new EntryReader(group, log);
@@ -61,15 +66,25 @@ final class Replication {
           follower.syncedIndex == follower.syncedAtLastTick
               && follower.syncedIndex < follower.nextIndex - 1;
       follower.syncedAtLastTick = follower.syncedIndex;
+      boolean starved =
+          follower.mode != Mode.SNAPSHOT
+              && follower.nextIndex <= log.appliedIndex()
+              && isLeftOut(follower);
+      follower.starvedTicks = starved ? follower.starvedTicks + 1 : 0;
       if (follower.silentTicks >= group.electionTicks()) {
         suspend(follower);
       } else if (follower.mode == Mode.SNAPSHOT) {
         offerSnapshot(follower, Math.max(follower.neededIndex, log.baseIndex()));
+      } else if (follower.starvedTicks > group.ticks(STARVED_MILLIS)) {
+        // What would free its disk lies behind entries that it cannot take. A snapshot skips them.
+        offerSnapshot(follower, log.appliedIndex());
       } else if (stuck || follower.mode == Mode.PROBING) {
         probe(follower);
       }
       long backlog =
-          follower.mode == Mode.STREAMING ? log.appliedIndex() + 1 - follower.nextIndex : 0;
+          follower.mode == Mode.STREAMING && !starved
+              ? log.appliedIndex() + 1 - follower.nextIndex
+              : 0;
       follower.rightOfWay.tick(log.lastIndex(), follower.syncedIndex, backlog);
     }
     feedSoon();
@@ -79,6 +94,16 @@ final class Replication {
   void probe(Progress follower) {
     follower.nextIndex = Math.max(follower.nextIndex, log.baseIndex() + 1);
     send(follower, List.of());
+  }
+
+  /**
+   * Whether the follower's disk has no room for what it lacks. While the majority has none either,
+   * new entries are small and may need this follower, so it gets those unless it is behind.
+   */
+  boolean isLeftOut(Progress follower) {
+    return follower.exhausted
+        && retainsCommands
+        && (follower.nextIndex <= log.appliedIndex() || followers.roomOfMajority() > 0);
   }
 
   void end() {
@@ -107,6 +132,7 @@ final class Replication {
     return follower.mode == Mode.STREAMING
         && follower.nextIndex <= log.lastIndex()
         && !follower.reading
+        && !isLeftOut(follower)
         && follower.inFlightBytes() < group.settings.inFlightBytes()
         && !group.peers.isCongested(follower.node);
   }

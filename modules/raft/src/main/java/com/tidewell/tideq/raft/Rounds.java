@@ -60,12 +60,12 @@ final class Rounds {
     long commit = core.log.appliedIndex();
     // This disk counts too: after a crash, this replica asks its successor for what it lacks.
     long heldByAll = Math.min(core.log.syncedIndex(), followers.heldByAll());
-    boolean anyDiskFull = core.group.storage.isFull() || followers.isAnyDiskFull();
+    long roomBytes = followers.roomBytes();
     // Only its number tells a heartbeat with news from one that it has overtaken.
-    if (awaited || anyDiskFull != core.anyDiskFull) begun++;
-    core.anyDiskFull = anyDiskFull;
+    if (awaited || (roomBytes == 0) != (core.roomBytes == 0)) begun++;
+    core.roomBytes = roomBytes;
     var heartbeat =
-        new Heartbeat(core.term(), begun, commit, heldByAll, core.clock.nowMillis(), anyDiskFull);
+        new Heartbeat(core.term(), begun, commit, heldByAll, core.clock.nowMillis(), roomBytes);
     for (var follower : followers.all()) core.group.sendUrgent(follower.node, heartbeat);
     core.log.forgetUpTo(heldByAll);
     advance();

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotPuller {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotPuller.class);
 
+  /** How long a machine without room may use a snapshot to drop what it no longer needs. */
+  private static final long STARVED_MILLIS = 10_000;
+
   private enum Stage {
     IDLE,
     PULLING,
@@ -35,6 +38,13 @@ final class SnapshotPuller {
   private Bytes cursor = Bytes.EMPTY;
   private int ticksSinceOffer;
   private int ticksSincePull;
+
+  /** For how long the disk has been exhausted since this snapshot's pages came. */
+  private int starvedTicks;
+
+  /** Counts down a rest between snapshots that found no room. */
+  private int restTicks;
+
   private Runnable cancelPreparation = () -> {};
 
   /** Counts pauses, so that a preparation that ends after one is ignored. */
@@ -52,7 +62,7 @@ final class SnapshotPuller {
   void onOffer(Offer offer) {
     if (core.following.agreedIndex() >= offer.neededIndex()) return;
     ticksSinceOffer = 0;
-    if (stage != Stage.IDLE || !group.node.snapshotSlots().tryAcquire()) return;
+    if (stage != Stage.IDLE || restTicks > 0 || !group.node.snapshotSlots().tryAcquire()) return;
     stage = Stage.PULLING;
     pull();
   }
@@ -78,8 +88,12 @@ final class SnapshotPuller {
   }
 
   void tick() {
+    boolean exhausted = group.storage.isExhausted();
+    restTicks = exhausted ? Math.max(0, restTicks - 1) : 0;
+    starvedTicks = exhausted && stage == Stage.PREPARING ? starvedTicks + 1 : 0;
     if (!holdsSlot()) return;
-    if (++ticksSinceOffer > group.ticks(group.settings.requestMillis())) pause();
+    if (starvedTicks > group.ticks(STARVED_MILLIS)) giveUp();
+    else if (++ticksSinceOffer > group.ticks(group.settings.requestMillis())) pause();
     else if (++ticksSincePull > group.electionTicks() / 2) pull();
   }
 
@@ -108,6 +122,12 @@ final class SnapshotPuller {
     cursor = in.bytes().compact();
   }
 
+  /** Only a newer snapshot can show more that may be dropped, and other groups want the slot. */
+  private void giveUp() {
+    discard();
+    restTicks = group.ticks(STARVED_MILLIS);
+  }
+
   private boolean holdsSlot() {
     return stage == Stage.PULLING || stage == Stage.PREPARING;
   }
@@ -115,6 +135,8 @@ final class SnapshotPuller {
   private void pull() {
     ticksSincePull = 0;
     if (stage != Stage.PULLING || core.leader() == 0) return;
+    // Pages that no checkpoint can take would pile up on the heap.
+    if (group.storage.isExhausted() && group.storage.isBackedUp()) return;
     group.send(core.leader(), new Pull(core.term(), snapshotId, cursor));
   }
 

@@ -31,6 +31,11 @@ public interface StateMachine<R> {
    */
   void save();
 
+  /** Whether it retains its commands' records, so that they take room until later ones free it. */
+  default boolean retainsCommands() {
+    return false;
+  }
+
   /**
    * Fetches whatever a received snapshot needs beyond its pages, before it is loaded.
    *

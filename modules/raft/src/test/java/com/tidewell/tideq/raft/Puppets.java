@@ -71,7 +71,17 @@ final class Puppets {
   /** Confirms the newest heartbeat, and claims to have synced that much. */
   void acknowledge(int puppet, Trust trust, long synced) {
     var heartbeat = heard(puppet, Heartbeat.class).getLast();
-    say(puppet, new Ack(heartbeat.term(), puppet, trust, heartbeat.round(), synced, synced, false));
+    say(
+        puppet,
+        new Ack(
+            heartbeat.term(),
+            puppet,
+            trust,
+            heartbeat.round(),
+            synced,
+            synced,
+            Long.MAX_VALUE,
+            false));
   }
 
   void powerCutAndRestart() {

@@ -160,16 +160,34 @@ class ReplicationTest {
   }
 
   @Story
-  void everyReplicaLearnsThatOneFollowersDiskIsFull(long seed) {
+  void everyReplicaLearnsWhetherAMajorityHasRoom(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 5);
-    assertThat(trio.replica(trio.leader()).isAnyDiskFull()).isFalse();
-    var disk = trio.nodes.disk(trio.follower(0));
 
-    disk.setCapacity(disk.usedBytes() + 200_000);
+    trio.nodes.disk(trio.follower(0)).leaveFree(200_000);
     trio.simulation.runFor(1_000);
+    assertThat(Trio.FOUNDERS).allMatch(node -> trio.replica(node).roomBytes() > 0);
 
-    assertThat(Trio.FOUNDERS).allMatch(node -> trio.replica(node).isAnyDiskFull());
+    trio.nodes.disk(trio.follower(1)).leaveFree(200_000);
+    trio.simulation.runFor(1_000);
+    assertThat(Trio.FOUNDERS).allMatch(node -> trio.replica(node).roomBytes() == 0);
+  }
+
+  @Story
+  void fullLeaderHandsOverAndIsNotGivenTheLeadAgain(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int full = trio.leader();
+
+    trio.nodes.disk(full).leaveFree(200_000);
+    trio.simulation.runFor(1_000);
+    assertThat(trio.leader()).isNotEqualTo(full);
+
+    trio.replica(trio.leader()).transferLeadership(full);
+    for (int millis = 0; millis < 1_000; millis++) {
+      trio.simulation.runFor(1);
+      assertThat(trio.replica(full).isLeader()).isFalse();
+    }
   }
 
   @Story

@@ -39,7 +39,7 @@ class ScriptedPeersTest {
     puppets.say(2, new Append(1, 0, 0, 0, List.of(entry(1, 1, 10), entry(2, 1, 11))));
     puppets.simulation.runFor(60);
     puppets.say(3, new Append(2, 0, 0, 0, List.of(entry(1, 2, 20))));
-    puppets.say(3, new Heartbeat(2, 1, 0, 0, 0, false));
+    puppets.say(3, new Heartbeat(2, 1, 0, 0, 0, Long.MAX_VALUE));
 
     puppets.simulation.runUntil(
         () -> puppets.heard(3, Ack.class).stream().anyMatch(ack -> ack.synced() == 1));
@@ -52,10 +52,11 @@ class ScriptedPeersTest {
   @Story
   void newRoundIsAnsweredAtOnceAndRepeatsOnlyOnceATick(long seed) {
     var puppets = new Puppets(seed);
-    puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, false));
+    puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE));
     assertThat(puppets.heard(2, Ack.class)).hasSize(1);
 
-    for (int repeat = 0; repeat < 10; repeat++) puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, false));
+    for (int repeat = 0; repeat < 10; repeat++)
+      puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE));
     puppets.simulation.runFor(300);
 
     assertThat(puppets.heard(2, Ack.class)).hasSizeBetween(2, 3);
@@ -72,7 +73,8 @@ class ScriptedPeersTest {
     var passed = new ArrayList<Boolean>();
 
     puppets.ledger.replica.barrier(passed::add);
-    puppets.say(2, new Ack(idle.term(), 2, Trust.TRUSTED, idle.round(), 1, 1, false));
+    puppets.say(
+        2, new Ack(idle.term(), 2, Trust.TRUSTED, idle.round(), 1, 1, Long.MAX_VALUE, false));
     assertThat(passed).isEmpty();
     puppets.acknowledge(2, Trust.TRUSTED, 1);
 

@@ -153,7 +153,7 @@ final class Group implements GroupStorage {
 
   @Override
   public boolean isBackedUp() {
-    return node.buffer.unsyncedBytes() > node.settings.logCacheBytes() / 2;
+    return node.buffer.unsyncedBytes() > node.settings.logCacheBytes() / 2 || node.room.isAwaited();
   }
 
   @Override

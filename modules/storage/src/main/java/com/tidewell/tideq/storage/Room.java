@@ -3,6 +3,7 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageDatabase;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * How much more the node may store. As that shrinks, the node is first <i>short</i>, then
@@ -24,6 +25,7 @@ final class Room {
   /** The count of appended bytes at which no room is left, so that a burst is seen at once. */
   private volatile long limitBytes;
 
+  private final AtomicInteger waitingSteps = new AtomicInteger();
   private volatile long logBytes;
   private volatile long pagesBytes;
 
@@ -78,6 +80,11 @@ final class Room {
     return bytes() < settings.reserveBytes() / 2;
   }
 
+  /** Whether the log or a checkpoint waits for room on the device. */
+  boolean isAwaited() {
+    return waitingSteps.get() > 0;
+  }
+
   long logBytes() {
     return logBytes;
   }
@@ -98,7 +105,13 @@ final class Room {
       step.run();
     } catch (NoSpaceException _) {
       measure();
-      worker.schedule(RETRY_MILLIS, () -> insist(worker, step, next));
+      waitingSteps.incrementAndGet();
+      worker.schedule(
+          RETRY_MILLIS,
+          () -> {
+            insist(worker, step, next);
+            waitingSteps.decrementAndGet();
+          });
       return;
     }
     next.run();

@@ -226,10 +226,12 @@ class StreamWritesTest {
   }
 
   @Test
-  void oneFullDiskRefusesNewMessagesEverywhereButAnswersRetriesAndRecovers() {
-    int small = cluster.follower();
-    cluster.nodes.disk(small).setCapacity(2 << 20);
-    cluster.nodes.restart(small);
+  void twoFullDisksRefuseNewMessagesEverywhereButAnswerRetriesAndRecover() {
+    for (int small : List.of(cluster.follower(), cluster.leader())) {
+      cluster.nodes.disk(small).setCapacity(2 << 20);
+      cluster.nodes.restart(small);
+    }
+    cluster.simulation.runFor(3_000);
     long name = 1;
     while (!cluster
         .append(cluster.leader(), ORDERS, messages(name, name + 9))
