@@ -61,7 +61,7 @@ public final class History {
                 new Event.Delivery(
                     Letter.keyIn(message.payload()),
                     fingerprint(message.payload()),
-                    queue.messageId(message.sequence(), message.origin()),
+                    queue.messageId(message.serial(), message.origin()),
                     message.claim(),
                     message.receiveCount()))
             .toList();
@@ -92,10 +92,10 @@ public final class History {
             call(queue, answer), counts.visible(), counts.inFlight(), counts.delayed()));
   }
 
-  void read(TestQueue queue, long sequence, Answer<Reply.Messages> answer) {
+  void read(TestQueue queue, long serial, Answer<Reply.Messages> answer) {
     var found = messages(answer);
     long body = found.isEmpty() ? Fingerprint.NONE : fingerprint(found.getFirst().payload());
-    add(new Event.Read(call(queue, answer), queue.messageId(sequence), body));
+    add(new Event.Read(call(queue, answer), queue.messageId(serial), body));
   }
 
   static Event.Page page(TestQueue queue, Answer<Reply.Listing> answer) {
@@ -104,7 +104,7 @@ public final class History {
       answer
           .get()
           .messages()
-          .forEach(listed -> ids.add(queue.messageId(listed.sequence(), listed.origin())));
+          .forEach(listed -> ids.add(queue.messageId(listed.serial(), listed.origin())));
     return new Event.Page(call(queue, answer), ids);
   }
 

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -22,8 +24,11 @@ final class Inspectors {
   private final Client client;
   private final Dice dice;
 
-  /** The highest sequence number that a listing has shown, by queue. */
-  private final Map<Integer, Integer> highest = new HashMap<>();
+  /**
+   * For each queue, the highest sequence number that a listing has shown in each epoch, by what
+   * that epoch adds to make a serial number.
+   */
+  private final Map<Integer, NavigableMap<Long, Integer>> highest = new HashMap<>();
 
   Inspectors(Client client) {
     this.client = client;
@@ -50,18 +55,20 @@ final class Inspectors {
 
   /** Reads near the end of the queue, where messages come and go. */
   void read(TestQueue queue) {
-    int end = highest.getOrDefault(queue.id(), 0) + 5;
-    long sequence = 1L + end - dice.anyScale(end);
+    var epoch = client.anyRecent(List.copyOf(highestOf(queue).entrySet()));
+    int end = epoch.getValue() + 5;
+    long serial = epoch.getKey() + 1 + end - dice.anyScale(end);
     client
         .wire()
-        .call(
-            queue,
-            new Call.Get(sequence),
-            answer -> client.history().read(queue, sequence, answer));
+        .call(queue, new Call.Get(serial), answer -> client.history().read(queue, serial, answer));
   }
 
   void purge(TestQueue queue) {
     purge(queue, Letter.newDedupKey(dice), client.world().nowNanos());
+  }
+
+  private NavigableMap<Long, Integer> highestOf(TestQueue queue) {
+    return highest.computeIfAbsent(queue.id(), _ -> new TreeMap<>(Map.of(0L, 0)));
   }
 
   private void list(TestQueue queue, long after, int pageSize, List<Event.Page> pages) {
@@ -78,8 +85,12 @@ final class Inspectors {
                 answer
                     .get()
                     .messages()
-                    .forEach(
-                        listed -> highest.merge(queue.id(), (int) listed.sequence(), Math::max));
+                    .forEach(listed ->
+                        highestOf(queue)
+                            .merge(
+                                listed.serial() - listed.sequence(),
+                                (int) listed.sequence(),
+                                Math::max));
               }
               if (complete || pages.size() == MOST_PAGES) {
                 client.history().add(new Event.Listing(queue.id(), pages, complete));

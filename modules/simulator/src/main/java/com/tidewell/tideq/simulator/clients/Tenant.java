@@ -99,16 +99,20 @@ final class Tenant {
     wire.ask(
         backend -> backend.directory().create(Wire.ACCOUNT, name, settings(rules(false, null))),
         step(_ ->
-            wire.call(
-                name,
-                send,
-                step(sent -> {
-                  require(
-                      sent.sequences().getFirst() == 1,
-                      "a name that is used again starts clean",
-                      sent);
-                  client.within(2_000, () -> delete(name));
-                }))));
+            wire.call(name, send, step(sent -> requireFirst(name, sent.sequences().getFirst())))));
+  }
+
+  private void requireFirst(String name, long serial) {
+    wire.call(
+        name,
+        new Call.Get(serial),
+        step(found -> {
+          require(
+              found.messages().size() == 1 && found.messages().getFirst().sequence() == 1,
+              "a name that is used again starts clean",
+              found);
+          client.within(2_000, () -> delete(name));
+        }));
   }
 
   /** Deletes the queues whose fate is unknown. For a healthy cluster. */

@@ -3,6 +3,7 @@ package com.tidewell.tideq.simulator.clients;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.harness.history.Event;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,19 +25,17 @@ record TestQueue(Event.Queue declared, Part part) {
     return new TestQueue(declared, other);
   }
 
-  long messageId(long sequence) {
-    return messageId(part.subject(), sequence);
+  long messageId(long serial) {
+    return messageId(part.subject(), serial);
   }
 
   /** A dead letter keeps its first ID. */
-  long messageId(long sequence, Message.@Nullable Origin origin) {
-    return origin == null
-        ? messageId(sequence)
-        : messageId(origin.idSubject(), origin.idSequence());
+  long messageId(long serial, Message.@Nullable Origin origin) {
+    return origin == null ? messageId(serial) : messageId(origin.idSubject(), origin.idSequence());
   }
 
-  /** Reads in decimal as the subject and then six digits of the sequence number. */
-  private static long messageId(long subject, long sequence) {
-    return subject * 1_000_000 + sequence;
+  /** Both numbers can take most of a long. The IDs of one subject stay neighbours. */
+  private static long messageId(long subject, long serial) {
+    return HashCommon.murmurHash3(subject) + serial;
   }
 }
