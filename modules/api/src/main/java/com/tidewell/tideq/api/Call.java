@@ -65,6 +65,9 @@ public sealed interface Call<R extends Reply> {
   /** Confirms with a quorum that the route is current. */
   record Check() implements Call<Reply.Done> {}
 
+  /** From a follower: that tenant has spent its share of the follower's memory. */
+  record Crowded(long account) implements Call<Reply.Done> {}
+
   /** Commits the request's version, with these rules, in both of the shard's groups. */
   record Configure(Rules rules) implements Call<Reply.Done> {}
 

@@ -24,7 +24,8 @@ final class CallCodec {
     FIND_DEAD_LETTER,
     FIND_SENDS,
     FIND_PURGE,
-    FIND_CLAIM
+    FIND_CLAIM,
+    CROWDED
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -51,6 +52,7 @@ final class CallCodec {
       case Call.FindSends find -> out.choice(Kind.FIND_SENDS).list(find.keys());
       case Call.FindPurge find -> out.choice(Kind.FIND_PURGE).value(find.key());
       case Call.FindClaim find -> out.choice(Kind.FIND_CLAIM).fixed64(find.attempt());
+      case Call.Crowded crowded -> out.choice(Kind.CROWDED).signed(crowded.account());
       case Call.Check _ -> out.choice(Kind.CHECK);
       case Call.Configure configure -> out.choice(Kind.CONFIGURE).value(configure.rules());
       case Call.Drop _ -> out.choice(Kind.DROP);
@@ -84,6 +86,7 @@ final class CallCodec {
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
       case FIND_CLAIM -> new Call.FindClaim(in.fixed64());
+      case CROWDED -> new Call.Crowded(in.signed());
       case CHECK -> new Call.Check();
       case CONFIGURE -> new Call.Configure(Rules.decode(in));
       case DROP -> new Call.Drop();

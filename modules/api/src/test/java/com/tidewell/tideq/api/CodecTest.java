@@ -32,6 +32,7 @@ class CodecTest {
         new Call.FindSends(List.of(KEY)),
         new Call.FindPurge(KEY),
         new Call.FindClaim(-7),
+        new Call.Crowded(-1),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
         new Call.Configure(new Rules(false, 60, 100, null)),
         new Call.Drop(),

@@ -11,6 +11,9 @@ final class Attempts {
   /** An attempt's messages lie under neighbouring keys, which saves a list for each. */
   private static final int SLOTS = 16;
 
+  /** 16 bytes in a table that is a quarter full, as it is just before it shrinks. */
+  static final int ENTRY_BYTES = 64;
+
   /**
    * One entry, unless its sequence number is 0. Most queues never hold more, and so need no table.
    */
@@ -18,6 +21,15 @@ final class Attempts {
 
   private long loneSequence;
   private @Nullable Long2LongOpenHashMap sequences;
+
+  long heapBytes() {
+    return sequences == null ? 0 : (sequences.size() + 1L) * ENTRY_BYTES;
+  }
+
+  /** Whether the next entry takes no memory. */
+  boolean hasFreePlace() {
+    return loneSequence == 0;
+  }
 
   void add(long attempt, long sequence) {
     if (attempt == 0) return;
@@ -48,6 +60,7 @@ final class Attempts {
     if (loneSequence <= last) loneSequence = 0;
     if (sequences == null) return;
     sequences.values().removeIf((long sequence) -> sequence <= last);
+    sequences.trim();
     if (sequences.isEmpty()) sequences = null;
   }
 

@@ -9,11 +9,22 @@ final class DeadlineHeap {
     boolean keeps(long deadlineMillis, long number);
   }
 
+  @FunctionalInterface
+  interface Visitor {
+    void visit(long deadlineMillis, long number);
+  }
+
+  private static final int OBJECT_BYTES = 48;
+
   /** A binary heap of pairs: a deadline, then its number. */
   private final LongArrayList pairs = new LongArrayList(2);
 
   int size() {
     return pairs.size() / 2;
+  }
+
+  long heapBytes() {
+    return OBJECT_BYTES + (long) pairs.elements().length * Long.BYTES;
   }
 
   /** {@link Long#MAX_VALUE} if the heap is empty. */
@@ -35,6 +46,7 @@ final class DeadlineHeap {
     long first = number(0);
     swap(0, size() - 1);
     pairs.size(pairs.size() - 2);
+    if (pairs.size() < pairs.elements().length / 4) pairs.trim(2 * pairs.size());
     for (int place = 0, child = 1; child < size(); place = child, child = 2 * child + 1) {
       if (child + 1 < size() && deadline(child + 1) < deadline(child)) child++;
       if (deadline(place) <= deadline(child)) break;
@@ -45,10 +57,14 @@ final class DeadlineHeap {
 
   DeadlineHeap filtered(Filter filter) {
     var kept = new DeadlineHeap();
-    for (int place = 0; place < size(); place++) {
-      if (filter.keeps(deadline(place), number(place))) kept.add(deadline(place), number(place));
-    }
+    forEach((deadlineMillis, number) -> {
+      if (filter.keeps(deadlineMillis, number)) kept.add(deadlineMillis, number);
+    });
     return kept;
+  }
+
+  void forEach(Visitor visitor) {
+    for (int place = 0; place < size(); place++) visitor.visit(deadline(place), number(place));
   }
 
   private long deadline(int place) {

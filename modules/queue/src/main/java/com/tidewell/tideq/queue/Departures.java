@@ -1,21 +1,28 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Part;
+import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** A queue's moves that have begun and not ended, in their order for each target. */
 final class Departures {
+  private static final int MOVE_BYTES = 40;
+
   /** For each target, sequence numbers by the number of their move. No lane is empty. */
-  private final Map<Part, TreeMap<Long, Long>> lanes = new LinkedHashMap<>();
+  private final Map<Part, Long2LongSortedMap> lanes = new LinkedHashMap<>();
 
   private final SequenceSet sequences = new SequenceSet();
 
   boolean isEmpty() {
     return sequences.isEmpty();
+  }
+
+  long heapBytes() {
+    return sequences.size() * MOVE_BYTES + sequences.heapBytes();
   }
 
   /** The lowest sequence number that is not below {@code from}. */
@@ -34,13 +41,13 @@ final class Departures {
   }
 
   void add(Part target, long number, long sequence) {
-    lanes.computeIfAbsent(target, _ -> new TreeMap<>()).put(number, sequence);
+    lanes.computeIfAbsent(target, _ -> new Long2LongRBTreeMap()).put(number, sequence);
     sequences.add(sequence);
   }
 
   void remove(Part target, long number, long sequence) {
     var lane = lanes.get(target);
-    if (lane != null && lane.remove(number) != null && lane.isEmpty()) lanes.remove(target);
+    if (lane != null && lane.remove(number) != 0 && lane.isEmpty()) lanes.remove(target);
     sequences.remove(sequence);
   }
 }

@@ -107,6 +107,12 @@ final class Exchange {
     else confirmState(next);
   }
 
+  /** Goes on unless the view is still loading, so that having none means that there is no queue. */
+  void unlessLoading(Runnable next) {
+    if (shard.views().get(subject()) == null && shard.views().isLoading(subject())) retry();
+    else next.run();
+  }
+
   /**
    * Goes on once the view holds every claim made so far, and the stream each claimed message. A new
    * leader can hear of a claim before it hears that the message's send has committed.
@@ -150,7 +156,7 @@ final class Exchange {
     if (!stillLeads()) return;
     var view = servingView();
     if (view != null) next.accept(view);
-    else refuse(Refusal.STALE_ROUTE);
+    else unlessLoading(() -> refuse(Refusal.STALE_ROUTE));
   }
 
   private boolean stillLeads() {

@@ -22,7 +22,10 @@ final class GroupOrder implements Order {
   private static final int REMEMBERED_PER_GROUP = 32;
   private static final int SEARCH_STEPS = 8192;
 
-  private static final class Group {
+  /** A group, its list without the members, and its places in the table and the tree. */
+  static final int GROUP_BYTES = 176;
+
+  private final class Group {
     final long id;
 
     /**
@@ -41,6 +44,7 @@ final class GroupOrder implements Order {
 
     Group(long id) {
       this.id = id;
+      memberBytes += memberBytes();
     }
 
     boolean hasForgotten() {
@@ -53,7 +57,14 @@ final class GroupOrder implements Order {
 
     void add(long sequence) {
       int place = Arrays.binarySearch(members.elements(), 0, members.size(), sequence);
-      if (place < 0) members.add(-place - 1, sequence);
+      if (place >= 0) return;
+      memberBytes -= memberBytes();
+      members.add(-place - 1, sequence);
+      memberBytes += memberBytes();
+    }
+
+    long memberBytes() {
+      return (long) members.elements().length * Long.BYTES;
     }
 
     void knowThrough(long sequence) {
@@ -71,6 +82,7 @@ final class GroupOrder implements Order {
           Comparator.<Group>comparingLong(group -> group.rank)
               .thenComparingLong(group -> group.id));
 
+  private long memberBytes;
   private long searchedThrough;
   private int stepsLeft = SEARCH_STEPS;
   private int wanted;
@@ -140,6 +152,11 @@ final class GroupOrder implements Order {
       if (group.hasForgotten()) group.knowThrough(last);
       rank(group);
     }
+  }
+
+  @Override
+  public long heapBytes() {
+    return groups.isEmpty() ? 0 : (long) groups.size() * GROUP_BYTES + memberBytes;
   }
 
   private LongList deliverable(int max) {
@@ -233,7 +250,8 @@ final class GroupOrder implements Order {
   private void rank(Group group) {
     long head = group.members.isEmpty() ? SequenceSet.NONE : group.members.getLong(0);
     long rank = head > group.knownThrough ? group.knownThrough + 1 : head;
-    if (rank == SequenceSet.NONE) groups.remove(group.id, group);
+    if (rank == SequenceSet.NONE && groups.remove(group.id, group))
+      memberBytes -= group.memberBytes();
     if (rank == SequenceSet.NONE || (rank == head && view.inFlight().contains(head))) rank = 0;
     if (rank == group.rank) return;
     if (group.rank != 0) unblocked.remove(group);

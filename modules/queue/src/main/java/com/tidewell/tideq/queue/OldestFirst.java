@@ -50,4 +50,9 @@ final class OldestFirst implements Order {
 
   @Override
   public void closedThrough(long last) {}
+
+  @Override
+  public long heapBytes() {
+    return 0;
+  }
 }

@@ -22,4 +22,6 @@ sealed interface Order permits OldestFirst, GroupOrder {
   void finished(long sequence, long tag);
 
   void closedThrough(long last);
+
+  long heapBytes();
 }

@@ -26,7 +26,7 @@ public final class QueueEngine implements Engine {
   public QueueEngine(
       int shard, Loop loop, Stream stream, StateStore state, Courier courier, EngineLimits limits) {
     stores = new Stores(loop, stream, state);
-    this.shard = new Shard(shard, stores, courier, new Quota(limits.bodyBytes()));
+    this.shard = new Shard(shard, stores, courier, limits);
     receives = new Quota(limits.receives());
     otherCalls = new Quota(limits.otherCalls());
     sends = new Sends(stores, this.shard.views());
@@ -74,7 +74,7 @@ public final class QueueEngine implements Engine {
         return receive::cancel;
       }
       case Call.Send call -> sends.send(exchange, call);
-      case Call.Admit call -> sends.admit(exchange, call);
+      case Call.Admit call -> exchange.unlessLoading(() -> sends.admit(exchange, call));
       case Call.FindSends call -> lookUps.findSends(exchange, call);
       case Call.FindPurge call -> lookUps.findPurge(exchange, call);
       case Call.FindClaim call -> LookUps.findClaim(exchange, call);
@@ -85,6 +85,10 @@ public final class QueueEngine implements Engine {
       case Call.Get call -> inspection.get(exchange, call);
       case Call.FindDeadLetter call -> inspection.findDeadLetter(exchange, call);
       case Call.Check _ -> exchange.confirmState(_ -> exchange.answer(new Reply.Done()));
+      case Call.Crowded call -> {
+        shard.admission().noticed(call.account());
+        exchange.answer(new Reply.Done());
+      }
       case Call.Purge call -> management.purge(exchange, call);
       case Call.Configure call -> management.configure(exchange, call);
       case Call.Drop _ -> management.drop(exchange);

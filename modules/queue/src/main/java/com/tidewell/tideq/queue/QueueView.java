@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * one, so the view comes right in whichever order the two stores report.
  */
 final class QueueView {
+  /** The most that one claim usually adds to a view. */
+  private static final int CLAIM_BYTES = Attempts.ENTRY_BYTES + GroupOrder.GROUP_BYTES;
+
   private final Stores stores;
   private final Reservations reservations;
   private final long reservationBase;
@@ -28,14 +31,18 @@ final class QueueView {
   private final Attempts attempts = new Attempts();
   private final Order order;
   private final Chores chores = new Chores();
+  private final QueueMemory.Charge charge;
   private @Nullable Delayed delayed;
   private @Nullable Departures departures;
 
   private int reservedCount;
   private Profile profile;
   private long floor;
+  private boolean discarded;
 
-  QueueView(Stores stores, Reservations reservations, long subject, Profile profile) {
+  QueueView(
+      Stores stores, Reservations reservations, QueueMemory memory, long subject, Profile profile) {
+    this.charge = memory.newCharge(subject);
     this.reservations = reservations;
     this.reservationBase = reservations.newBase();
     this.stores = stores;
@@ -84,6 +91,32 @@ final class QueueView {
 
   Chores chores() {
     return chores;
+  }
+
+  QueueMemory.Charge charge() {
+    return charge;
+  }
+
+  /**
+   * Charges the tenant for what the view takes now, and for what the claims under way will add. One
+   * message in flight, or one claim, is part of a queue's fixed cost.
+   */
+  void recharge() {
+    if (discarded) return;
+    charge.set(
+        visible.heapBytes()
+            + inFlight.heapBytes()
+            + attempts.heapBytes()
+            + order.heapBytes()
+            + chores.finished.heapBytes()
+            + (delayed == null ? 0 : delayed.heapBytes())
+            + (departures == null ? 0 : departures.heapBytes())
+            + Math.max(0, reservedCount - 1L) * CLAIM_BYTES);
+  }
+
+  void discard() {
+    discarded = true;
+    charge.set(0);
   }
 
   /** Null if no move is under way. */
@@ -164,12 +197,12 @@ final class QueueView {
 
   /** Keeps the message from being picked, so that this leader's writes do not race each other. */
   void reserve(long sequence) {
-    if (reservations.add(reservationBase + sequence)) reservedCount++;
+    if (reservations.add(reservationBase + sequence) && ++reservedCount > 1) recharge();
   }
 
   void unreserve(long sequence) {
     if (!reservations.remove(reservationBase + sequence)) return;
-    reservedCount--;
+    if (--reservedCount > 0) recharge();
     if (visible.contains(sequence)) order.offered(sequence);
   }
 
@@ -183,16 +216,24 @@ final class QueueView {
     visible.remove(sequence);
     if (delayed == null) delayed = new Delayed(stores, subject);
     delayed.add(sequence, tag, timeMillis + delaySeconds * 1000L);
+    recharge();
   }
 
   void onWritten(long sequence, @Nullable Revisioned before, Revisioned after) {
+    follow(sequence, before, after);
+    recharge();
+  }
+
+  private void follow(long sequence, @Nullable Revisioned before, Revisioned after) {
     var left = before == null ? null : leave(sequence, before);
     visible.remove(sequence);
     switch (MessageState.of(after)) {
       case Leased lease when sequence <= floor -> chores.closed(lease.claimedMillis());
       case Leased lease -> {
         inFlight.addLeased(sequence, lease.untilMillis());
-        attempts.add(lease.attempt(), sequence);
+        // Without its attempt a lease is not replayed, and its message waits for the timeout.
+        if (attempts.hasFreePlace() || charge.isWithinShare(QueueMemory.Margin.WIDE))
+          attempts.add(lease.attempt(), sequence);
         tookOff(sequence, lease.history().tag());
       }
       case Moving move -> {
@@ -224,6 +265,7 @@ final class QueueView {
     if (delayed != null) delayed.removeThrough(to);
     order.closedThrough(to);
     chores.closed(stores.state().replica().appliedTimeMillis());
+    recharge();
   }
 
   private @Nullable History leave(long sequence, Revisioned record) {

@@ -95,8 +95,22 @@ final class Receive {
     return true;
   }
 
-  private static long roomInFlight(QueueView view) {
-    return view.rules().maxInFlight() - view.inFlight().count() - view.reservedCount();
+  /** One message in flight takes no memory, so a tenant past its share can still empty a queue. */
+  private long roomInFlight(QueueView view) {
+    int most = view.rules().maxInFlight();
+    return (shard.admission().mayGrow(view) ? most : Math.min(most, 1)) - taken(view);
+  }
+
+  private static long taken(QueueView view) {
+    return view.inFlight().count() + view.reservedCount();
+  }
+
+  /** A receive that has moved a dead letter has had an effect, and so is not refused. */
+  private boolean isPastShare(QueueView view) {
+    if (lastMoved != 0 || shard.admission().mayGrow(view)) return false;
+    boolean heldBack = taken(view) > 0 && view.visible().next(1) <= view.lastSequence();
+    boolean wouldWait = waitUntilMillis > stores.loop().nowMillis();
+    return heldBack || (wouldWait && shard.waitingRooms().isOccupied(view.subject()));
   }
 
   private void findReplays(QueueView view, Delivery delivery) {
@@ -118,6 +132,7 @@ final class Receive {
       long max = Math.min(call.max(), roomInFlight(view));
       if (max <= 0) return;
       var picked = view.order().pick((int) max);
+      if (view.rules().fifo()) view.recharge();
       for (int i = 0; i < picked.size(); i++) consider(view, picked.getLong(i), delivery);
       if (picked.isEmpty() || !delivery.isEmpty()) {
         searching = picked.isEmpty() && view.order().hasMoreToSearch();
@@ -151,9 +166,14 @@ final class Receive {
   }
 
   private void waitOrEnd(QueueView view) {
-    if (tryToWait(view)) return;
+    if (!isPastShare(view) && tryToWait(view)) return;
     exchange.confirmBoth(confirmed -> {
-      if (tryToClaim(confirmed) || tryToWait(confirmed)) return;
+      if (tryToClaim(confirmed)) return;
+      if (isPastShare(confirmed)) {
+        exchange.refuse(Refusal.TOO_MANY_IN_FLIGHT);
+        return;
+      }
+      if (tryToWait(confirmed)) return;
       boolean full = confirmed.inFlight().count() >= confirmed.rules().maxInFlight();
       if (full && !confirmed.rules().fifo() && call.waitMillis() == 0) {
         exchange.refuse(Refusal.TOO_MANY_IN_FLIGHT);

@@ -37,8 +37,8 @@ final class Retirement {
   boolean step(QueueView view, Quota budget, Supplier<Runnable> begin) {
     var chores = view.chores();
     long nowMillis = stores.stateMillis();
-    if (budget.isSpent() || (chores.retireAfter == 0 && nowMillis < chores.retireMillis))
-      return false;
+    boolean due = chores.retireAfter != 0 || nowMillis >= chores.retireMillis;
+    if (budget.isSpent() || !(due || view.profile().dropped())) return false;
     if (chores.retireAfter == 0) beginSearch(view, nowMillis);
     var search = new Search(view, budget, nowMillis);
     long space = Spaces.messages(view.subject());
@@ -126,6 +126,8 @@ final class Retirement {
 
     private long dueMillis(long key, Revisioned record) {
       return switch (MessageState.of(record)) {
+        // A deleted queue answers no repeated delete.
+        case Finished _ when view.profile().dropped() -> nowMillis;
         case Finished finished -> finished.finishedMillis() + Chores.KEEP_FINISHED_MILLIS;
         case Leased _ -> key <= view.floor() ? nowMillis : Chores.NEVER;
         case Moving _ -> Chores.NEVER;

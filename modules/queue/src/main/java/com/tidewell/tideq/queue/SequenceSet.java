@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.google.common.primitives.Ints;
 import com.tidewell.tideq.base.Invariant;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,20 @@ final class SequenceSet {
 
   private static final int CHUNK_BITS = 30;
   private static final long CHUNK_SIZE = 1L << CHUNK_BITS;
+  private static final int CHUNK_OBJECT_BYTES = 224;
+  private static final int CONTAINER_OBJECT_BYTES = 48;
+  private static final int LEAST_CHANGES_BETWEEN_TIDIES = 1024;
 
   /** Null while the members are one run from {@link #runFirst}. No chunk is empty. */
   private @Nullable TreeMap<Long, RoaringBitmap> chunks;
 
   private long runFirst;
   private long size;
+
+  /** What the chunks took when they were last tidied, and how many members have changed since. */
+  private int tidiedBytes;
+
+  private int changes;
 
   long size() {
     return size;
@@ -33,6 +42,12 @@ final class SequenceSet {
   /** Whether it takes memory beyond its own fields. */
   boolean isFragmented() {
     return chunks != null;
+  }
+
+  /** An estimate, which takes constant time. */
+  long heapBytes() {
+    if (chunks == null) return 0;
+    return CHUNK_OBJECT_BYTES + CONTAINER_OBJECT_BYTES + tidiedBytes + 2 * Math.min(changes, size);
   }
 
   boolean contains(long sequence) {
@@ -67,12 +82,19 @@ final class SequenceSet {
   }
 
   void add(long sequence) {
-    if (!extendRun(sequence, sequence) && chunkFor(sequence).checkedAdd(offset(sequence))) size++;
+    if (extendRun(sequence, sequence) || !chunkFor(sequence).checkedAdd(offset(sequence))) return;
+    size++;
+    changed(1);
   }
 
   /** Both ends are included. */
   void addRange(long first, long last) {
-    if (first <= last && !extendRun(first, last)) addToChunks(first, last);
+    if (first == last) {
+      add(first);
+    } else if (first < last && !extendRun(first, last)) {
+      addToChunks(first, last);
+      changed(last - first + 1);
+    }
   }
 
   void remove(long sequence) {
@@ -86,6 +108,7 @@ final class SequenceSet {
     chunk.remove(offset(sequence));
     size--;
     if (chunk.isEmpty()) dropChunkOf(sequence);
+    changed(1);
   }
 
   void removeThrough(long last) {
@@ -94,6 +117,7 @@ final class SequenceSet {
       runFirst += count;
       size -= count;
     }
+    long sizeBefore = size;
     for (long first = first(); first <= last; first = first()) {
       long end = Math.min(last - (first - offset(first)) + 1, CHUNK_SIZE);
       var chunk = chunkFor(first);
@@ -101,6 +125,28 @@ final class SequenceSet {
       chunk.remove(0L, end);
       if (chunk.isEmpty()) dropChunkOf(first);
     }
+    changed(sizeBefore - size);
+  }
+
+  /**
+   * A bitmap neither shrinks nor changes its form by itself: runs that are split stay runs, at four
+   * bytes each. The more it takes, the rarer this is, so its cost for each change is constant.
+   */
+  private void changed(long count) {
+    if (chunks == null) return;
+    if (changes + count < LEAST_CHANGES_BETWEEN_TIDIES + tidiedBytes / 16) {
+      changes += (int) count;
+      return;
+    }
+    long bytes = 0;
+    for (var chunk : chunks.values()) {
+      chunk.runOptimize();
+      chunk.trim();
+      bytes +=
+          chunk.getLongSizeInBytes() + (long) chunk.getContainerCount() * CONTAINER_OBJECT_BYTES;
+    }
+    tidiedBytes = Ints.saturatedCast(bytes);
+    changes = 0;
   }
 
   private boolean extendRun(long first, long last) {
@@ -124,6 +170,8 @@ final class SequenceSet {
   private RoaringBitmap chunkFor(long sequence) {
     if (chunks == null) {
       chunks = new TreeMap<>();
+      tidiedBytes = 0;
+      changes = 0;
       long runLast = runFirst + size - 1;
       size = 0;
       addToChunks(runFirst, runLast);

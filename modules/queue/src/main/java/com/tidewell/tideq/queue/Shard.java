@@ -6,6 +6,7 @@ final class Shard implements Views.Observer {
   private final Views views;
   private final Retention retention;
   private final Quota bodyBytes;
+  private final Admission admission;
   private final WaitingRooms waitingRooms;
   private final Sweeper sweeper;
   private final Mover mover;
@@ -13,12 +14,13 @@ final class Shard implements Views.Observer {
   private boolean led;
   private boolean closed;
 
-  Shard(int id, Stores stores, Engine.Courier courier, Quota bodyBytes) {
+  Shard(int id, Stores stores, Engine.Courier courier, EngineLimits limits) {
     this.stores = stores;
-    this.bodyBytes = bodyBytes;
-    views = new Views(stores, this);
+    bodyBytes = new Quota(limits.bodyBytes());
+    admission = new Admission(id, stores.loop(), courier, limits.memory());
+    views = new Views(stores, this, limits);
     retention = new Retention(stores);
-    waitingRooms = new WaitingRooms(stores.loop(), views, retention, bodyBytes);
+    waitingRooms = new WaitingRooms(stores.loop(), views, retention, bodyBytes, limits.memory());
     sweeper = new Sweeper(stores, views, retention);
     mover = new Mover(id, stores, views, courier);
     redriver = new Redriver(stores, views, mover);
@@ -34,6 +36,7 @@ final class Shard implements Views.Observer {
     closed = true;
     views.close();
     sweeper.close();
+    admission.close();
   }
 
   boolean leads() {
@@ -56,6 +59,10 @@ final class Shard implements Views.Observer {
     return bodyBytes;
   }
 
+  Admission admission() {
+    return admission;
+  }
+
   WaitingRooms waitingRooms() {
     return waitingRooms;
   }
@@ -73,7 +80,10 @@ final class Shard implements Views.Observer {
   @Override
   public void changed(QueueView view) {
     if (led || Sweeper.followerShouldVisit(view)) sweeper.notice(view);
-    if (!led) return;
+    if (!led) {
+      admission.watch(view);
+      return;
+    }
     waitingRooms.stir(view.subject());
     mover.notice(view);
     redriver.notice(view);

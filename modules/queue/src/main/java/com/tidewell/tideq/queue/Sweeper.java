@@ -18,7 +18,9 @@ final class Sweeper {
   private static final int QUEUES_PER_ROUND = 512;
   private static final int MESSAGES_PER_ROUND = 4096;
   private static final int FOLLOWER_TOLERATES_FINISHED = 256;
-  private static final long DROPPED_REVISIT_MILLIS = 60_000;
+
+  /** A deleted queue is in no tenant's quota, so it must not stay in memory for long. */
+  private static final long DROPPED_REVISIT_MILLIS = 2_000;
 
   private final Stores stores;
   private final Loop loop;
@@ -103,12 +105,10 @@ final class Sweeper {
   /** Returns how long the queue can be left alone. With 0 it goes behind those that are due. */
   private long visit(QueueView view, Releases releases, Quota budget) {
     view.catchUpWithTime();
-    if (view.profile().dropped() && hasLeftNothing(view)) {
-      views.forget(view);
-      return Chores.NEVER;
-    }
+    if (views.forgetIfGone(view)) return Chores.NEVER;
     long idleMillis =
         stores.isLeader() ? lead(view, releases, budget) : follow(view, releases, budget);
+    view.recharge();
     return view.profile().dropped() ? Math.min(idleMillis, DROPPED_REVISIT_MILLIS) : idleMillis;
   }
 
@@ -132,11 +132,6 @@ final class Sweeper {
     // Leases are lapsed as they end, so that no later call has to do millions at once.
     return Math.max(
         Agenda.GATHER_MILLIS, Math.min(Math.min(expiry, retire), view.millisUntilTimed()));
-  }
-
-  private boolean hasLeftNothing(QueueView view) {
-    return stores.entryAfter(view.subject(), 0) == null
-        && stores.recordAfter(view.subject(), 0) == SequenceSet.NONE;
   }
 
   /** Returns what to run once the work is over. */

@@ -1,52 +1,93 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.state.Revisioned;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Builds a queue's view from the stores, reading only the records of unreleased messages.
  *
  * <p>It leaps between the stores: the stream skips each run of released messages, whose records are
  * all finished, and the state store skips each run of waiting messages, which have none.
+ *
+ * <p>A fragmented queue takes many turns, between which the stores change. The view follows the
+ * changes to what the loader has passed, and the loader reads the rest as it is by then.
  */
 final class ViewLoader {
-  private ViewLoader() {}
+  private final Stores stores;
+  private final QueueView view;
 
-  static QueueView load(Stores stores, Reservations reservations, long subject, Profile profile) {
-    var view = new QueueView(stores, reservations, subject, profile);
-    long space = Spaces.messages(subject);
-    view.onFloorRaised(stores.state().floor(space).key());
+  /** {@link SequenceSet#NONE} once all records have been read. */
+  private long recordsThrough;
 
-    long done = 0;
-    while (true) {
-      var unreleased = stores.entryAfter(subject, done);
-      long releasedThrough =
-          unreleased == null ? Math.max(done, view.lastSequence()) : unreleased.sequence() - 1;
-      if (releasedThrough > done) view.visible().removeFromTail(done + 1, releasedThrough);
-      done =
-          Math.min(
-              stores.recordAfter(subject, releasedThrough),
-              stores.state().retiredAfter(space, releasedThrough));
-      if (done == SequenceSet.NONE) break;
-      var record = stores.record(subject, done);
-      if (record == null) view.visible().remove(done);
-      else view.onWritten(done, null, record);
-    }
-    findDelayed(stores, view);
+  private long delaysThrough;
+
+  ViewLoader(Stores stores, QueueView view) {
+    this.stores = stores;
+    this.view = view;
+    view.onFloorRaised(stores.state().floor(Spaces.messages(view.subject())).key());
+  }
+
+  QueueView view() {
     return view;
   }
 
-  /** Reads the tags of the last quarter of an hour, if the queue has ever had a delay. */
-  static void findDelayed(Stores stores, QueueView view) {
-    if (view.profile().delaysFrom() == 0) return;
+  /** Returns whether the view is complete. */
+  boolean proceed(Quota steps) {
+    while (recordsThrough != SequenceSet.NONE) {
+      if (steps.isSpent()) return false;
+      steps.take(1);
+      leap();
+    }
+    delaysThrough = findDelayed(stores, view, delaysThrough, steps);
+    return delaysThrough == SequenceSet.NONE;
+  }
+
+  void onWritten(long sequence, @Nullable Revisioned before, Revisioned after) {
+    if (sequence <= recordsThrough) view.onWritten(sequence, before, after);
+  }
+
+  /**
+   * Reads the tags of the last quarter of an hour, if the queue has ever had a delay. Returns how
+   * far the steps have lasted, or {@link SequenceSet#NONE} if to the end.
+   */
+  static long findDelayed(Stores stores, QueueView view, long after, Quota steps) {
+    if (view.profile().delaysFrom() == 0) return SequenceSet.NONE;
     var stream = stores.stream();
     long nowMillis = stream.replica().appliedTimeMillis();
     long dueThrough = stream.lastBefore(view.subject(), nowMillis - Tag.MAX_DELAY_SECONDS * 1000L);
-    long after = Math.max(Math.max(dueThrough, view.floor()), view.profile().delaysFrom() - 1);
+    long noneThrough =
+        Math.max(Math.max(dueThrough, view.floor()), view.profile().delaysFrom() - 1);
+    long[] reached = {SequenceSet.NONE};
     stream.scan(
         view.subject(),
-        after,
+        Math.max(after, noneThrough),
         (sequence, timeMillis, tag, _) -> {
+          if (steps.isSpent()) {
+            reached[0] = sequence - 1;
+            return false;
+          }
+          steps.take(1);
           boolean pending = timeMillis + Tag.delaySeconds(tag) * 1000L > nowMillis;
           if (pending) view.onAppended(sequence, timeMillis, tag);
           return true;
         });
+    return reached[0];
+  }
+
+  private void leap() {
+    long subject = view.subject();
+    long done = recordsThrough;
+    var unreleased = stores.entryAfter(subject, done);
+    long releasedThrough =
+        unreleased == null ? Math.max(done, view.lastSequence()) : unreleased.sequence() - 1;
+    if (releasedThrough > done) view.visible().removeFromTail(done + 1, releasedThrough);
+    recordsThrough =
+        Math.min(
+            stores.recordAfter(subject, releasedThrough),
+            stores.state().retiredAfter(Spaces.messages(subject), releasedThrough));
+    var record = recordsThrough == SequenceSet.NONE ? null : stores.record(subject, recordsThrough);
+    if (record != null) view.onWritten(recordsThrough, null, record);
+    else if (recordsThrough != SequenceSet.NONE) view.visible().remove(recordsThrough);
+    view.recharge();
   }
 }

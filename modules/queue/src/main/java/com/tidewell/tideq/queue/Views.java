@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the views of a shard's queues in step with the stores, on every replica. After a start or a
- * snapshot they are loaded a few at a time, and at once for a queue that is needed sooner.
+ * snapshot they are loaded a few at a time, and sooner for a queue that is needed. No turn takes
+ * more than a fixed number of steps for that.
  */
 final class Views implements Stream.Listener, StateStore.Listener {
   /** Called while a store is applying, so it only takes note of work to do. */
@@ -26,16 +28,23 @@ final class Views implements Stream.Listener, StateStore.Listener {
   }
 
   private static final int LOADS_PER_TURN = 64;
+  private static final int SPACES_PER_SCAN = 1024;
+  private static final long ALL_LISTED = -1;
 
   private final Stores stores;
   private final Observer observer;
+  private final EngineLimits limits;
   private final Long2ObjectMap<QueueView> loaded = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<ViewLoader> partial =
+      new Long2ObjectLinkedOpenHashMap<>();
   private final LongArrayFIFOQueue unloaded = new LongArrayFIFOQueue();
   private final Reservations reservations = new Reservations();
+  private long unlistedFrom = ALL_LISTED;
   private boolean loading;
   private boolean closed;
 
-  Views(Stores stores, Observer observer) {
+  Views(Stores stores, Observer observer, EngineLimits limits) {
+    this.limits = limits;
     this.stores = stores;
     this.observer = observer;
   }
@@ -46,16 +55,15 @@ final class Views implements Stream.Listener, StateStore.Listener {
     reloaded();
   }
 
-  /** Null if the queue was never configured. */
+  /** Null if the queue was never configured, or {@link #isLoading}. */
   @Nullable QueueView get(long subject) {
     var view = loaded.get(subject);
-    if (view != null || closed) return view;
-    var record = stores.state().get(Spaces.profile(subject), Spaces.PROFILE_KEY);
-    if (record == null) return null;
-    view = ViewLoader.load(stores, reservations, subject, Profile.of(record));
-    loaded.put(subject, view);
-    observer.changed(view);
-    return view;
+    return view != null ? view : beginLoading(subject, new Quota(limits.loadSteps()));
+  }
+
+  /** The observer is told when it is over. */
+  boolean isLoading(long subject) {
+    return partial.containsKey(subject);
   }
 
   @Nullable QueueView ifLoaded(long subject) {
@@ -70,12 +78,22 @@ final class Views implements Stream.Listener, StateStore.Listener {
     return view.equals(loaded.get(view.subject()));
   }
 
-  /** The view and its spaces are loaded again if they are ever needed. */
-  void forget(QueueView view) {
+  /**
+   * Forgets a deleted queue that has left nothing, and returns whether it did. The view and its
+   * spaces are loaded again if they are ever needed.
+   */
+  boolean forgetIfGone(QueueView view) {
+    if (!view.profile().dropped()
+        || stores.entryAfter(view.subject(), 0) != null
+        || stores.recordAfter(view.subject(), 0) != SequenceSet.NONE) {
+      return false;
+    }
     loaded.remove(view.subject());
+    view.discard();
     observer.discarded(view);
     stores.state().unload(Spaces.profile(view.subject()));
     stores.state().unload(Spaces.messages(view.subject()));
+    return true;
   }
 
   /** Reports every queue to the observer, which now has a leader's work to do for it. */
@@ -98,6 +116,12 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   @Override
   public void written(long space, long key, @Nullable Revisioned before, Revisioned after) {
+    var loader = loaderOf(space);
+    if (loader != null) {
+      if (Spaces.isProfile(space)) loader.view().onProfile(Profile.of(after));
+      else loader.onWritten(key, before, after);
+      return;
+    }
     var view = loadedBefore(Spaces.subject(space));
     if (view == null) return;
     if (Spaces.isProfile(space)) profileWritten(view, Profile.of(after));
@@ -107,6 +131,8 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   @Override
   public void floorRaised(long space, long from, long to) {
+    var loader = loaderOf(space);
+    if (loader != null) loader.view().onFloorRaised(to);
     var view = loadedBefore(Spaces.subject(space));
     if (view == null) return;
     view.onFloorRaised(to);
@@ -117,12 +143,13 @@ final class Views implements Stream.Listener, StateStore.Listener {
   public void reloaded() {
     if (closed) return;
     discardAll();
-    stores
-        .state()
-        .spaces(space -> {
-          if (Spaces.isProfile(space)) unloaded.enqueue(Spaces.subject(space));
-        });
-    if (!loading) loadLater();
+    unlistedFrom = 0;
+    listSome();
+    loadLater();
+  }
+
+  private @Nullable ViewLoader loaderOf(long space) {
+    return partial.isEmpty() ? null : partial.get(Spaces.subject(space));
   }
 
   /** A view that is loaded only now has seen the change already, so it is not returned. */
@@ -135,7 +162,8 @@ final class Views implements Stream.Listener, StateStore.Listener {
   private void profileWritten(QueueView view, Profile next) {
     var previous = view.profile();
     view.onProfile(next);
-    if (next.delaysFrom() != previous.delaysFrom()) ViewLoader.findDelayed(stores, view);
+    if (next.delaysFrom() != previous.delaysFrom())
+      ViewLoader.findDelayed(stores, view, 0, new Quota(Long.MAX_VALUE));
     if (next.version() != previous.version() || next.dropped()) {
       view.chores().expiryMillis = 0;
       observer.rerouted(view.subject());
@@ -143,18 +171,63 @@ final class Views implements Stream.Listener, StateStore.Listener {
   }
 
   private void discardAll() {
+    loaded.values().forEach(QueueView::discard);
     loaded.values().forEach(observer::discarded);
     loaded.clear();
+    partial.values().forEach(loader -> loader.view().discard());
+    partial.clear();
     unloaded.clear();
+    unlistedFrom = ALL_LISTED;
+  }
+
+  private @Nullable QueueView beginLoading(long subject, Quota steps) {
+    if (closed || isLoading(subject)) return null;
+    var record = stores.state().get(Spaces.profile(subject), Spaces.PROFILE_KEY);
+    if (record == null) return null;
+    var view = new QueueView(stores, reservations, limits.memory(), subject, Profile.of(record));
+    return load(new ViewLoader(stores, view), steps);
+  }
+
+  /** A loader that runs out of steps goes behind the others. */
+  private @Nullable QueueView load(ViewLoader loader, Quota steps) {
+    var view = loader.view();
+    if (!loader.proceed(steps)) {
+      partial.put(view.subject(), loader);
+      loadLater();
+      return null;
+    }
+    loaded.put(view.subject(), view);
+    observer.changed(view);
+    return view;
   }
 
   private void loadLater() {
-    loading = !unloaded.isEmpty();
-    if (loading) stores.loop().schedule(1, this::loadSome);
+    if (loading || (unloaded.isEmpty() && partial.isEmpty() && unlistedFrom == ALL_LISTED)) return;
+    loading = true;
+    stores.loop().schedule(1, this::loadSome);
   }
 
   private void loadSome() {
-    for (int i = 0; i < LOADS_PER_TURN && !unloaded.isEmpty(); i++) get(unloaded.dequeueLong());
+    var steps = new Quota(limits.loadSteps());
+    while (!partial.isEmpty() && !steps.isSpent()) load(partial.removeFirst(), steps);
+    if (unloaded.isEmpty()) listSome();
+    for (int i = 0; i < LOADS_PER_TURN && !unloaded.isEmpty() && !steps.isSpent(); i++) {
+      long subject = unloaded.dequeueLong();
+      var view = loaded.containsKey(subject) ? null : beginLoading(subject, steps);
+      if (view != null) forgetIfGone(view);
+    }
+    loading = false;
     loadLater();
+  }
+
+  /** Deleted queues are listed too, and no quota limits how many there have been. */
+  private void listSome() {
+    if (unlistedFrom == ALL_LISTED) return;
+    var spaces = stores.state().spacesFrom(unlistedFrom, SPACES_PER_SCAN);
+    for (long space : spaces) {
+      if (Spaces.isProfile(space)) unloaded.enqueue(Spaces.subject(space));
+    }
+    unlistedFrom =
+        spaces.size() < SPACES_PER_SCAN ? ALL_LISTED : spaces.getLong(spaces.size() - 1) + 1;
   }
 }

@@ -15,6 +15,10 @@ final class Visible {
     return tailAfter;
   }
 
+  long heapBytes() {
+    return stragglers.heapBytes();
+  }
+
   boolean contains(long sequence) {
     return sequence > tailAfter || stragglers.contains(sequence);
   }

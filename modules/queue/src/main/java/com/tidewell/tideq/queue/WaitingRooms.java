@@ -22,6 +22,7 @@ final class WaitingRooms {
 
   private static final class Room {
     final long subject;
+    final QueueMemory.Charge charge;
 
     /** The longest waiting first. It and the watches are never both empty. */
     final LinkedHashSet<Receive> waiting = LinkedHashSet.newLinkedHashSet(2);
@@ -32,8 +33,15 @@ final class WaitingRooms {
     long alarmMillis = Long.MAX_VALUE;
     boolean stirred;
 
-    Room(long subject) {
+    Room(long subject, QueueMemory.Charge charge) {
       this.subject = subject;
+      this.charge = charge;
+    }
+
+    /** The first is not charged, so that every queue can have one. */
+    void recharge() {
+      int count = waiting.size() + watches.size();
+      charge.set(Math.max(0, count - 1L) * EngineLimits.WAITING_RECEIVE_BYTES);
     }
 
     Set<Receive> lineOf(Receive receive) {
@@ -49,25 +57,36 @@ final class WaitingRooms {
   private final Views views;
   private final Retention retention;
   private final Quota bodyBytes;
+  private final QueueMemory memory;
   private final Long2ObjectMap<Room> rooms = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Room> stirred = new ArrayDeque<>();
 
-  WaitingRooms(Loop loop, Views views, Retention retention, Quota bodyBytes) {
+  WaitingRooms(Loop loop, Views views, Retention retention, Quota bodyBytes, QueueMemory memory) {
+    this.memory = memory;
     this.loop = loop;
     this.views = views;
     this.retention = retention;
     this.bodyBytes = bodyBytes;
   }
 
+  boolean isOccupied(long subject) {
+    return rooms.containsKey(subject);
+  }
+
   void enter(QueueView view, Receive receive) {
-    var room = rooms.computeIfAbsent(view.subject(), Room::new);
+    var room =
+        rooms.computeIfAbsent(
+            view.subject(), subject -> new Room(subject, memory.newCharge(subject)));
     room.lineOf(receive).add(receive);
+    room.recharge();
     setAlarm(room, receive.isSearching() ? SOON_MILLIS : view.millisUntilTimed());
   }
 
   void leave(long subject, Receive receive) {
     var room = rooms.get(subject);
-    if (room != null && room.lineOf(receive).remove(receive) && room.isEmpty()) close(room);
+    if (room == null || !room.lineOf(receive).remove(receive)) return;
+    if (room.isEmpty()) close(room);
+    else room.recharge();
   }
 
   /** Waits for the end of the turn, so that a batch of sends goes into one reply. */
@@ -149,6 +168,7 @@ final class WaitingRooms {
     rooms.remove(room.subject);
     room.waiting.clear();
     room.watches.clear();
+    room.recharge();
     if (room.alarm != null) room.alarm.cancel();
   }
 }

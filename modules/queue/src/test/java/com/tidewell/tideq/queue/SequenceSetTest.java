@@ -6,10 +6,22 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SequenceSetTest {
+  @Test
+  void aRunThatLosesEveryOtherMemberTakesAboutOneBitForEachOfItsNumbers() {
+    var set = new SequenceSet();
+    set.addRange(1, 1_000_000);
+    assertThat(set.heapBytes()).isZero();
+
+    for (long sequence = 2; sequence <= 1_000_000; sequence += 2) set.remove(sequence);
+
+    assertThat(set.heapBytes()).isBetween(1_000_000L / 8, 1_000_000L / 6);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 65_500, (1L << 30) - 40, (7L << 32) - 40})
   void agreesWithATreeSetAround(long base) {

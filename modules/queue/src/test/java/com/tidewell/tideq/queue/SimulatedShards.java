@@ -15,8 +15,13 @@ import com.tidewell.tideq.state.ReplicatedStateStore;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
 import com.tidewell.tideq.stream.Stream;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /** Two shards on three simulated nodes, and a router that repeats a call until it is answered. */
 final class SimulatedShards {
@@ -37,15 +42,39 @@ final class SimulatedShards {
   boolean courierLosesReplies;
   private long lastNumber;
 
-  SimulatedShards(long seed) {
-    this(seed, EngineLimits.DEFAULT);
+  /** A queue's account, by subject. It is 0 unless a test says otherwise. */
+  final Long2LongMap accounts = new Long2LongOpenHashMap();
+
+  private final Map<Integer, QueueMemory> memories = new TreeMap<>();
+
+  /** What the limits of each boot are made from. */
+  record Sizes(int receives, int loadSteps, IntToLongFunction memoryBytesOfNode) {
+    static final Sizes AMPLE = new Sizes(200_000, 8192, _ -> 256 << 20);
   }
 
-  SimulatedShards(long seed, EngineLimits limits) {
+  SimulatedShards(long seed) {
+    this(seed, Sizes.AMPLE);
+  }
+
+  SimulatedShards(long seed, Sizes sizes) {
     nodes =
         new SimulatedNodes<>(
-            seed, 3, node -> List.of(build(node, 0, limits), build(node, 1, limits)));
+            seed,
+            3,
+            node -> {
+              var memory =
+                  new QueueMemory(sizes.memoryBytesOfNode.applyAsLong(node.id()), accounts);
+              memories.put(node.id(), memory);
+              var limits =
+                  new EngineLimits(sizes.receives, 50_000, 32 << 20, sizes.loadSteps, memory);
+              return List.of(build(node, 0, limits), build(node, 1, limits));
+            });
     simulation = nodes.simulation();
+  }
+
+  /** The most that any node has charged. */
+  long chargedBytes() {
+    return memories.values().stream().mapToLong(QueueMemory::usedBytes).max().orElseThrow();
   }
 
   TestQueue queue(Rules rules) {

@@ -242,7 +242,7 @@ class StandardQueueTest {
 
   @Test
   void tooManyWaitingReceivesAreRefusedAndSendsGoOn() {
-    var small = new SimulatedShards(1, new EngineLimits(3, 10, 1 << 20));
+    var small = new SimulatedShards(1, new SimulatedShards.Sizes(3, 8192, _ -> 1 << 20));
     var crowded = small.queue(STANDARD);
     var replies = new ArrayList<Reply>();
     for (int i = 0; i < 4; i++) crowded.start(crowded.receiveCall(1, 30, 20_000), replies::add);

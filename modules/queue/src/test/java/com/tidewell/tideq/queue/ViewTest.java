@@ -48,6 +48,17 @@ class ViewTest {
   @MethodSource("seeds")
   void everyReplicaAgreesWithAFullScanOfTheStores(long seed) {
     shards = new SimulatedShards(seed);
+    checkUnderMixedTraffic();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void viewsThatTakeManyTurnsToLoadAgreeToo(long seed) {
+    shards = new SimulatedShards(seed, new SimulatedShards.Sizes(200_000, 1, _ -> 1 << 30));
+    checkUnderMixedTraffic();
+  }
+
+  private void checkUnderMixedTraffic() {
     random = shards.simulation.random();
     var queues =
         List.of(queue(false, false), queue(false, true), queue(true, false), queue(true, true));
@@ -76,6 +87,7 @@ class ViewTest {
       assertThat(queue.heldBytes()).isZero();
       assertThat(queue.recordKeys()).isEmpty();
     }
+    assertThat(shards.chargedBytes()).isZero();
   }
 
   @Test

@@ -4,23 +4,31 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.state.WriteOutcome.Refused;
 import com.tidewell.tideq.state.WriteOutcome.Written;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's records, and the rules by which a committed write changes them. */
 final class Records {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** It had no bitmaps. */
+  private static final int FIRST_FORMAT_VERSION = 1;
+
+  private static final int RECORD_PAGES_PER_BITMAP = 32;
+  private static final int SPACES_PER_SCAN = 1024;
 
   private final Pages table;
   private final PageCache cache;
+  private final Bitmaps bitmaps;
   private final List<StateStore.Listener> listeners;
   private final Long2ObjectMap<Space> spaces = new Long2ObjectOpenHashMap<>();
   private final List<Space> unsavedSpaces = new ArrayList<>();
@@ -34,15 +42,20 @@ final class Records {
   Records(Pages table, int cachedPages, List<StateStore.Listener> listeners) {
     this.table = table;
     this.cache = new PageCache(table, cachedPages);
+    this.bitmaps = new Bitmaps(table, Math.ceilDiv(cachedPages, RECORD_PAGES_PER_BITMAP));
     this.listeners = listeners;
     var header = table.get(Rows.HEADER);
     if (header != null) {
       var in = new Decoder(header);
       int version = in.u8();
       Invariant.check(
-          version == FORMAT_VERSION, "state format %d is not %d", version, FORMAT_VERSION);
+          version == FORMAT_VERSION || version == FIRST_FORMAT_VERSION,
+          "state format %d is not %d",
+          version,
+          FORMAT_VERSION);
       revision = in.number();
       reliedOn = in.number();
+      if (version == FIRST_FORMAT_VERSION) convertSpaces();
     }
   }
 
@@ -51,9 +64,16 @@ final class Records {
     unsaved = false;
     cache.save();
     saveSpaces();
+    bitmaps.save();
     table.put(
         Rows.HEADER,
         new Encoder(32).u8(FORMAT_VERSION).number(revision).number(reliedOn).toBytes());
+  }
+
+  /** Receipts name revisions, and a restored store must not give one out again. */
+  void begin(Epoch epoch) {
+    revision = epoch.skipFrom(revision, 20);
+    unsaved = true;
   }
 
   /** Begins the writes of one log entry. */
@@ -65,7 +85,7 @@ final class Records {
   WriteOutcome apply(Write write) {
     var space = space(write.space());
     if (space == null) {
-      space = new Space(write.space());
+      space = new Space(write.space(), bitmaps);
       spaces.put(space.id, space);
       touch(space);
     }
@@ -87,7 +107,7 @@ final class Records {
     if (space != null) return space;
     var row = table.get(Rows.space(id));
     if (row == null) return null;
-    space = Space.decode(id, new Decoder(row));
+    space = Space.decode(id, bitmaps, new Decoder(row));
     spaces.put(id, space);
     return space;
   }
@@ -98,12 +118,14 @@ final class Records {
   }
 
   /** In the order of their rows, which does not depend on this replica's history. */
-  void spaces(LongConsumer visitor) {
+  LongList spacesFrom(long first, int max) {
     saveSpaces();
-    // Collected first: a visitor that reads a record may cause a write-back to the table.
     var ids = new LongArrayList();
-    table.scan(Rows.SPACES_START, Rows.SPACES_END, (row, _) -> ids.add(Rows.spaceOf(row)));
-    ids.forEach(visitor);
+    table.scan(
+        Rows.space(first),
+        Rows.SPACES_END,
+        (row, _) -> ids.add(Rows.spaceOf(row)) && ids.size() < max);
+    return ids;
   }
 
   @Nullable Revisioned get(Space space, long key) {
@@ -194,9 +216,23 @@ final class Records {
     touch(space);
   }
 
+  /** All at once, or replicas would differ by which spaces each had happened to use. */
+  private void convertSpaces() {
+    for (var ids = spacesFrom(0, SPACES_PER_SCAN);
+        !ids.isEmpty();
+        ids = spacesFrom(ids.getLong(ids.size() - 1) + 1, SPACES_PER_SCAN)) {
+      for (long id : ids) {
+        var space = Invariant.present(space(id), "a listed space");
+        if (space.settle()) touch(space);
+        unload(id);
+      }
+    }
+    unsaved = true;
+  }
+
   private void saveSpaces() {
     for (var space : unsavedSpaces) {
-      table.put(Rows.space(space.id), space.toBytes());
+      table.put(Rows.space(space.id), space.toRow());
       space.unsaved = false;
     }
     unsavedSpaces.clear();

@@ -3,15 +3,16 @@ package com.tidewell.tideq.state;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.Pages;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state store on a Raft group. */
@@ -90,8 +91,8 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
-  public void spaces(LongConsumer visitor) {
-    records().spaces(visitor);
+  public LongList spacesFrom(long first, int max) {
+    return records().spacesFrom(first, max);
   }
 
   @Override
@@ -124,6 +125,11 @@ public final class ReplicatedStateStore implements StateStore {
     @Override
     public List<WriteOutcome> apply(long index, long timeMillis, Bytes command, Location location) {
       return WriteBatch.apply(command, timeMillis, records());
+    }
+
+    @Override
+    public void begin(Epoch epoch) {
+      records().begin(epoch);
     }
 
     @Override

@@ -6,16 +6,24 @@ import com.tidewell.tideq.base.Encoder;
 
 /** The keys of the store's rows in a checkpoint. */
 final class Rows {
-  /** The format version, the newest revision and the highest number relied on. */
-  static final Bytes HEADER = kind(0).toBytes();
+  /** A key's first byte. */
+  enum Kind {
+    HEADER,
+    SPACE,
+    RECORDS,
+    RETIRED_KEYS,
+    PAGE_NUMBERS
+  }
 
-  static final Bytes SPACES_START = kind(1).toBytes();
-  static final Bytes SPACES_END = kind(2).toBytes();
+  /** The format version, the newest revision and the highest number relied on. */
+  static final Bytes HEADER = start(Kind.HEADER).toBytes();
+
+  static final Bytes SPACES_END = start(Kind.RECORDS).toBytes();
 
   private Rows() {}
 
   static Bytes space(long space) {
-    return kind(1).fixed64(space).toBytes();
+    return start(Kind.SPACE).fixed64(space).toBytes();
   }
 
   static long spaceOf(Bytes row) {
@@ -23,10 +31,14 @@ final class Rows {
   }
 
   static Bytes page(long space, long number) {
-    return kind(2).fixed64(space).fixed64(number).toBytes();
+    return of(Kind.RECORDS, space, number);
   }
 
-  private static Encoder kind(int kind) {
-    return new Encoder(1 + 2 * Long.BYTES).u8(kind);
+  static Bytes of(Kind kind, long space, long number) {
+    return start(kind).fixed64(space).fixed64(number).toBytes();
+  }
+
+  private static Encoder start(Kind kind) {
+    return new Encoder(1 + 2 * Long.BYTES).choice(kind);
   }
 }

@@ -7,26 +7,29 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * A set of numbers from 0 up, held as runs. Keys are retired nearly in order, so a space has about
- * one run for each record that is stuck. Equal sets have equal encodings, whatever their history,
- * so replicas can be compared by hash. A RoaringBitmap, which the queue engine uses for sets that
- * it never stores, does not promise that.
+ * A set of numbers from 0 up, held as runs of 64 bytes each, and so only for sets that have few.
+ * Equal sets have equal encodings, whatever their history, so replicas can be compared by hash.
  */
 final class Runs implements Encodable {
   static final long NONE = -1;
 
+  @FunctionalInterface
+  interface Visitor {
+    /** Both ends are included. */
+    void visit(long first, long last);
+  }
+
   /** The last number of each run, by its first. Runs neither touch nor overlap. */
   private final NavigableMap<Long, Long> runs = new TreeMap<>();
 
-  static Runs decode(Decoder in) {
-    var decoded = new Runs();
+  /** Goes through an encoded set in rising order, without holding it. */
+  static void read(Decoder in, Visitor visitor) {
     long last = 0;
     for (long count = in.number(); count > 0; count--) {
       long first = last + in.number();
       last = first + in.number();
-      decoded.runs.put(first, last);
+      visitor.visit(first, last);
     }
-    return decoded;
   }
 
   @Override
@@ -37,6 +40,14 @@ final class Runs implements Encodable {
       out.number(run.getKey() - last).number(run.getValue() - run.getKey());
       last = run.getValue();
     }
+  }
+
+  int count() {
+    return runs.size();
+  }
+
+  void forEach(Visitor visitor) {
+    runs.forEach(visitor::visit);
   }
 
   boolean contains(long number) {
@@ -57,11 +68,16 @@ final class Runs implements Encodable {
   }
 
   void add(long number) {
-    var before = runs.floorEntry(number);
-    if (before != null && before.getValue() >= number) return;
-    var lastAfter = runs.remove(number + 1);
-    long first = before != null && before.getValue() == number - 1 ? before.getKey() : number;
-    runs.put(first, lastAfter == null ? number : lastAfter);
+    if (!contains(number)) addAbsent(number, number);
+  }
+
+  /** Adds a range of which no number is a member yet. */
+  void addAbsent(long first, long last) {
+    var before = runs.floorEntry(first);
+    var lastAfter = runs.remove(last + 1);
+    runs.put(
+        before != null && before.getValue() == first - 1 ? before.getKey() : first,
+        lastAfter == null ? last : lastAfter);
   }
 
   void remove(long number) {

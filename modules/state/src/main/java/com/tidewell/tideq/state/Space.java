@@ -1,21 +1,21 @@
 package com.tidewell.tideq.state;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** What is in memory of a space in use: its floor, its retired keys and which pages it has. */
-final class Space implements Encodable {
+final class Space {
   final long id;
 
   /** Above the floor only. */
-  final Runs retired;
+  final PagedSet retired;
 
   /** Exactly the pages that hold a record, so no read looks for a page that is not there. */
-  final Runs pages;
+  final PagedSet pages;
 
-  private StateStore.Floor floor;
+  private StateStore.Floor floor = new StateStore.Floor(0, 0);
 
   /**
    * No key above this is closed. It spares most writes a look at the floor and the retired keys.
@@ -27,26 +27,43 @@ final class Space implements Encodable {
   /** The page last used, while it is in the cache. */
   @Nullable RecordPage recentPage;
 
-  Space(long id) {
-    this(id, new StateStore.Floor(0, 0), new Runs(), new Runs());
-  }
-
-  private Space(long id, StateStore.Floor floor, Runs retired, Runs pages) {
+  Space(long id, Bitmaps bitmaps) {
     this.id = id;
-    this.floor = floor;
-    this.retired = retired;
-    this.pages = pages;
-    this.lastClosed = Math.max(floor.key(), retired.last());
+    this.retired = new PagedSet(bitmaps, Rows.Kind.RETIRED_KEYS, id);
+    this.pages = new PagedSet(bitmaps, Rows.Kind.PAGE_NUMBERS, id);
   }
 
-  static Space decode(long id, Decoder in) {
-    var floor = new StateStore.Floor(in.number(), in.number());
-    return new Space(id, floor, Runs.decode(in), Runs.decode(in));
+  static Space decode(long id, Bitmaps bitmaps, Decoder in) {
+    var space = new Space(id, bitmaps);
+    space.floor = new StateStore.Floor(in.number(), in.number());
+    space.retired.decodeInline(in);
+    space.pages.decodeInline(in);
+    if (in.remaining() > 0) {
+      space.retired.decodeBitmapNumbers(in);
+      space.pages.decodeBitmapNumbers(in);
+    }
+    space.lastClosed = Math.max(space.floor.key(), space.retired.last());
+    return space;
   }
 
-  @Override
-  public void encode(Encoder out) {
-    out.number(floor.key()).number(floor.revision()).value(retired).value(pages);
+  /** Returns whether the space has bitmaps, now that its sets are in their stored form. */
+  boolean settle() {
+    retired.settle();
+    pages.settle();
+    return retired.isPaged() || pages.isPaged();
+  }
+
+  /** It may change bitmaps, so they are saved afterwards. */
+  Bytes toRow() {
+    boolean hasBitmaps = settle();
+    var out = new Encoder(32).number(floor.key()).number(floor.revision());
+    retired.encodeInline(out);
+    pages.encodeInline(out);
+    if (hasBitmaps) {
+      retired.encodeBitmapNumbers(out);
+      pages.encodeBitmapNumbers(out);
+    }
+    return out.toBytes();
   }
 
   StateStore.Floor floor() {

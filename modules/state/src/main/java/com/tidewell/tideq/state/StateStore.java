@@ -1,8 +1,8 @@
 package com.tidewell.tideq.state;
 
 import com.tidewell.tideq.raft.Replica;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +60,8 @@ public interface StateStore {
   /** The first retired key after that one and above the floor, or {@link Long#MAX_VALUE}. */
   long retiredAfter(long space, long afterKey);
 
-  /** Visits each space that has ever been written to. */
-  void spaces(LongConsumer visitor);
+  /** The next spaces that have ever been written to, from that one up. */
+  LongList spacesFrom(long first, int max);
 
   /** Frees the memory of a space that is not expected to be used again. It changes no answer. */
   void unload(long space);

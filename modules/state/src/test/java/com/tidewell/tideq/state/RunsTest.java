@@ -29,7 +29,8 @@ class RunsTest {
       }
     }
 
-    var decoded = Runs.decode(new Decoder(runs.toBytes()));
+    var decoded = new Runs();
+    Runs.read(new Decoder(runs.toBytes()), decoded::addAbsent);
     for (long number = 0; number <= 20; number++) {
       assertThat(decoded.ceiling(number))
           .isEqualTo(Objects.requireNonNullElse(model.ceiling(number), Runs.NONE));

@@ -79,8 +79,8 @@ class StateStoreTest {
     create(3, false);
     create(100, false);
     leader().unload(SPACE);
-    var spaces = new ArrayList<Long>();
-    leader().spaces(spaces::add);
+    var spaces = new ArrayList<Long>(leader().spacesFrom(0, 3));
+    spaces.addAll(leader().spacesFrom(10, 3));
     assertThat(keys(leader(), SPACE)).containsExactly(1L, 3L, 100L);
     assertThat(spaces).containsExactly(7L, 8L, 9L, 10L, 11L);
   }

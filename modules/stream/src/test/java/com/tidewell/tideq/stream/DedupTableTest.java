@@ -2,6 +2,7 @@ package com.tidewell.tideq.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.raft.MemoryPages;
 import com.tidewell.tideq.storage.Pages;
 import java.util.HashMap;
 import java.util.List;

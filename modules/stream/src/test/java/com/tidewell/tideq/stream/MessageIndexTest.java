@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.raft.MemoryPages;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.stream.Stream.Draft;
 import com.tidewell.tideq.stream.Stream.Range;

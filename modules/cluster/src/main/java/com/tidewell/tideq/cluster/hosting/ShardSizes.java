@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
 import com.tidewell.tideq.queue.EngineLimits;
+import com.tidewell.tideq.queue.QueueMemory;
 import com.tidewell.tideq.stream.DedupBudget;
 import com.tidewell.tideq.stream.StreamSettings;
 
@@ -12,16 +13,18 @@ public record ShardSizes(StreamSettings stream, int statePages, EngineLimits eng
   private static final int CALL_BYTES = 512;
 
   /**
-   * Divides a shard's share of the node's memory. The engine's limits may add up to more than the
+   * Divides the node's memory among its shards. The engine's limits may add up to more than the
    * caches, since a node leads only a third of its shards, and few of those are at a limit at once.
    */
   public static ShardSizes of(long shareBytes, DedupBudget dedupBudget) {
-    var most = EngineLimits.DEFAULT;
+    var memory = new QueueMemory(Long.MAX_VALUE, _ -> QueueMemory.NO_ACCOUNT);
     var engine =
         new EngineLimits(
-            Math.clamp(shareBytes / 2 / CALL_BYTES, 10_000, most.receives()),
-            Math.clamp(shareBytes / 8 / CALL_BYTES, 5_000, most.otherCalls()),
-            Math.clamp(shareBytes / 4, 4 << 20, most.bodyBytes()));
+            Math.clamp(shareBytes / 2 / CALL_BYTES, 10_000, 200_000),
+            Math.clamp(shareBytes / 8 / CALL_BYTES, 5_000, 50_000),
+            Math.clamp(shareBytes / 4, 4 << 20, 32 << 20),
+            8192,
+            memory);
     return new ShardSizes(
         StreamSettings.of(shareBytes / 16, dedupBudget),
         Math.clamp(shareBytes / 16 / STATE_PAGE_BYTES, 256, 1 << 16),

@@ -17,7 +17,7 @@ public final class WorkMeter {
           case Call.Send send -> send.messages().size();
           case Call.Delete delete -> delete.receipts().size();
           // The cluster's own calls come in waves that say nothing of the traffic to come.
-          case Call.Configure _, Call.Check _, Call.Drop _ -> 0;
+          case Call.Configure _, Call.Check _, Call.Drop _, Call.Crowded _ -> 0;
           default -> 1;
         };
   }

@@ -1,4 +1,4 @@
-package com.tidewell.tideq.stream;
+package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.storage.Pages;
@@ -8,10 +8,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A table on the heap, which counts what is done to it. */
-final class MemoryPages implements Pages {
-  final NavigableMap<Bytes, Bytes> rows = new TreeMap<>();
-  long writes;
-  long reads;
+public final class MemoryPages implements Pages {
+  public final NavigableMap<Bytes, Bytes> rows = new TreeMap<>();
+  public long writes;
+  public long reads;
 
   @Override
   public @Nullable Bytes get(Bytes key) {

@@ -1,0 +1,81 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.queue.QueueMemory.Margin;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+
+/**
+ * Knows whether a tenant may take more {@link QueueMemory} on this shard's replicas. The leader
+ * cannot tell alone: a follower may be smaller, or hold more of that tenant on other shards.
+ */
+final class Admission {
+  private static final long NOTICE_GAP_MILLIS = 1_000;
+
+  /** Several gaps, so that one lost or late notice lets nothing through. */
+  private static final long NOTICE_LASTS_MILLIS = 3_500;
+
+  private final int shard;
+  private final Loop loop;
+  private final Engine.Courier courier;
+  private final QueueMemory memory;
+
+  /**
+   * As a follower: the accounts that the leader is being told of, each with one of its subjects.
+   */
+  private final Long2LongMap reported = new Long2LongOpenHashMap();
+
+  /** As the leader: until when a follower's notice holds, by account, the earliest first. */
+  private final Long2LongLinkedOpenHashMap noticedUntilMillis = new Long2LongLinkedOpenHashMap();
+
+  private boolean closed;
+
+  Admission(int shard, Loop loop, Engine.Courier courier, QueueMemory memory) {
+    this.shard = shard;
+    this.loop = loop;
+    this.courier = courier;
+    this.memory = memory;
+  }
+
+  boolean mayGrow(QueueView view) {
+    var charge = view.charge();
+    return charge.isWithinShare(Margin.NONE)
+        && (noticedUntilMillis.isEmpty() || !isNoticed(charge.account()));
+  }
+
+  void noticed(long account) {
+    noticedUntilMillis.putAndMoveToLast(account, loop.nowMillis() + NOTICE_LASTS_MILLIS);
+  }
+
+  /** Takes a queue that has changed on a follower. */
+  void watch(QueueView view) {
+    var charge = view.charge();
+    if (charge.bytes() == 0 || charge.isWithinShare(Margin.NARROW)) return;
+    long account = charge.account();
+    if (reported.put(account, view.subject()) == 0) loop.execute(() -> report(account));
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private boolean isNoticed(long account) {
+    while (!noticedUntilMillis.isEmpty()
+        && noticedUntilMillis.get(noticedUntilMillis.firstLongKey()) <= loop.nowMillis()) {
+      noticedUntilMillis.removeFirstLong();
+    }
+    return noticedUntilMillis.containsKey(account);
+  }
+
+  private void report(long account) {
+    if (closed || memory.isWithinShare(account, Margin.NARROW)) {
+      reported.remove(account);
+      return;
+    }
+    courier.call(new Part(shard, reported.get(account)), new Call.Crowded(account), _ -> {});
+    loop.schedule(NOTICE_GAP_MILLIS, () -> report(account));
+  }
+}

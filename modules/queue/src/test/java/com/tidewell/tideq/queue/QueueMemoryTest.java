@@ -1,0 +1,215 @@
+package com.tidewell.tideq.queue;
+
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static com.tidewell.tideq.queue.TestQueue.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.queue.SimulatedShards.Sizes;
+import com.tidewell.tideq.queue.TestQueue.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A greedy tenant grows all that it can in the engine, beside a neighbour that must be served. */
+class QueueMemoryTest {
+  private static final long LIMIT_BYTES = 128 << 10;
+  private static final long AMPLE_BYTES = 1 << 30;
+  private static final int HOURS = 43_200;
+  private static final Reply REFUSED = new Reply.Refused(Refusal.TOO_MANY_IN_FLIGHT);
+
+  private SimulatedShards shards;
+  private long memoryBytes = LIMIT_BYTES;
+
+  @Test
+  void tenantThatHoardsLeasesIsRefusedAndGetsRoomBackByDeleting() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 4_000));
+
+    var held = hoard(queue);
+
+    assertThat(held).hasSizeGreaterThan(1_000);
+    assertThat(queue.reply(queue.receiveCall(1, 30, 20_000))).isEqualTo(REFUSED);
+    assertNeighbourIsServed();
+    queue.deleteAll(held.subList(0, 500));
+    assertThat(queue.receive(10, 30)).hasSize(10);
+    queue.purge();
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void shareCoversAllOfATenantsQueuesAndShards() {
+    start(_ -> LIMIT_BYTES);
+    var held = new ArrayList<Integer>();
+    for (int i = 0; i < 12; i++) {
+      var queue = greedyQueue(i % 2, i % 3 == 0 ? FIFO : STANDARD);
+      queue.sendAll(IntStream.range(0, 300).mapToObj(n -> queue.outgoing("m", 0, n + 1)).toList());
+      held.add(hoard(queue).size());
+    }
+
+    assertThat(held).startsWith(300).endsWith(1, 1, 1, 1);
+    assertNeighbourIsServed();
+  }
+
+  @Test
+  void tenantPastItsShareStillEmptiesAQueueOneMessageAtATime() {
+    start(_ -> LIMIT_BYTES);
+    var hoarded = greedyQueue(0, STANDARD);
+    hoarded.send(numbered("job", 4_000));
+    hoard(hoarded);
+    var other = greedyQueue(1, FIFO);
+    other.sendToGroup(1, numbered("order", 20));
+
+    assertThat(other.drain()).isEqualTo(numbered("order", 20));
+  }
+
+  @Test
+  void receivesThatArriveTogetherAreChargedBeforeTheyCommit() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 10_000));
+    var replies = new ArrayList<Reply>();
+
+    for (int i = 0; i < 1_000; i++) queue.start(queue.receiveCall(10, HOURS, 0), replies::add);
+    shards.simulation.runUntil(() -> replies.size() == 1_000);
+
+    assertThat(replies).contains(REFUSED);
+    assertThat(queue.tally().inFlight() * Attempts.ENTRY_BYTES).isLessThan(LIMIT_BYTES);
+  }
+
+  @Test
+  void smallFollowerMakesALargeLeaderRefuse() {
+    start(node -> node == 3 ? LIMIT_BYTES : AMPLE_BYTES);
+    shards.steer(SimulatedShards.stateGroup(0), 1);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 4_000));
+
+    var held = hoard(queue);
+    shards.simulation.runFor(30_000);
+
+    assertThat(queue.reply(queue.receiveCall(1, 30, 0))).isEqualTo(REFUSED);
+    assertThat(held.size() * Attempts.ENTRY_BYTES).isLessThan((int) LIMIT_BYTES);
+    assertNeighbourIsServed();
+    queue.deleteAll(held.subList(0, 500));
+    shards.simulation.runFor(5_000);
+    assertThat(queue.receive(10, 30)).hasSize(10);
+  }
+
+  @Test
+  void nodesStartOnFarMoreLeasesThanTheirBudgetWouldHaveAllowed() {
+    memoryBytes = AMPLE_BYTES;
+    start(_ -> memoryBytes);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 20_010));
+    var held = new ArrayList<Message>();
+    while (held.size() < 20_000) held.addAll(queue.receive(10, HOURS));
+
+    memoryBytes = LIMIT_BYTES;
+    shards.restartAll();
+
+    assertThat(queue.tally()).isEqualTo(new Tally(10, 20_000, 0));
+    assertThat(shards.chargedBytes()).isLessThan(LIMIT_BYTES + (32 << 10));
+    assertThat(queue.reply(queue.receiveCall(1, 30, 0))).isEqualTo(REFUSED);
+    queue.deleteAll(held);
+    assertThat(queue.drain()).hasSize(10);
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void longPollsPastTheShareAreRefusedAndANeighboursStillWait() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    var neighbour = shards.queue(STANDARD);
+    var refused = new ArrayList<Reply>();
+    var served = new ArrayList<Reply>();
+
+    for (int i = 0; i < 500; i++) queue.start(queue.receiveCall(1, 30, 20_000), refused::add);
+    shards.simulation.runFor(1_000);
+    for (int i = 0; i < 3; i++) neighbour.start(neighbour.receiveCall(1, 30, 20_000), served::add);
+    shards.simulation.runFor(1_000);
+
+    assertThat(refused).hasSizeBetween(372, 420).containsOnly(REFUSED);
+    assertThat(served).isEmpty();
+    shards.simulation.runFor(20_000);
+    assertThat(served).hasSize(3).containsOnly(new Reply.Messages(List.of()));
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void blockedGroupsBacklogCostsBitsAndLoadsOverManyTurns() {
+    shards = new SimulatedShards(1, new Sizes(200_000, 100, _ -> LIMIT_BYTES));
+    var queue = greedyQueue(0, FIFO);
+    queue.sendToGroup(1, List.of("head"));
+    var head = queue.receiveOne(HOURS);
+    queue.sendAll(
+        IntStream.range(0, 20_000).mapToObj(n -> queue.outgoing("m", 0, 1 + n % 2)).toList());
+    assertThat(queue.drain()).hasSize(10_000);
+    shards.simulation.runFor(400_000);
+    assertThat(queue.recordKeys()).containsExactly(1L);
+    assertThat(shards.chargedBytes()).isLessThan(16 << 10);
+
+    shards.restartAll();
+    shards.simulation.runFor(20);
+    long partlyLoadedBytes = shards.chargedBytes();
+
+    assertThat(queue.tally()).isEqualTo(new Tally(10_000, 1, 0));
+    assertThat(partlyLoadedBytes).isPositive().isLessThan(shards.chargedBytes());
+    queue.delete(head);
+    assertThat(queue.drain()).hasSize(10_000);
+    assertNothingStaysCharged();
+  }
+
+  @Test
+  void deletedQueueLeavesMemoryWithinSeconds() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    queue.send(numbered("job", 100));
+    queue.deleteAll(queue.receiveAll(HOURS).subList(10, 20));
+
+    queue.call(new Call.Drop());
+    shards.simulation.runFor(5_000);
+
+    assertThat(queue.recordKeys()).isEmpty();
+    assertThat(shards.chargedBytes()).isZero();
+  }
+
+  private void start(IntToLongFunction memoryBytesOfNode) {
+    shards = new SimulatedShards(1, new Sizes(200_000, 8192, memoryBytesOfNode));
+  }
+
+  private TestQueue greedyQueue(int shard, Rules rules) {
+    var queue = shards.queueOn(shard, rules);
+    shards.accounts.put(queue.part.subject(), 7);
+    return queue;
+  }
+
+  /** Receives until it is refused, or has all. */
+  private static List<Message> hoard(TestQueue queue) {
+    var held = new ArrayList<Message>();
+    while (true) {
+      var reply = queue.reply(queue.receiveCall(10, HOURS, 0));
+      if (reply.equals(REFUSED) || !held.addAll(((Reply.Messages) reply).messages())) return held;
+    }
+  }
+
+  private void assertNeighbourIsServed() {
+    var neighbour = shards.queue(STANDARD);
+    neighbour.send(numbered("order", 50));
+    var batches = IntStream.range(0, 5).mapToObj(_ -> neighbour.receive(10, 30)).toList();
+    assertThat(batches).allMatch(batch -> batch.size() == 10);
+    batches.forEach(neighbour::deleteAll);
+  }
+
+  private void assertNothingStaysCharged() {
+    shards.simulation.runFor(10_000);
+    assertThat(shards.chargedBytes()).isZero();
+  }
+}
