@@ -53,10 +53,6 @@ public interface Replica<R> {
    */
   long roomBytes();
 
-  default boolean isAnyDiskFull() {
-    return roomBytes() == 0;
-  }
-
   /** Adds a listener that runs after each run of applied entries, and after a snapshot. */
   void onApplied(Runnable listener);
 

@@ -31,6 +31,7 @@ public final class ReplicatedStream implements Stream {
 
   private final StreamMachine machine;
   private final Replica<StreamOutcome> replica;
+  private Admission admission = Admission.WHILE_THERE_IS_ROOM;
 
   public ReplicatedStream(GroupHost host) {
     this(host, StreamSettings.defaults());
@@ -70,6 +71,10 @@ public final class ReplicatedStream implements Stream {
     machine.listen(listener);
   }
 
+  public void admitBy(Admission rule) {
+    admission = rule;
+  }
+
   @Override
   public void append(
       long subject,
@@ -78,7 +83,7 @@ public final class ReplicatedStream implements Stream {
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
     boolean crowded = !crowding.hasRoomForSends();
-    boolean full = crowded || replica.isAnyDiskFull();
+    boolean full = crowded || !admission.admits(subject, replica.roomBytes());
     var commands = new ArrayList<Bytes>(messages.size());
     var keys = new ArrayList<Key>(messages.size());
     for (var message : messages) {
@@ -100,7 +105,7 @@ public final class ReplicatedStream implements Stream {
   @Override
   public void appendOnce(
       long subject, long source, List<Numbered> messages, Consumer<List<StreamOutcome>> done) {
-    if (replica.isAnyDiskFull()) {
+    if (!admission.admits(subject, replica.roomBytes())) {
       context
           .loop()
           .execute(() -> done.accept(Collections.nCopies(messages.size(), Refused.DISK_FULL)));

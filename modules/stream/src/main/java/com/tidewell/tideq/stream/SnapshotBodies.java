@@ -103,6 +103,10 @@ final class SnapshotBodies {
 
   private void fetch(List<BodyRef> batch, long timeoutMillis, int earlierDenials) {
     if (ended) return;
+    if (context.storage().isExhausted()) {
+      context.later(PAUSE_MILLIS, () -> fetch(batch, timeoutMillis, earlierDenials));
+      return;
+    }
     fetcher.fetch(
         batch,
         donorNode,
