@@ -45,7 +45,8 @@ export async function signIn(accessKey, secretKey) {
     );
     const response = await fetch("/", {
       method: "POST",
-      headers,
+      // With no ID, a second purge within a minute would be taken for a retry.
+      headers: { ...headers, "amz-sdk-invocation-id": crypto.randomUUID(), "amz-sdk-request": "attempt=1" },
       body,
       signal: AbortSignal.timeout(TIMEOUT_MILLIS),
     }).catch(() => {

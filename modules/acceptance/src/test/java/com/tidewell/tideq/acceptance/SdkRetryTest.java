@@ -1,11 +1,20 @@
 package com.tidewell.tideq.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
+import com.tidewell.tideq.client.Client;
+import com.tidewell.tideq.client.Outcome;
+import com.tidewell.tideq.client.Trust;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -54,6 +63,46 @@ class SdkRetryTest {
       sqs.purgeQueue(r -> r.queueUrl(url));
 
       assertThat(tenant.receive(url)).map(Message::body).containsExactly("meanwhile");
+    }
+  }
+
+  @Test
+  void aRetriedDeleteSparesAQueueThatWasCreatedMeanwhile(DevCluster cluster, Tenant tenant) {
+    String url = tenant.createQueue("jobs");
+    try (var sqs = lossyClient(cluster, tenant)) {
+      afterLostReply.set(() -> tenant.send(tenant.createQueue("jobs"), "meanwhile"));
+      sqs.deleteQueue(r -> r.queueUrl(url));
+
+      assertThat(tenant.receive(url)).map(Message::body).containsExactly("meanwhile");
+    }
+  }
+
+  @Test
+  void aRetriedChangeDoesNotUndoOneThatWasMadeMeanwhile(DevCluster cluster, Tenant tenant) {
+    String url = tenant.createQueue("jobs");
+    try (var sqs = lossyClient(cluster, tenant)) {
+      afterLostReply.set(() -> sqs.tagQueue(r -> r.queueUrl(url).tags(Map.of("team", "newer"))));
+      sqs.tagQueue(r -> r.queueUrl(url).tags(Map.of("team", "older")));
+
+      assertThat(sqs.listQueueTags(r -> r.queueUrl(url)).tags()).containsEntry("team", "newer");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PurgeQueue, PurgeQueueInProgress", "DeleteQueue, QueueDeletedRecently"})
+  void aRetryWithNoInvocationIdIsRefused(
+      String action, String error, DevCluster cluster, Tenant tenant) {
+    String url = tenant.createQueue("jobs");
+    var call =
+        new Call(
+            tenant.credentials(), Actions.sqs(action), "{\"QueueUrl\":\"jobs\"}".getBytes(UTF_8));
+    try (var client = new Client(1, new Trust(null))) {
+      var connection = client.connection(cluster.endpoint(1));
+      assertThat(((Outcome.Answered) connection.call(call).join()).isSuccess()).isTrue();
+      tenant.send(tenant.createQueue("jobs"), "meanwhile");
+
+      assertThat(((Outcome.Answered) connection.call(call).join()).errorCode()).isEqualTo(error);
+      assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
     }
   }
 

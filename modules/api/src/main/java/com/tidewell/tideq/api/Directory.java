@@ -31,11 +31,31 @@ public interface Directory {
   /** Gives the new queue, or the one that has the name already. */
   CompletableFuture<Queue> create(long account, String name, QueueSettings settings);
 
-  /** Applies the change to the current settings, again if it loses a race. It may throw. */
-  CompletableFuture<Queue> update(long account, String name, UnaryOperator<QueueSettings> change);
+  default CompletableFuture<Queue> update(
+      long account, String name, UnaryOperator<QueueSettings> change) {
+    return update(account, name, change, null);
+  }
 
-  /** Gives the queue that was deleted. */
-  CompletableFuture<Queue> delete(long account, String name);
+  /**
+   * Applies the change to the current settings, again if it loses a race. It may throw. A retry of
+   * a change that was made changes nothing. One that would shorten retention again, and cannot be
+   * told from a retry, is refused as MAY_BE_RETRY.
+   */
+  CompletableFuture<Queue> update(
+      long account, String name, UnaryOperator<QueueSettings> change, @Nullable CallStamp call);
+
+  default CompletableFuture<Boolean> delete(long account, String name) {
+    return delete(account, name, null);
+  }
+
+  /**
+   * A retry spares a queue that has taken the name since. If it cannot be told from a new call, it
+   * is refused as MAY_BE_RETRY.
+   */
+  CompletableFuture<Boolean> delete(long account, String name, @Nullable CallStamp call);
+
+  /** When a client last deleted a queue of that name, by this node's copy. 0 if not lately. */
+  long deletedSeconds(long account, String name);
 
   /** The account's queues whose names have the prefix and sort after {@code afterName}. */
   CompletableFuture<List<Queue>> list(long account, String prefix, String afterName, int max);

@@ -18,5 +18,7 @@ public enum Refusal {
   /** The change would take its owner beyond its share of the catalog's budget. */
   CATALOG_FULL,
   /** The shard or the catalog is silent, and too much waits for it. It may have taken effect. */
-  NO_ROOM_TO_WAIT
+  NO_ROOM_TO_WAIT,
+  /** It would destroy something, and cannot be told from the retry of a recent call. */
+  MAY_BE_RETRY
 }

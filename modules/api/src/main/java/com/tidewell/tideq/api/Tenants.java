@@ -44,8 +44,15 @@ public interface Tenants {
   /** Applies the change to the current entry, until that leaves it as it is. */
   CompletableFuture<Tenant> update(String name, UnaryOperator<Tenant> change);
 
-  /** Frees the name and revokes every key. The queues are deleted in the background. */
-  CompletableFuture<Tenant> remove(String name);
+  default CompletableFuture<Tenant> remove(String name) {
+    return remove(name, null);
+  }
+
+  /**
+   * Frees the name and revokes every key. The queues are deleted in the background. A retry is
+   * treated as by {@link Directory#delete(long, String, CallStamp)}.
+   */
+  CompletableFuture<Tenant> remove(String name, @Nullable CallStamp call);
 
   CompletableFuture<TenantKey> addKey(TenantKey key);
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Invariant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,12 +11,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The calls that concern more than one part of a queue. On a narrow queue each is one plain call.
@@ -59,6 +62,26 @@ public final class WideCalls {
   }
 
   /**
+   * Sends messages to a narrow queue, unless their originals were sent under other keys.
+   *
+   * @param formerKeys one for each message. Calls that use them must be refused by now.
+   */
+  public static CompletableFuture<Places> sendUnlessFound(
+      Queues via, Queue queue, List<Call.Outgoing> messages, List<DedupKey> formerKeys) {
+    var part = queue.parts().getFirst();
+    var keys = Stream.concat(formerKeys.stream(), messages.stream().map(Call.Outgoing::key));
+    return via.call(queue, part, new Call.FindSends(keys.toList()))
+        .thenCompose(found -> {
+          var places = new HashMap<Integer, Place>();
+          for (int i = 0; i < found.sequences().size(); i++) {
+            if (found.has(i))
+              places.put(i % messages.size(), new Place(part, found.sequences().get(i)));
+          }
+          return sendTheRest(via, queue, part, messages, places);
+        });
+  }
+
+  /**
    * Runs the step of one batch for each of its parts, all at once. Parts that share a node can
    * overload it between them, and would at every retry. So those refused for that get a second
    * turn, alone.
@@ -95,20 +118,53 @@ public final class WideCalls {
    * there were then, or a late copy of it would take newer sends from the others.
    */
   public static CompletableFuture<List<Reply.Done>> purge(Queues via, Queue queue, DedupKey key) {
-    var former = queue.formerWidths();
+    return widthOfPurge(via, queue, queue.formerWidths(), key)
+        .thenCompose(begun -> purge(via, queue, begun.orElse(queue.parts().size()), key));
+  }
+
+  /** Like {@link #purge}, but refused as MAY_BE_RETRY unless it has begun on this queue. */
+  public static CompletableFuture<List<Reply.Done>> finishPurge(
+      Queues via, Queue queue, DedupKey key) {
+    var widths = new ArrayList<>(queue.formerWidths());
+    widths.add(queue.parts().size());
+    return widthOfPurge(via, queue, widths, key)
+        .thenCompose(begun ->
+            purge(
+                via,
+                queue,
+                begun.orElseThrow(() -> new RefusedException(Refusal.MAY_BE_RETRY)),
+                key));
+  }
+
+  private static CompletableFuture<OptionalInt> widthOfPurge(
+      Queues via, Queue queue, List<Integer> widths, DedupKey key) {
     var first = queue.parts().getFirst();
-    return all(former.stream()
+    return all(widths.stream()
             .map(width -> via.call(queue, first, new Call.FindPurge(atWidth(key, width))))
             .toList())
-        .thenCompose(found -> {
-          int width =
-              IntStream.range(0, former.size())
-                  .filter(i -> found.get(i).has(0))
-                  .map(former::get)
-                  .max()
-                  .orElse(queue.parts().size());
-          return onParts(via, queue, width, new Call.Purge(atWidth(key, width)));
-        });
+        .thenApply(found ->
+            IntStream.range(0, widths.size())
+                .filter(i -> found.get(i).has(0))
+                .map(widths::get)
+                .max());
+  }
+
+  /**
+   * The first part alone judges a doubtful purge, so that one which is refused has done nothing.
+   */
+  private static CompletableFuture<List<Reply.Done>> purge(
+      Queues via, Queue queue, int width, DedupKey callKey) {
+    var key = atWidth(callKey, width);
+    if (!AttemptTag.isDoubtful(key.attempt()))
+      return onParts(via, queue, width, new Call.Purge(key));
+    var admitted =
+        new Call.Purge(new DedupKey(key.high() ^ key.attempt(), key.low(), AttemptTag.ANY));
+    return via.call(queue, queue.parts().getFirst(), new Call.Purge(key))
+        .thenCompose(_ ->
+            all(
+                queue.parts().subList(1, width).stream()
+                    .map(part -> via.call(queue, part, admitted))
+                    .toList()));
   }
 
   /** Succeeds on every part or fails. The replies are in the order of the parts. */
@@ -184,7 +240,7 @@ public final class WideCalls {
   }
 
   private static DedupKey atWidth(DedupKey key, int width) {
-    return new DedupKey(key.high(), key.low() + width - 1, key.firstAttempt());
+    return new DedupKey(key.high(), key.low() + width - 1, key.attempt());
   }
 
   private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {

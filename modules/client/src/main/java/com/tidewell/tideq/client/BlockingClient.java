@@ -48,7 +48,13 @@ public final class BlockingClient implements AutoCloseable {
    * @throws CallFailedException unless the answer is a success
    */
   public JsonNode call(Credentials credentials, String target, Object request) {
-    var call = new Call(credentials, target, Json.MAPPER.writeValueAsBytes(request), timeout, null);
+    var call =
+        new Call(
+            credentials,
+            target,
+            Json.MAPPER.writeValueAsBytes(request),
+            timeout,
+            Invocation.first());
     var outcome = chosen == null ? null : chosen.call(call).join();
     if (outcome == null || outcome instanceof Outcome.NeverSent) {
       chosen = choose(credentials);

@@ -23,6 +23,9 @@ final class RequestSigner {
   private static final String SIGNED = SIGNED_FORM + ";x-amz-target";
   private static final String SIGNED_RETRY = "amz-sdk-invocation-id;amz-sdk-request;";
 
+  /** A node takes an invocation ID for unique only from clients that it knows. */
+  private static final String USER_AGENT = "User-Agent: tideq-client\r\n";
+
   private final MessageDigest sha256 = newSha256();
   private long stampedSecond = -1;
   private String timestamp = "";
@@ -45,7 +48,12 @@ final class RequestSigner {
       canonicalRetry =
           "amz-sdk-invocation-id:" + id + "\namz-sdk-request:attempt=" + attempt + "\n";
       retryHeaders =
-          "amz-sdk-invocation-id: " + id + "\r\namz-sdk-request: attempt=" + attempt + "\r\n";
+          USER_AGENT
+              + "amz-sdk-invocation-id: "
+              + id
+              + "\r\namz-sdk-request: attempt="
+              + attempt
+              + "\r\n";
     }
     // Each concatenation compiles to one exact-size allocation and a few array copies.
     String canonical =

@@ -185,7 +185,7 @@ class DirectoryTest {
                 switch ((int) seed % 3) {
                   case 0 -> node.directory().create(ACCOUNT, "new", SETTINGS);
                   case 1 -> node.directory().update(ACCOUNT, "jobs", _ -> settings(99));
-                  default -> node.directory().delete(ACCOUNT, "jobs");
+                  default -> node.directory().delete(ACCOUNT, "jobs").thenApply(_ -> old);
                 });
     cluster.simulation.runFor(seed / 3);
     cluster.cutPower(4);

@@ -26,7 +26,7 @@ class DedupKeyTest {
     node.call("SendMessage", SEND, attempt("id-1", 2));
 
     var original = node.shards.sentKeys().getFirst();
-    assertThat(original.firstAttempt()).isNotZero();
+    assertThat(original.attempt()).isNotZero();
     assertThat(node.shards.sentKeys().getLast())
         .isEqualTo(new DedupKey(original.high(), original.low(), 0));
   }
@@ -38,9 +38,9 @@ class DedupKeyTest {
     node.call("SendMessage", SEND, attempt("id-1", 1));
 
     assertThat(node.shards.sentKeys())
-        .extracting(DedupKey::firstAttempt)
+        .extracting(DedupKey::attempt)
         .doesNotHaveDuplicates()
-        .doesNotContain(0);
+        .doesNotContain(0L);
   }
 
   @Test
@@ -103,6 +103,8 @@ class DedupKeyTest {
 
   private static String[] attempt(String invocation, int number) {
     return new String[] {
+      "User-Agent",
+      "aws-sdk-java/2.59.7 md/io#sync",
       "amz-sdk-invocation-id",
       invocation,
       "amz-sdk-request",

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Backups;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Member;
@@ -15,6 +16,7 @@ import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.gateway.settings.QueueName;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +38,15 @@ final class FakeCatalog implements Directory, Admin {
 
   /** How much memory the latest call was said to pin. */
   long pinnedBytes;
+
+  /** Of each update and deletion. */
+  final List<CallStamp> stamps = new ArrayList<>();
+
+  /** When any name is said to have been deleted. */
+  long deletedSeconds;
+
+  /** When updates are said to be made. */
+  long nowSeconds;
 
   boolean ready = true;
   final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
@@ -91,18 +102,27 @@ final class FakeCatalog implements Directory, Admin {
 
   @Override
   public CompletableFuture<Queue> update(
-      long account, String name, UnaryOperator<QueueSettings> change) {
+      long account, String name, UnaryOperator<QueueSettings> change, @Nullable CallStamp call) {
+    stamps.add(call);
     var updated =
         current.computeIfPresent(
             new QueueName(account, name),
             (_, old) ->
-                old.withVersion(old.version() + 1).withSettings(change.apply(old.settings()), 0));
+                old.withVersion(old.version() + 1)
+                    .withSettings(change.apply(old.settings()), nowSeconds));
     return found(updated, Refusal.NO_SUCH_QUEUE);
   }
 
   @Override
-  public CompletableFuture<Queue> delete(long account, String name) {
-    return found(current.remove(new QueueName(account, name)), Refusal.NO_SUCH_QUEUE);
+  public CompletableFuture<Boolean> delete(long account, String name, @Nullable CallStamp call) {
+    stamps.add(call);
+    return found(current.remove(new QueueName(account, name)), Refusal.NO_SUCH_QUEUE)
+        .thenApply(_ -> true);
+  }
+
+  @Override
+  public long deletedSeconds(long account, String name) {
+    return deletedSeconds;
   }
 
   @Override

@@ -42,6 +42,7 @@ final class FakeShards implements Queues {
 
   private final FakeCatalog catalog;
   private final Map<Part, List<Message>> stored = new HashMap<>();
+  private final Map<DedupKey, Long> sequences = new HashMap<>();
   private final Map<Part, Integer> delivered = new HashMap<>();
 
   FakeShards(FakeCatalog catalog) {
@@ -100,6 +101,12 @@ final class FakeShards implements Queues {
         delivered.put(part, Math.min(messages.size(), from + receive.max()));
         yield new Reply.Messages(List.copyOf(messages.subList(from, delivered.get(part))));
       }
+      case Call.FindSends find ->
+          new Reply.Found(
+              find.keys().stream()
+                  .map(key -> sequences.getOrDefault(key, Reply.Found.NOTHING))
+                  .toList());
+      case Call.FindPurge _ -> new Reply.Found(List.of(Reply.Found.NOTHING));
       case Call.FindClaim _ ->
           new Reply.Found(List.of(part.equals(claimedAt) ? 1 : Reply.Found.NOTHING));
       case Call.Get get ->
@@ -127,9 +134,10 @@ final class FakeShards implements Queues {
     };
   }
 
-  private static long store(List<Message> messages, Call.Outgoing sent) {
+  private long store(List<Message> messages, Call.Outgoing sent) {
     messages.add(
         new Message(messages.size() + 1, sent.payload(), Message.State.VISIBLE, 7, 1, 0, null, 0));
+    sequences.put(sent.key(), (long) messages.size());
     return messages.size();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Scope;
@@ -97,7 +98,7 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<Tenant> remove(String name) {
+  public CompletableFuture<Tenant> remove(String name, @Nullable CallStamp call) {
     return refused(Refusal.UNAVAILABLE);
   }
 

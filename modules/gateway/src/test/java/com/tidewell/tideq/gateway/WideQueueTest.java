@@ -60,7 +60,14 @@ class WideQueueTest {
 
   @Test
   void aRetriedReceiveGoesToThePartThatHoldsItsClaim() {
-    String[] retry = {"amz-sdk-invocation-id", "id-1", "amz-sdk-request", "attempt=2; max=3"};
+    String[] retry = {
+      "User-Agent",
+      "Botocore/1.43",
+      "amz-sdk-invocation-id",
+      "id-1",
+      "amz-sdk-request",
+      "attempt=2; max=3"
+    };
 
     for (var part : node.shards.partsSentTo()) {
       node.shards.claimedAt = part;

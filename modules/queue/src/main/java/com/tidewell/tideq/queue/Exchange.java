@@ -68,6 +68,7 @@ final class Exchange {
   /** Answers for a write to the stream that was not done. */
   void fail(StreamOutcome outcome) {
     if (outcome instanceof StreamOutcome.Failed failed) fail(failed.failure());
+    else if (outcome == StreamOutcome.Refused.LOCKED_OUT) refuse(Refusal.MAY_BE_RETRY);
     else if (outcome == StreamOutcome.Refused.WINDOW_FULL) refuse(Refusal.DEDUP_WINDOW_FULL);
     else
       refuse(outcome == StreamOutcome.Refused.DISK_FULL ? Refusal.DISK_FULL : Refusal.STALE_ROUTE);

@@ -73,7 +73,7 @@ final class Sends {
   }
 
   static Stream.Key streamKey(DedupKey key) {
-    return new Stream.Key(key.high(), key.low(), key.firstAttempt());
+    return new Stream.Key(key.high(), key.low(), key.attempt());
   }
 
   private void append(Exchange exchange, Call.Send call) {

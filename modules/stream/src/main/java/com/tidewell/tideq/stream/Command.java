@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -114,11 +115,11 @@ sealed interface Command extends Encodable {
 
   private static void encodeKeyed(Encoder out, long subject, long version, Stream.Key key) {
     out.number(subject).number(version);
-    out.fixed64(key.high()).fixed64(key.low()).fixed32(key.firstAttempt());
+    AttemptTag.encode(out.fixed64(key.high()).fixed64(key.low()), key.attempt());
   }
 
   private static Stream.Key decodeKey(Decoder in) {
-    return new Stream.Key(in.fixed64(), in.fixed64(), in.fixed32());
+    return new Stream.Key(in.fixed64(), in.fixed64(), AttemptTag.decode(in));
   }
 
   private static void encodeRange(Encoder out, Range range) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -73,7 +74,8 @@ final class DedupRows {
 
   void add(DedupTable.Scoped key, long sequence, long timeMillis) {
     openRow.fixed64(key.high()).fixed64(key.low()).number(sequence);
-    openRow.fixed32(key.firstAttempt()).fixed32((int) timeMillis);
+    AttemptTag.encode(openRow, key.attempt());
+    openRow.fixed32((int) timeMillis);
     newestMillis = timeMillis;
     changed = true;
     if (++end % ROW_ENTRIES == 0) {
@@ -157,7 +159,7 @@ final class DedupRows {
     long low = in.fixed64();
     long sequence = in.number();
     return new Entry(
-        new DedupTable.Scoped(high, low, in.fixed32()), sequence, fullTime(in.fixed32()));
+        new DedupTable.Scoped(high, low, AttemptTag.decode(in)), sequence, fullTime(in.fixed32()));
   }
 
   /** The low 32 bits of log time are enough, since no row spans more than 128 windows. */

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -29,12 +30,17 @@ final class DedupTable {
   }
 
   /** A key with its subject and use folded in, which saves storing them. */
-  record Scoped(long high, long low, int firstAttempt) {
+  record Scoped(long high, long low, long attempt) {
     /** The mix is one to one, so one key under two subjects never gives the same result. */
     static Scoped of(Use use, long subject, Stream.Key key) {
       long high = key.high() ^ HashCommon.murmurHash3(subject);
       long low = key.low() ^ HashCommon.murmurHash3(subject ^ use.salt);
-      return new Scoped(high, low, key.firstAttempt());
+      return new Scoped(high, low, key.attempt());
+    }
+
+    /** A key that only this one request has, for a doubtful tag. */
+    Scoped ofRequest() {
+      return new Scoped(high, low ^ HashCommon.murmurHash3(attempt), AttemptTag.ANY);
     }
   }
 
@@ -63,22 +69,59 @@ final class DedupTable {
     });
   }
 
-  /** The sequence number that the newest write with this key was given, if it is in the window. */
+  /**
+   * The sequence number that an earlier attempt at this write was given, if it is in the window.
+   * Once two requests have been stored under a hash, it is known to be shared by several calls, and
+   * a doubtful retry is taken for neither.
+   */
   OptionalLong find(Scoped key, long nowMillis) {
+    boolean doubtful = AttemptTag.isDoubtful(key.attempt);
+    if (doubtful) {
+      var apart = find(key.ofRequest(), nowMillis);
+      if (apart.isPresent()) return apart;
+    }
+    var entries = withHash(key, nowMillis);
+    for (int i = 0; i < entries.size(); i++) {
+      long stored = entries.get(i).key().attempt;
+      if ((doubtful && entries.size() > 1)
+          ? key.attempt == stored
+          : AttemptTag.mayRepeat(key.attempt, stored))
+        return OptionalLong.of(entries.get(i).sequence());
+    }
+    return OptionalLong.empty();
+  }
+
+  /** The entries in the window that have this key's hash, the newest first. */
+  List<DedupRows.Entry> withHash(Scoped key, long nowMillis) {
     long hash = hash(key);
     // Each slice costs a cache miss. With no branch between these reads, the misses overlap.
     int anything = 0;
     for (int i = 0; i < slices.size(); i++) anything |= slices.get(i).firstSlot(hash);
-    if (anything == 0) return OptionalLong.empty();
+    if (anything == 0) return List.of();
     suspectRows.clear();
     for (int i = 0; i < slices.size(); i++) slices.get(i).rowsOf(hash, suspectRows);
+    if (suspectRows.isEmpty()) return List.of();
+    var found = new ArrayList<DedupRows.Entry>();
     for (int i = suspectRows.size() - 1; i >= 0; i--) {
-      for (var entry : rows.read(suspectRows.getLong(i)).reversed()) {
-        if (matches(entry.key(), key) && !DedupRows.isExpired(entry.timeMillis(), nowMillis))
-          return OptionalLong.of(entry.sequence());
+      long row = suspectRows.getLong(i);
+      if (suspectRows.indexOf(row) < i) continue;
+      for (var entry : rows.read(row).reversed()) {
+        if (entry.key().high == key.high
+            && entry.key().low == key.low
+            && !DedupRows.isExpired(entry.timeMillis(), nowMillis)) found.add(entry);
       }
     }
-    return OptionalLong.empty();
+    return List.copyOf(found);
+  }
+
+  /**
+   * Where to add a write that was not {@linkplain #find found}. Two entries prove a hash shared,
+   * and more would only make each search for it longer.
+   */
+  Scoped placeFor(Scoped key, long nowMillis) {
+    return AttemptTag.isDoubtful(key.attempt) && withHash(key, nowMillis).size() > 1
+        ? key.ofRequest()
+        : key;
   }
 
   /** The table must have been {@linkplain #expire expired} up to this time. */
@@ -113,13 +156,6 @@ final class DedupTable {
   void close() {
     slices.forEach(slice -> share.free(slice.memory));
     slices.clear();
-  }
-
-  private static boolean matches(Scoped stored, Scoped key) {
-    if (stored.high != key.high || stored.low != key.low) return false;
-    return stored.firstAttempt == key.firstAttempt
-        || stored.firstAttempt == 0
-        || key.firstAttempt == 0;
   }
 
   private boolean isFull(long number) {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.raft.Replica;
 import java.util.List;
@@ -21,10 +22,9 @@ public interface Stream {
   /**
    * A 128-bit hash that is the same for every attempt at one write.
    *
-   * @param firstAttempt 0, or what marks a first attempt: two writes with different marks, neither
-   *     0, are different writes although their hashes are equal
+   * @param attempt an {@link AttemptTag}
    */
-  record Key(long high, long low, int firstAttempt) {}
+  record Key(long high, long low, long attempt) {}
 
   /** A message to store. The tag is opaque, and can be scanned without reading the body. */
   record Draft(long tag, Bytes body) {}
@@ -72,7 +72,11 @@ public interface Stream {
   void appendOnce(
       long subject, long source, List<Numbered> messages, Consumer<List<StreamOutcome>> done);
 
-  /** Gives the subject's last sequence number, and the same one to every retry of the key. */
+  /**
+   * Gives the subject's last sequence number, and the same one to every retry of the key. A
+   * doubtful key is refused during the {@linkplain AttemptTag#lockOutSeconds lock-out} that follows
+   * another mark with its hash.
+   */
   void mark(long subject, long version, Key key, long deadlineMillis, Consumer<StreamOutcome> done);
 
   /** Refuses appends and marks with a lower version from now on. Gives the last sequence number. */

@@ -18,7 +18,9 @@ public sealed interface StreamOutcome {
     STALE_VERSION,
     DISK_FULL,
     /** A replica has no memory for more dedup keys, until some expire. */
-    WINDOW_FULL
+    WINDOW_FULL,
+    /** A mark that cannot be told from a retry of a recent one. */
+    LOCKED_OUT
   }
 
   record Failed(Proposal.Failure failure) implements StreamOutcome {}

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -91,7 +92,7 @@ final class StreamState {
     var subject = index.subject(append.subject());
     var settled = settledOutcome(subject, append.version(), key, timeMillis);
     if (settled != null) return settled;
-    dedup.add(key, subject.last + 1, timeMillis);
+    dedup.add(dedup.placeFor(key, timeMillis), subject.last + 1, timeMillis);
     return store(subject, append.content(), timeMillis, location);
   }
 
@@ -104,7 +105,10 @@ final class StreamState {
   private StreamOutcome mark(Command.Mark mark, long timeMillis) {
     var key = DedupTable.Scoped.of(DedupTable.Use.MARK, mark.subject(), mark.key());
     var subject = index.subject(mark.subject());
-    var settled = settledOutcome(subject, mark.version(), key, timeMillis);
+    var settled =
+        AttemptTag.isDoubtful(key.attempt())
+            ? settledDoubt(subject, mark.version(), key, timeMillis)
+            : settledOutcome(subject, mark.version(), key, timeMillis);
     if (settled != null) return settled;
     dedup.add(key, subject.last, timeMillis);
     return new Done(subject.last, false);
@@ -117,7 +121,29 @@ final class StreamState {
   private @Nullable StreamOutcome settledOutcome(
       Subject subject, long version, DedupTable.Scoped key, long timeMillis) {
     var original = dedup.find(key, timeMillis);
-    if (original.isPresent()) return new Done(original.getAsLong(), true);
+    return original.isPresent() ? new Done(original.getAsLong(), true) : obstacle(subject, version);
+  }
+
+  /**
+   * The same for a doubtful mark. To take it for a retry could spare what a new call is meant to
+   * cover, and to take it for a new call could cover what came after the first.
+   */
+  private @Nullable StreamOutcome settledDoubt(
+      Subject subject, long version, DedupTable.Scoped key, long timeMillis) {
+    var earlier = dedup.withHash(key, timeMillis);
+    for (var entry : earlier) {
+      if (entry.key().equals(key)) return new Done(entry.sequence(), true);
+    }
+    if (dedup.find(key.ofRequest(), timeMillis).isPresent()) return Refused.LOCKED_OUT;
+    long lockOutMillis = 1000L * AttemptTag.lockOutSeconds(key.attempt());
+    if (earlier.isEmpty() || timeMillis - earlier.getFirst().timeMillis() >= lockOutMillis)
+      return obstacle(subject, version);
+    // The refusal is kept, or a late copy of this request could outlast the lock-out.
+    dedup.add(key.ofRequest(), 0, timeMillis);
+    return Refused.LOCKED_OUT;
+  }
+
+  private static @Nullable StreamOutcome obstacle(Subject subject, long version) {
     if (subject.sealed) return Refused.SEALED;
     return version < subject.fencedVersion ? Refused.STALE_VERSION : null;
   }

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.catalog;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
@@ -62,6 +63,10 @@ public final class Tables {
   /** By node, the bytes that it has for the catalog. */
   final Table<Integer, Long> budgets = new Table<>(20, ID, NUMBER);
 
+  /** Notes of the latest calls that made changes, in a fixed number of short rows. */
+  public final Table<Integer, Bytes> recentCalls =
+      new Table<>(14, ID, new Codec<>(Encoder::raw, in -> in.rest().compact()));
+
   private final List<Table<?, ?>> all =
       List.of(
           tenants,
@@ -74,6 +79,7 @@ public final class Tables {
           budgets,
           salvages,
           adminKeys,
+          recentCalls,
           weights);
 
   Tables() {

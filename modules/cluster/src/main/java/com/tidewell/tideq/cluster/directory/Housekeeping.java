@@ -52,12 +52,12 @@ final class Housekeeping {
   }
 
   /** A deletion that has begun is a change like any other. */
-  private Stream<Chore.Task<Queue>> queuesOfRemovedTenants() {
+  private Stream<Chore.Task<Boolean>> queuesOfRemovedTenants() {
     return tenants.leftBehind().stream()
         .flatMap(account -> catalog.tables().queuesOf(account, "").values().stream())
         .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
         .map(entry -> QueueName.of(entry.queue()))
-        .map(name -> new Chore.Task<>(name, true, job -> changes.delete(job, name)));
+        .map(name -> new Chore.Task<>(name, true, job -> changes.delete(job, name, null)));
   }
 
   /**

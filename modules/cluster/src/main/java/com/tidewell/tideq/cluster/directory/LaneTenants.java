@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.AdminKeys;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
@@ -34,6 +35,7 @@ public final class LaneTenants implements Tenants {
   private final Tables tables;
   private final TenantIndex index;
   private final AdminKeys adminKeys;
+  private final RecentCalls recent;
 
   public LaneTenants(Loop loop, Catalog catalog, TenantIndex index) {
     this.loop = loop;
@@ -41,6 +43,7 @@ public final class LaneTenants implements Tenants {
     this.tables = catalog.tables();
     this.index = index;
     adminKeys = new LaneAdminKeys(loop, catalog);
+    recent = new RecentCalls(loop, catalog);
   }
 
   @Override
@@ -145,21 +148,34 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<Tenant> remove(String name) {
-    return named(name, this::remove);
+  public CompletableFuture<Tenant> remove(String name, @Nullable CallStamp call) {
+    return synced(job -> {
+      var earlier = recent.find(call);
+      var tenant = withName(name);
+      if (earlier != null) {
+        job.succeed(new Tenant(name, earlier.account()).with(Tenant.State.REMOVED));
+      } else if (tenant == null) {
+        job.refuse(Refusal.NO_SUCH_TENANT);
+      } else if (recent.mayBeRetry(call)) {
+        job.refuse(Refusal.MAY_BE_RETRY);
+      } else {
+        remove(job, tenant, call);
+      }
+    });
   }
 
-  private void remove(Job<Tenant> job, Tenant tenant) {
+  private void remove(Job<Tenant> job, Tenant tenant, @Nullable CallStamp call) {
     long asOf = catalog.revision();
     var removed = tenant.with(Tenant.State.REMOVED);
     var current = withAccount(tenant.account());
-    if (current == null || !current.name().equals(tenant.name())) {
+    if (current == null || recent.find(call) != null || !current.name().equals(tenant.name())) {
       job.succeed(removed);
       return;
     }
     var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
     keysOf(tenant.account()).forEach(key -> edits.add(tables.keys.remove(key.id())));
-    write(job, asOf, removed, edits, () -> remove(job, tenant));
+    edits.addAll(recent.note(tenant.account(), call, true));
+    write(job, asOf, removed, edits, () -> remove(job, tenant, call));
   }
 
   @Override
@@ -218,6 +234,11 @@ public final class LaneTenants implements Tenants {
     }
   }
 
+  private @Nullable Tenant withName(String name) {
+    var account = tables.tenants.get(name);
+    return account == null ? null : withAccount(account);
+  }
+
   private List<TenantKey> keysOf(long account) {
     return tables.keys.sorted().values().stream().filter(key -> key.account() == account).toList();
   }
@@ -234,8 +255,7 @@ public final class LaneTenants implements Tenants {
 
   private <T> CompletableFuture<T> named(String name, BiConsumer<Job<T>, Tenant> step) {
     return synced(job -> {
-      var account = tables.tenants.get(name);
-      var tenant = account == null ? null : withAccount(account);
+      var tenant = withName(name);
       if (tenant == null) {
         job.refuse(Refusal.NO_SUCH_TENANT);
       } else {

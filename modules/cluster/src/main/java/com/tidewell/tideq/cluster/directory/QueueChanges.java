@@ -1,13 +1,16 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
@@ -38,6 +41,7 @@ final class QueueChanges {
   private final Routes routes;
   private final DeadLetterLinks links;
   private final ShardPicker picker;
+  private final RecentCalls recent;
 
   QueueChanges(
       Loop loop,
@@ -53,6 +57,7 @@ final class QueueChanges {
     this.queues = catalog.tables().queues;
     this.routes = routes;
     this.picker = picker;
+    recent = new RecentCalls(loop, catalog);
   }
 
   /**
@@ -82,7 +87,7 @@ final class QueueChanges {
                     settings,
                     now,
                     now);
-            begin(job, asOf, QueueEntry.Phase.CONFIGURING, queue, _ -> again.run());
+            begin(job, asOf, QueueEntry.Phase.CONFIGURING, queue, List.of(), _ -> again.run());
           });
     } else if (!current) {
       catalog.sync(job, again);
@@ -107,7 +112,11 @@ final class QueueChanges {
   }
 
   /** The copy must have been brought up to date since the call began, as for {@link #delete}. */
-  void update(Job<Queue> job, QueueName name, UnaryOperator<QueueSettings> change) {
+  void update(
+      Job<Queue> job,
+      QueueName name,
+      UnaryOperator<QueueSettings> change,
+      @Nullable CallStamp call) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
     if (entry == null || entry.phase() == QueueEntry.Phase.DELETING) {
@@ -115,6 +124,10 @@ final class QueueChanges {
       return;
     }
     var old = entry.queue();
+    if (recent.find(call) != null) {
+      finish(job, entry, () -> job.succeed(old));
+      return;
+    }
     QueueSettings settings;
     try {
       settings = change.apply(old.settings());
@@ -122,6 +135,13 @@ final class QueueChanges {
       job.fail(refused);
       return;
     }
+    // No other change destroys messages, so in doubt the others are made again.
+    if (settings.rules().retentionSeconds() < old.settings().rules().retentionSeconds()
+        && recent.mayBeRetry(call)) {
+      job.refuse(Refusal.MAY_BE_RETRY);
+      return;
+    }
+    var notes = recent.note(name.account(), call, true);
     Invariant.check(settings.width() >= old.parts().size(), "queue %s would lose parts", name);
     var formerWidths = new ArrayList<>(old.formerWidths());
     if (settings.width() > old.parts().size()) formerWidths.add(old.parts().size());
@@ -135,7 +155,8 @@ final class QueueChanges {
                 job,
                 asOf,
                 changed.withParts(parts, formerWidths),
-                () -> update(job, name, change)));
+                notes,
+                () -> update(job, name, change, call)));
   }
 
   /** Spares sends their look-ups. Call it only a dedup window after the entry was seen settled. */
@@ -151,27 +172,31 @@ final class QueueChanges {
           job,
           asOf,
           entry.queue().withParts(widened.parts(), List.of()),
+          List.of(),
           () -> job.succeed(widened));
     }
   }
 
   /** The queue still has the version that it was made from. */
-  private void replace(Job<Queue> job, long asOf, Queue queue, Runnable ifRaced) {
+  private void replace(Job<Queue> job, long asOf, Queue queue, List<Edit> notes, Runnable ifRaced) {
     var name = QueueName.of(queue);
     begin(
         job,
         asOf,
         QueueEntry.Phase.CONFIGURING,
         queue,
+        notes,
         revision -> {
           var now = queues.get(name);
           if (revision != 0) {
             finish(job, now, () -> job.succeed(QueueEntry.at(revision, queue)));
-          } else if (now != null
+          } else if (notes.isEmpty()
+              && now != null
               && now.phase() != QueueEntry.Phase.DELETING
               && now.queue().version() != queue.version()
               && now.queue().settings().equals(queue.settings())) {
-            // A write whose answer was lost conflicts with itself, and must not be made twice.
+            // A write whose answer was lost conflicts with itself, and must not be made twice. A
+            // noted one is known by its note.
             finish(job, now, () -> job.succeed(now.queue()));
           } else {
             ifRaced.run();
@@ -192,29 +217,54 @@ final class QueueChanges {
         asOf,
         QueueEntry.Phase.CONFIGURING,
         queue,
+        List.of(),
         _ -> finish(job, queues.get(source), () -> redirect(job, source, next)));
   }
 
-  void delete(Job<Queue> job, QueueName name) {
+  void delete(Job<Boolean> job, QueueName name, @Nullable CallStamp call) {
     var entry = queues.get(name);
-    if (entry == null) {
-      job.refuse(Refusal.NO_SUCH_QUEUE);
+    delete(job, name, entry == null ? null : entry.queue(), call);
+  }
+
+  /** Leaves alone any queue that has taken the name since the target was seen. */
+  private void delete(
+      Job<Boolean> job, QueueName name, @Nullable Queue target, @Nullable CallStamp call) {
+    long asOf = catalog.revision();
+    var entry = queues.get(name);
+    var earlier = recent.find(call);
+    LongConsumer again = _ -> delete(job, name, target, call);
+    if (earlier != null) {
+      endDeletion(job, name, earlier.found());
+    } else if (target != null
+        && entry != null
+        && entry.phase() != QueueEntry.Phase.DELETING
+        && isSameQueue(target, entry.queue())) {
+      if (recent.mayBeRetry(call)) job.refuse(Refusal.MAY_BE_RETRY);
+      else
+        begin(
+            job,
+            asOf,
+            QueueEntry.Phase.DELETING,
+            entry.queue(),
+            recent.noteDeletion(name, call),
+            again);
+    } else if (call == null || (target == null && AttemptTag.isAnonymous(call.attempt()))) {
+      // A note with no ID would lock out the common "delete if it exists, create, delete".
+      endDeletion(job, name, target != null);
     } else {
-      delete(job, entry.queue());
+      catalog.write(job, asOf, recent.note(name.account(), call, target != null), again);
     }
   }
 
-  /** Leaves alone any queue that has taken the name since. */
-  private void delete(Job<Queue> job, Queue target) {
-    long asOf = catalog.revision();
-    var entry = queues.get(QueueName.of(target));
-    if (entry == null || !isSameQueue(target, entry.queue())) {
-      job.succeed(target);
-    } else if (entry.phase() == QueueEntry.Phase.DELETING) {
-      finish(job, entry, () -> delete(job, target));
-    } else {
-      begin(job, asOf, QueueEntry.Phase.DELETING, entry.queue(), _ -> delete(job, target));
-    }
+  private void endDeletion(Job<Boolean> job, QueueName name, boolean found) {
+    var entry = queues.get(name);
+    if (!found) job.refuse(Refusal.NO_SUCH_QUEUE);
+    else if (entry == null || entry.phase() != QueueEntry.Phase.DELETING) job.succeed(true);
+    else finish(job, entry, () -> endDeletion(job, name, true));
+  }
+
+  long deletedSeconds(QueueName name) {
+    return recent.deletedSeconds(name);
   }
 
   /** A queue keeps its subjects for life, unless a loss has closed them. */
@@ -244,8 +294,14 @@ final class QueueChanges {
   }
 
   private void begin(
-      Job<?> job, long asOf, QueueEntry.Phase phase, Queue queue, LongConsumer next) {
-    catalog.write(
-        job, asOf, List.of(queues.put(QueueName.of(queue), QueueEntry.begin(phase, queue))), next);
+      Job<?> job,
+      long asOf,
+      QueueEntry.Phase phase,
+      Queue queue,
+      List<Edit> notes,
+      LongConsumer next) {
+    var edits = new ArrayList<>(notes);
+    edits.add(queues.put(QueueName.of(queue), QueueEntry.begin(phase, queue)));
+    catalog.write(job, asOf, edits, next);
   }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
@@ -53,14 +54,20 @@ record QueueDirectory(
 
   @Override
   public CompletableFuture<Queue> update(
-      long account, String name, UnaryOperator<QueueSettings> change) {
-    return start(
-        job -> catalog.sync(job, () -> changes.update(job, new QueueName(account, name), change)));
+      long account, String name, UnaryOperator<QueueSettings> change, @Nullable CallStamp call) {
+    return start(job ->
+        catalog.sync(job, () -> changes.update(job, new QueueName(account, name), change, call)));
   }
 
   @Override
-  public CompletableFuture<Queue> delete(long account, String name) {
-    return start(job -> catalog.sync(job, () -> changes.delete(job, new QueueName(account, name))));
+  public CompletableFuture<Boolean> delete(long account, String name, @Nullable CallStamp call) {
+    return start(
+        job -> catalog.sync(job, () -> changes.delete(job, new QueueName(account, name), call)));
+  }
+
+  @Override
+  public long deletedSeconds(long account, String name) {
+    return changes.deletedSeconds(new QueueName(account, name));
   }
 
   @Override

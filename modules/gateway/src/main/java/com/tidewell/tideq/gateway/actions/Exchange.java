@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
@@ -140,9 +141,14 @@ public final class Exchange implements Queues {
     if (invocation == null) {
       invocation =
           Invocation.of(
-              http.headers(), account, signature.signedSeconds(), context.keys()::freshId);
+              http.headers(), account, signature.signedSeconds(), context.keys().nextRequest());
     }
     return invocation;
+  }
+
+  /** For a change of the catalog, with what it names. */
+  CallStamp stamp(String name, String details) {
+    return context.keys().change(invocation(), action(), name, details);
   }
 
   /** The queue that the request names, by a parameter or else by its path. */

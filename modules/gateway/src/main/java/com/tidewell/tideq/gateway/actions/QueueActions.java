@@ -1,6 +1,11 @@
 package com.tidewell.tideq.gateway.actions;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
@@ -11,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Creating, finding, purging and deleting a queue. */
 final class QueueActions {
+  private static final int CLOCK_SLACK_SECONDS = 1;
+
   private QueueActions() {}
 
   static CompletableFuture<Result> create(Exchange exchange) {
@@ -62,13 +69,50 @@ final class QueueActions {
   static OnRoute<Result> purge(Exchange exchange) {
     return queue -> {
       var key = exchange.context().keys().purge(queue, exchange.invocation());
-      return WideCalls.purge(exchange, queue, key).thenApply(_ -> Result.NONE);
+      var purged =
+          mayHaveMetFormerQueue(exchange, queue)
+              ? WideCalls.finishPurge(exchange, queue, key)
+              : WideCalls.purge(exchange, queue, key);
+      return purged
+          .thenApply(_ -> Result.NONE)
+          .exceptionallyCompose(failure ->
+              Refusals.is(failure, Refusal.MAY_BE_RETRY)
+                  ? refuseUnlessEmpty(exchange, queue)
+                  : failedFuture(failure));
     };
   }
 
   static CompletableFuture<Result> delete(Exchange exchange) {
     var name = exchange.ownQueueName();
-    return exchange.directory().delete(name.account(), name.name()).thenApply(_ -> Result.NONE);
+    return exchange
+        .directory()
+        .delete(name.account(), name.name(), exchange.stamp(name.name(), ""))
+        .thenApply(_ -> Result.NONE)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                Refusals.is(failure, Refusal.MAY_BE_RETRY)
+                    ? SqsError.QUEUE_DELETED_RECENTLY.because(Refusals.MAY_BE_RETRY)
+                    : failure));
+  }
+
+  /** Whether an earlier attempt may have gone to a queue of this name whose keys died with it. */
+  private static boolean mayHaveMetFormerQueue(Exchange exchange, Queue queue) {
+    var call = exchange.invocation();
+    long deletedSeconds = exchange.directory().deletedSeconds(queue.account(), queue.name());
+    long sinceSeconds = exchange.wallSeconds() - deletedSeconds;
+    if (call.attempt() == 0) return sinceSeconds <= AttemptTag.ANONYMOUS_LOCK_OUT_SECONDS;
+    // A proxy repeats a first attempt as it was signed.
+    return sinceSeconds <= AttemptTag.LOCK_OUT_SECONDS
+        && (call.isRetry() || call.signedSeconds() + CLOCK_SLACK_SECONDS < deletedSeconds);
+  }
+
+  /** With nothing to purge, it does not matter whether the call is new. */
+  private static CompletableFuture<Result> refuseUnlessEmpty(Exchange exchange, Queue queue) {
+    return WideCalls.count(exchange, queue)
+        .thenApply(counts -> {
+          if (counts.visible() + counts.inFlight() + counts.delayed() == 0) return Result.NONE;
+          throw SqsError.PURGE_IN_PROGRESS.because(Refusals.MAY_BE_RETRY);
+        });
   }
 
   private static Result urlOf(Exchange exchange, QueueName name) {

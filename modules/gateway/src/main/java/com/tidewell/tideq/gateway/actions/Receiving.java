@@ -62,8 +62,7 @@ final class Receiving {
         named
             ? keys.namedReceive(queue, exchange.account(), attemptId)
             : keys.unnamedReceive(queue, exchange.invocation());
-    // A false match would give a message to two workers, so only a retry's invocation ID counts.
-    replay = named || exchange.invocation().isRetry() || triedBefore;
+    replay = named || exchange.invocation().mayReplay() || triedBefore;
     triedBefore = true;
     int width = queue.parts().size();
     if (width == 1) {

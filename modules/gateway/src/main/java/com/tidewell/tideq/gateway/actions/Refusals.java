@@ -12,6 +12,10 @@ import java.util.concurrent.CompletionException;
 
 /** Turns the cluster's refusals into the errors of the API. */
 public final class Refusals {
+  static final String MAY_BE_RETRY =
+      "This call cannot be told from the retry of a recent one, and could destroy what is newer."
+          + " Make it again in 60 seconds, or now with a new amz-sdk-invocation-id.";
+
   private Refusals() {}
 
   public static SqsException explain(Refusal refusal) {
@@ -22,6 +26,7 @@ public final class Refusals {
       case NO_SUCH_TENANT -> SqsError.NO_SUCH_TENANT.because("No tenant has that name.");
       case TENANT_EXISTS ->
           SqsError.TENANT_EXISTS.because("A tenant with that name or account ID exists already.");
+      case MAY_BE_RETRY -> SqsError.REJECTED.because(MAY_BE_RETRY);
       case TOO_MANY_IN_FLIGHT ->
           SqsError.OVER_LIMIT.because(
               "The queue has too many messages in flight. Delete some first.");

@@ -1,11 +1,14 @@
 package com.tidewell.tideq.gateway.actions;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Places;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
@@ -20,12 +23,21 @@ import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One message to be sent. */
-final class SendEntry implements Entry<Call.Outgoing, Places> {
-  static final EntryAction<Call.Outgoing, Places> ACTION =
-      new EntryAction<>(SendEntry::new, WideCalls::send);
+final class SendEntry implements Entry<SendEntry.Keyed, Places> {
+  /**
+   * A message on its way.
+   *
+   * @param formerKey the one that it would have had before a recent change of DeduplicationScope
+   */
+  record Keyed(Call.Outgoing message, @Nullable DedupKey formerKey) {}
+
+  static final EntryAction<Keyed, Places> ACTION =
+      new EntryAction<>(SendEntry::new, SendEntry::send);
 
   private static final String TRACE_HEADER = "AWSTraceHeader";
   private static final int MAX_TRACE_HEADER_BYTES = 4_096;
@@ -89,7 +101,7 @@ final class SendEntry implements Entry<Call.Outgoing, Places> {
   }
 
   @Override
-  public Routed<Call.Outgoing> route(Queue queue) {
+  public Routed<Keyed> route(Queue queue) {
     var settings = queue.settings();
     if (sizeBytes() > settings.maxMessageBytes()) {
       throw Params.invalid(
@@ -100,20 +112,31 @@ final class SendEntry implements Entry<Call.Outgoing, Places> {
     }
     var context = exchange.context();
     String dedupId = dedupId(settings);
+    boolean perGroup = QueueAttributes.dedupsPerGroup(settings);
     var key =
         dedupId.isEmpty()
             ? context.keys().unnamedSend(queue, exchange.invocation(), id, this::encodeContent)
-            : context
-                .keys()
-                .namedSend(queue, QueueAttributes.dedupsPerGroup(settings) ? groupId : "", dedupId);
+            : context.keys().namedSend(queue, perGroup ? groupId : "", dedupId);
     long group = settings.rules().fifo() ? context.keys().group(groupId) : 0;
     long now = context.backend().loop().wallMillis();
     var payload =
         new Payload(
             bodyMd5, now, exchange.account(), groupId, dedupId, traceHeader, attributes, body);
-    var part = queue.partFor(key);
-    return new Routed<>(
-        part, new Call.Outgoing(key, delaySeconds(settings), group, payload.encode()));
+    var message = new Call.Outgoing(key, delaySeconds(settings), group, payload.encode());
+    var formerKey =
+        QueueAttributes.mayHoldKeysOfOtherScope(queue, now / 1000)
+            ? context.keys().namedSend(queue, perGroup ? "" : groupId, dedupId)
+            : null;
+    return new Routed<>(queue.partFor(key), new Keyed(message, formerKey));
+  }
+
+  private static CompletableFuture<? extends Places> send(
+      Queues via, Queue queue, Part part, List<Keyed> items) {
+    List<Call.Outgoing> messages = Lists.transform(items, Keyed::message);
+    if (items.getLast().formerKey == null) return WideCalls.send(via, queue, part, messages);
+    var formerKeys =
+        items.stream().map(item -> Objects.requireNonNullElse(item.formerKey, item.message.key()));
+    return WideCalls.sendUnlessFound(via, queue, messages, formerKeys.toList());
   }
 
   /** A duplicate gets its original's ID but this request's digests, which SDKs check. */

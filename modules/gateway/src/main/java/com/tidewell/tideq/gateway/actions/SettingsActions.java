@@ -47,20 +47,21 @@ final class SettingsActions {
         .thenCompose(rule ->
             edit(
                 exchange,
+                attributes.toString(),
                 (editor, current) ->
-                    editor.set(attributes).noNarrowerThan(current).deadLetter(rule.orElse(null))));
+                    editor.set(attributes).replacing(current).deadLetter(rule.orElse(null))));
   }
 
   static CompletableFuture<Result> tag(Exchange exchange) {
     var tags = exchange.params().textMap("Tags");
     if (tags.isEmpty()) throw Params.missing("Tags");
-    return edit(exchange, (editor, _) -> editor.tag(tags));
+    return edit(exchange, "", (editor, _) -> editor.tag(tags));
   }
 
   static CompletableFuture<Result> untag(Exchange exchange) {
     var keys = exchange.params().texts("TagKeys");
     if (keys.isEmpty()) throw Params.missing("TagKeys");
-    return edit(exchange, (editor, _) -> editor.untag(keys));
+    return edit(exchange, "", (editor, _) -> editor.untag(keys));
   }
 
   static CompletableFuture<Result> listTags(Exchange exchange) {
@@ -86,12 +87,13 @@ final class SettingsActions {
     String arn = exchange.queueName().arn(exchange.region());
     return edit(
         exchange,
+        "",
         (editor, current) -> editor.set(Policy.adding(current, arn, label, accountIds, actions)));
   }
 
   static CompletableFuture<Result> removePermission(Exchange exchange) {
     String label = label(exchange);
-    return edit(exchange, (editor, current) -> editor.set(Policy.removing(current, label)));
+    return edit(exchange, "", (editor, current) -> editor.set(Policy.removing(current, label)));
   }
 
   /** Looks up the target of the RedrivePolicy that these attributes set, if they set one. */
@@ -103,15 +105,19 @@ final class SettingsActions {
         .thenApply(target -> Optional.of(policy.rule(source, target)));
   }
 
+  /** The details keep a change that has no ID from locking out different ones. */
   private static CompletableFuture<Result> edit(
-      Exchange exchange, BiFunction<SettingsEditor, QueueSettings, SettingsEditor> change) {
+      Exchange exchange,
+      String details,
+      BiFunction<SettingsEditor, QueueSettings, SettingsEditor> change) {
     var name = exchange.ownQueueName();
     return exchange
         .directory()
         .update(
             name.account(),
             name.name(),
-            current -> change.apply(new SettingsEditor(name, current), current).settings())
+            current -> change.apply(new SettingsEditor(name, current), current).settings(),
+            exchange.stamp(name.name(), details))
         .thenApply(_ -> Result.NONE);
   }
 

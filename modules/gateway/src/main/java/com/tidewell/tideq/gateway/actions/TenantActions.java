@@ -74,7 +74,8 @@ final class TenantActions {
   }
 
   static CompletableFuture<Result> remove(Exchange exchange) {
-    return tenants(exchange).remove(exchange.params().text("name")).thenApply(TenantActions::show);
+    String name = exchange.params().text("name");
+    return tenants(exchange).remove(name, exchange.stamp(name, "")).thenApply(TenantActions::show);
   }
 
   static CompletableFuture<Result> setQuotas(Exchange exchange) {

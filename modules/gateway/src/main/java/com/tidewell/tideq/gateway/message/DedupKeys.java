@@ -1,7 +1,10 @@
 package com.tidewell.tideq.gateway.message;
 
+import com.google.common.primitives.Longs;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -24,21 +27,24 @@ public final class DedupKeys {
     NAMED_RECEIVE,
     UNNAMED_RECEIVE,
     GROUP,
-    MOVE_TASK
+    MOVE_TASK,
+    CHANGE
   }
 
   private final Mac mac;
   private final Encoder fields = new Encoder(256);
   private final String idPrefix = HexFormat.of().formatHex(Credentials.randomBytes(16));
-  private long idsMade;
+
+  /** Starts at random, as an attempt's tag holds this alone. */
+  private long requests = Longs.fromByteArray(Credentials.randomBytes(Long.BYTES));
 
   public DedupKeys(Bytes clusterSecret) {
     mac = Crypto.hmac(Crypto.derive(clusterSecret, "dedup keys"));
   }
 
-  /** An invocation ID for a call that came without one. */
-  public String freshId() {
-    return idPrefix + idsMade++;
+  /** See {@link Invocation#request}. */
+  public long nextRequest() {
+    return requests++;
   }
 
   /**
@@ -48,7 +54,7 @@ public final class DedupKeys {
    */
   public DedupKey namedSend(Queue queue, String scope, String dedupId) {
     start(Purpose.NAMED_SEND, queue).text(scope).text(dedupId);
-    return key(0);
+    return key(AttemptTag.ANY);
   }
 
   /**
@@ -57,13 +63,27 @@ public final class DedupKeys {
    */
   public DedupKey unnamedSend(
       Queue queue, Invocation invocation, String entryId, Encodable contentDigests) {
-    start(Purpose.UNNAMED_SEND, queue, invocation).text(entryId).value(contentDigests);
-    return key(invocation.firstAttemptMark());
+    boolean hasId = !invocation.id().isEmpty();
+    start(Purpose.UNNAMED_SEND, queue, invocation, hasId).text(entryId).value(contentDigests);
+    return key(hasId ? invocation.tag() : AttemptTag.ANY);
   }
 
+  /** An account's purges with no ID all have one hash, and so lock each other out. */
   public DedupKey purge(Queue queue, Invocation invocation) {
-    start(Purpose.PURGE, queue, invocation);
-    return key(invocation.firstAttemptMark());
+    start(Purpose.PURGE, queue, invocation, true);
+    return key(invocation.tag());
+  }
+
+  /**
+   * For a change of the catalog. It covers names, as its retry may meet another bearer of them.
+   *
+   * @param what the action, and whatever else tells it from others with no ID
+   */
+  public CallStamp change(Invocation invocation, String... what) {
+    fields.clear();
+    fields.choice(Purpose.CHANGE).number(invocation.account()).text(invocation.id());
+    for (String each : what) fields.text(each);
+    return new CallStamp(notZero(), invocation.tag(), invocation.signedSeconds());
   }
 
   public long namedReceive(Queue queue, long account, String attemptId) {
@@ -71,13 +91,14 @@ public final class DedupKeys {
     return notZero();
   }
 
+  /** A false match would give one message to two workers, so the ID must be unique to count. */
   public long unnamedReceive(Queue queue, Invocation invocation) {
-    start(Purpose.UNNAMED_RECEIVE, queue, invocation);
+    start(Purpose.UNNAMED_RECEIVE, queue, invocation, invocation.unique());
     return notZero();
   }
 
   public long moveTask(Queue queue, Invocation invocation) {
-    start(Purpose.MOVE_TASK, queue, invocation);
+    start(Purpose.MOVE_TASK, queue, invocation, invocation.unique());
     return notZero();
   }
 
@@ -93,17 +114,19 @@ public final class DedupKeys {
     return fields.choice(purpose).number(queue.parts().getFirst().subject());
   }
 
-  private Encoder start(Purpose purpose, Queue queue, Invocation invocation) {
-    return start(purpose, queue).number(invocation.account()).text(invocation.id());
+  /** Without the client's ID, the hash covers only the cluster's own repeats of this request. */
+  private Encoder start(Purpose purpose, Queue queue, Invocation invocation, boolean byId) {
+    String id = byId ? invocation.id() : idPrefix + invocation.request();
+    return start(purpose, queue).number(invocation.account()).text(id);
   }
 
-  private DedupKey key(int firstAttempt) {
+  private DedupKey key(long attempt) {
     var hash = ByteBuffer.wrap(Crypto.sign(mac, fields.toBytes()));
-    return new DedupKey(hash.getLong(), hash.getLong(), firstAttempt);
+    return new DedupKey(hash.getLong(), hash.getLong(), attempt);
   }
 
   private long notZero() {
-    long hash = key(0).high();
+    long hash = key(AttemptTag.ANY).high();
     return hash == 0 ? 1 : hash;
   }
 }

@@ -16,6 +16,9 @@ import java.util.function.ToLongFunction;
 public final class QueueAttributes {
   private static final String ALL = "All";
 
+  /** A dedup window, and the half hour by which the clocks of two serving nodes can differ. */
+  private static final long OTHER_SCOPE_SECONDS = 315 + 1_800;
+
   private static final Map<String, ToLongFunction<Reply.Counts>> COUNTS =
       Map.of(
           "ApproximateNumberOfMessages", Reply.Counts::visible,
@@ -63,6 +66,12 @@ public final class QueueAttributes {
     return "messageGroup".equals(settings.documents().get(SettingsEditor.DEDUP_SCOPE));
   }
 
+  /** Whether some dedup keys that still count may have been made before a change of scope. */
+  public static boolean mayHoldKeysOfOtherScope(Queue queue, long wallSeconds) {
+    return wallSeconds - queue.modifiedSeconds() < OTHER_SCOPE_SECONDS
+        && queue.settings().documents().containsKey(SettingsEditor.SCOPE_CHANGED);
+  }
+
   static SqsException unknown(String name) {
     return SqsError.INVALID_ATTRIBUTE_NAME.because("Unknown Attribute " + name + ".");
   }
@@ -70,6 +79,7 @@ public final class QueueAttributes {
   private static SortedMap<String, String> all(Queue queue, String region) {
     var settings = queue.settings();
     var all = new TreeMap<>(settings.documents());
+    all.remove(SettingsEditor.SCOPE_CHANGED);
     all.put("QueueArn", QueueName.of(queue).arn(region));
     all.put("CreatedTimestamp", Long.toString(queue.createdSeconds()));
     all.put("LastModifiedTimestamp", Long.toString(queue.modifiedSeconds()));

@@ -9,6 +9,7 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies attributes and tags to a queue's settings. A bad value throws, and nothing changes. */
@@ -16,6 +17,9 @@ public final class SettingsEditor {
   static final String CONTENT_DEDUP = "ContentBasedDeduplication";
   static final String DEDUP_SCOPE = "DeduplicationScope";
   static final String THROUGHPUT_LIMIT = "FifoThroughputLimit";
+
+  /** Kept among the attributes, and never shown. */
+  static final String SCOPE_CHANGED = "DeduplicationScopeChanged";
 
   static final String WIDTH = "Width";
   private static final Map<String, String> FIFO_DEFAULTS =
@@ -61,9 +65,12 @@ public final class SettingsEditor {
     return this;
   }
 
-  public SettingsEditor noNarrowerThan(QueueSettings current) {
+  /** For attributes that are set on a queue which may hold messages. */
+  public SettingsEditor replacing(QueueSettings current) {
     if (draft.width < current.width())
       throw Documents.invalid(WIDTH, "It can only be raised, and is " + current.width() + ".");
+    if (!Objects.equals(draft.documents.get(DEDUP_SCOPE), current.documents().get(DEDUP_SCOPE)))
+      draft.documents.put(SCOPE_CHANGED, "true");
     return this;
   }
 

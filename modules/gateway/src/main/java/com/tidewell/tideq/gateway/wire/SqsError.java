@@ -4,6 +4,9 @@ package com.tidewell.tideq.gateway.wire;
 public enum SqsError {
   QUEUE_DOES_NOT_EXIST(400, "QueueDoesNotExist", "AWS.SimpleQueueService.NonExistentQueue"),
   QUEUE_NAME_EXISTS(400, "QueueNameExists", "QueueAlreadyExists"),
+  QUEUE_DELETED_RECENTLY(
+      400, "QueueDeletedRecently", "AWS.SimpleQueueService.QueueDeletedRecently"),
+  PURGE_IN_PROGRESS(403, "PurgeQueueInProgress", "AWS.SimpleQueueService.PurgeQueueInProgress"),
   EMPTY_BATCH(400, "EmptyBatchRequest", "AWS.SimpleQueueService.EmptyBatchRequest"),
   TOO_MANY_ENTRIES(
       400, "TooManyEntriesInBatchRequest", "AWS.SimpleQueueService.TooManyEntriesInBatchRequest"),

@@ -1,0 +1,81 @@
+package com.tidewell.tideq.base;
+
+/**
+ * What stands beside a dedup key's hash, and says which other writes with that hash are attempts at
+ * the same call. A tag is one of these:
+ *
+ * <ul>
+ *   <li>{@link #ANY}: all of them.
+ *   <li>{@link #first}: all but a first attempt that was made in another second.
+ *   <li>{@link #doubtful}: different calls may have this hash, so the tag also names one request.
+ * </ul>
+ */
+public final class AttemptTag {
+  public static final long ANY = 0;
+
+  /** The number of an attempt whose hash is made with no ID of its call. */
+  public static final int ANONYMOUS = 0;
+
+  /** As in SQS. Any longer would hold up new calls, which all have the same hash. */
+  public static final int ANONYMOUS_LOCK_OUT_SECONDS = 60;
+
+  /** A dedup window, which covers an SDK's last retry. */
+  public static final int LOCK_OUT_SECONDS = 315;
+
+  private static final int MAX_NUMBER = 127;
+  private static final int REQUEST_BITS = 56;
+
+  private AttemptTag() {}
+
+  public static long first(long epochSeconds) {
+    return epochSeconds & Integer.MAX_VALUE;
+  }
+
+  /**
+   * For one request.
+   *
+   * @param number of this attempt at its call, from 1, or {@link #ANONYMOUS}
+   * @param request differs between any two requests, in its low 56 bits
+   */
+  public static long doubtful(int number, long request) {
+    return Long.MIN_VALUE
+        | ((long) Math.min(number, MAX_NUMBER) << REQUEST_BITS)
+        | (request & ((1L << REQUEST_BITS) - 1));
+  }
+
+  public static boolean isDoubtful(long tag) {
+    return tag < 0;
+  }
+
+  public static boolean isAnonymous(long tag) {
+    return isDoubtful(tag) && number(tag) == ANONYMOUS;
+  }
+
+  /** Whether an attempt with this tag can be a repeat of one that was stored with the other. */
+  public static boolean mayRepeat(long tag, long stored) {
+    if (isDoubtful(tag)) return tag == stored || number(tag) > number(stored);
+    return tag == stored || tag == ANY || stored == ANY;
+  }
+
+  /**
+   * For how long after a destructive call another with its hash and this doubtful tag is refused.
+   */
+  public static int lockOutSeconds(long tag) {
+    return isAnonymous(tag) ? ANONYMOUS_LOCK_OUT_SECONDS : LOCK_OUT_SECONDS;
+  }
+
+  /** Only a doubtful tag takes more than four bytes. */
+  public static void encode(Encoder out, long tag) {
+    if (isDoubtful(tag)) out.fixed32((int) (tag >> Integer.SIZE));
+    out.fixed32((int) tag);
+  }
+
+  public static long decode(Decoder in) {
+    long head = in.fixed32();
+    return isDoubtful(head) ? (head << Integer.SIZE) | Integer.toUnsignedLong(in.fixed32()) : head;
+  }
+
+  private static int number(long tag) {
+    return isDoubtful(tag) ? (int) (tag >> REQUEST_BITS) & MAX_NUMBER : 1;
+  }
+}

@@ -1,0 +1,218 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.Bytes;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Late retries of calls that change a queue or a tenant, each through another node. */
+class RetriedChangeTest {
+  private static final long NOW_SECONDS = 4_000_000_000L;
+
+  private final TestCluster cluster = new TestCluster(1, 3, 3);
+  private long requests;
+
+  @Test
+  void aRetriedDeleteSucceedsAndSparesTheNewQueue() {
+    cluster.create(1, "jobs");
+    cluster.finish(delete(1, unique(1)));
+    var recreated = cluster.create(2, "jobs");
+    cluster.send(2, recreated, "newer");
+    cluster.kill(1, 2, 3);
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
+
+    cluster.finish(delete(3, unique(1)));
+
+    assertThat(cluster.drain(3, cluster.lookUp(3, "jobs"))).containsExactly("newer");
+    assertThat(cluster.node(3).backend(0).directory().deletedSeconds(ACCOUNT, "jobs")).isPositive();
+    cluster.finish(delete(3, unique(2)));
+    assertThat(cluster.refusal(1, node -> node.directory().queue(ACCOUNT, "jobs")))
+        .isEqualTo(Refusal.NO_SUCH_QUEUE);
+  }
+
+  @Test
+  void aDeleteThatFoundNoQueueNeverFindsOne() {
+    assertThat(cluster.refusal(delete(1, unique(1)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
+    var queue = cluster.create(2, "jobs");
+
+    assertThat(cluster.refusal(delete(3, unique(1)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
+    assertThat(cluster.lookUp(1, "jobs")).isEqualTo(queue);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 60", "2, 315"})
+  void aDeleteInDoubtIsRefusedForAWhile(int number, int seconds) {
+    cluster.create(1, "jobs");
+    cluster.finish(delete(1, doubtful(number, 0)));
+    var recreated = cluster.create(2, "jobs");
+
+    assertThat(cluster.refusal(delete(3, doubtful(number, seconds))))
+        .isEqualTo(Refusal.MAY_BE_RETRY);
+    assertThat(cluster.lookUp(1, "jobs")).isEqualTo(recreated);
+    assertThat(cluster.finish(delete(3, doubtful(number, seconds + 1)))).isTrue();
+  }
+
+  @Test
+  void aDeleteWithNoIdThatFoundNothingLocksNothingOut() {
+    assertThat(cluster.refusal(delete(1, doubtful(0, 0)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
+    cluster.create(2, "jobs");
+
+    assertThat(cluster.finish(delete(3, doubtful(0, 0)))).isTrue();
+  }
+
+  @Test
+  void aRetriedChangeDoesNotUndoANewerOne() {
+    cluster.create(1, "jobs");
+    cluster.finish(retain(1, 60, unique(1)));
+    cluster.finish(retain(2, 86_400, unique(2)));
+
+    cluster.finish(retain(3, 60, unique(1)));
+
+    assertThat(cluster.lookUp(1, "jobs").settings().rules().retentionSeconds()).isEqualTo(86_400);
+  }
+
+  @Test
+  void aChangeInDoubtIsMadeAgainUnlessItShortensRetention() {
+    cluster.create(1, "jobs");
+    cluster.finish(retain(1, 600, doubtful(0, 0)));
+    cluster.finish(retain(2, 60, unique(1)));
+    cluster.finish(retain(3, 600, doubtful(0, 1)));
+    assertThat(cluster.lookUp(1, "jobs").settings().rules().retentionSeconds()).isEqualTo(600);
+
+    cluster.finish(retain(2, 86_400, unique(2)));
+
+    assertThat(cluster.refusal(retain(3, 600, doubtful(0, 2)))).isEqualTo(Refusal.MAY_BE_RETRY);
+  }
+
+  @Test
+  void anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes() {
+    cluster.create(1, "jobs");
+    cluster.finish(delete(1, unique(1)));
+    var recreated = cluster.create(1, "jobs");
+    cluster.on(1, node -> node.directory().create(ACCOUNT + 1, "busy", TestCluster.SETTINGS));
+    LongFunction<CallStamp> inSameRow = i -> unique(1 + (i << 20));
+    LongFunction<Long> tag =
+        i ->
+            cluster
+                .<Queue>on(
+                    1,
+                    node ->
+                        node.directory()
+                            .update(ACCOUNT + 1, "busy", old -> old, inSameRow.apply(i)))
+                .version();
+    long newest = LongStream.rangeClosed(1, 200).map(tag::apply).max().orElseThrow();
+
+    cluster.finish(delete(3, unique(1)));
+
+    assertThat(cluster.lookUp(2, "jobs")).isEqualTo(recreated);
+    assertThat(tag.apply(200)).isEqualTo(newest);
+    assertThat(tag.apply(1)).as("a call that has been forgotten").isGreaterThan(newest);
+  }
+
+  @Test
+  void aRetriedRemovalSparesANewTenantOfThatName() {
+    createTenant(10);
+    cluster.on(1, node -> node.tenants().remove("acme", unique(1)));
+    createTenant(11);
+
+    Tenant removed = cluster.on(2, node -> node.tenants().remove("acme", unique(1)));
+    assertThat(removed.account()).isEqualTo(10);
+
+    Tenant next = cluster.on(2, node -> node.tenants().remove("acme", doubtful(0, 0)));
+    assertThat(next.account()).isEqualTo(11);
+    createTenant(12);
+    assertThat(cluster.refusal(3, node -> node.tenants().remove("acme", doubtful(0, 1))))
+        .isEqualTo(Refusal.MAY_BE_RETRY);
+  }
+
+  @Test
+  void aPurgeInDoubtTakesNothingFromAnyPartEvenAfterAWidening() {
+    cluster.create(1, "jobs");
+    var wide = widen(2);
+    cluster.finish(purge(wide));
+    var wider = widen(3);
+    for (var part : wider.parts())
+      cluster.on(2, node -> node.queues().call(wider, part, cluster.sendOf("newer")));
+
+    assertThat(cluster.refusal(purge(wider))).isEqualTo(Refusal.MAY_BE_RETRY);
+    assertThat(visible(wider)).isEqualTo(3);
+
+    cluster.simulation.runFor(60_000);
+    cluster.finish(purge(wider));
+    assertThat(visible(wider)).isZero();
+  }
+
+  @Test
+  void onlyAPurgeThatHasBegunOnAQueueCanBeFinishedThere() {
+    var queue = cluster.create(1, "jobs");
+    cluster.on(1, node -> WideCalls.purge(node.queues(), queue, new DedupKey(1, 1, 0)));
+    cluster.send(1, queue, "newer");
+
+    cluster.on(2, node -> WideCalls.finishPurge(node.queues(), queue, new DedupKey(1, 1, 0)));
+
+    assertThat(
+            cluster.refusal(
+                cluster.begin(
+                    2, node -> WideCalls.finishPurge(node.queues(), queue, new DedupKey(2, 2, 0)))))
+        .isEqualTo(Refusal.MAY_BE_RETRY);
+    assertThat(visible(queue)).isEqualTo(1);
+  }
+
+  private static CallStamp unique(long hash) {
+    return new CallStamp(hash, AttemptTag.ANY, NOW_SECONDS);
+  }
+
+  private CallStamp doubtful(int number, int secondsLater) {
+    return new CallStamp(-1, AttemptTag.doubtful(number, ++requests), NOW_SECONDS + secondsLater);
+  }
+
+  private CompletableFuture<Boolean> delete(int via, CallStamp call) {
+    return cluster.begin(via, node -> node.directory().delete(ACCOUNT, "jobs", call));
+  }
+
+  private CompletableFuture<Queue> retain(int via, int seconds, CallStamp call) {
+    UnaryOperator<QueueSettings> change =
+        old -> old.with(draft -> draft.retentionSeconds = seconds);
+    return cluster.begin(via, node -> node.directory().update(ACCOUNT, "jobs", change, call));
+  }
+
+  private Queue widen(int width) {
+    return cluster.on(
+        1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(width)));
+  }
+
+  private CompletableFuture<?> purge(Queue route) {
+    var key = new DedupKey(1, 1, AttemptTag.doubtful(AttemptTag.ANONYMOUS, ++requests));
+    return cluster.begin(3, node -> WideCalls.purge(node.queues(), route, key));
+  }
+
+  private long visible(Queue route) {
+    return cluster.<Reply.Counts>on(3, node -> WideCalls.count(node.queues(), route)).visible();
+  }
+
+  private void createTenant(long account) {
+    var key =
+        new TenantKey(
+            "KEY" + account, Bytes.utf8("sealed"), account, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("acme", account), key));
+  }
+}

@@ -1,0 +1,193 @@
+package com.tidewell.tideq.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What the gateway makes of the headers that each client sends with a call and with its retry. */
+class RetriesTest {
+  private static final String JOBS = "{'QueueUrl':'jobs'}";
+  private static final String SEND = "{'QueueUrl':'jobs','MessageBody':'hello'}";
+  private static final String BOTO = "Boto3/1.43.107 md/Botocore#1.43.107 ua/2.1 lang/python";
+  private static final String CPP = "aws-sdk-cpp/1.11.833 ua/2.1 api/SQS lang/c++";
+  private static final String RUBY = "aws-sdk-ruby3/3.211.0 ua/2.1 api/sqs lang/ruby";
+  private static final String[] NO_ID = {};
+
+  private record Client(String name, boolean uniqueIds, List<String[]> attempts) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  private final TestNode node = new TestNode();
+
+  @BeforeEach
+  void createQueue() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+  }
+
+  static List<Client> clients() {
+    String[] legacyRuby = {"User-Agent", RUBY, "amz-sdk-invocation-id", "id-1"};
+    return List.of(
+        numbering(BOTO, true),
+        numbering("aws-cli/2.36.47 md/awscrt#0.29 ua/2.1", true),
+        numbering("aws-sdk-java/2.59.7 md/io#sync", true),
+        numbering("aws-sdk-js/3.1193.0 ua/2.1", true),
+        numbering("APN/1.0 HashiCorp/1.0 Terraform/1.11 aws-sdk-go-v2/1.41.0", true),
+        numbering("aws-sdk-dotnet-coreclr/3.7.400 ua/2.0", true),
+        new Client("Ruby", true, List.of(attempt(RUBY, 0), attempt(RUBY, 1))),
+        new Client("legacy Ruby", true, List.of(legacyRuby, legacyRuby)),
+        numbering(CPP, false),
+        numbering("aws-sdk-rust/1.3.3 os/linux", false),
+        numbering("aws-sdk-java/1.12.797 Linux", false),
+        numbering("a client that nobody knows", false),
+        new Client("PHP", false, List.of(php("0/0"), php("1/40"))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("clients")
+  void aRetriedSendCanBeMatchedWithItsOriginal(Client client) {
+    client.attempts.forEach(headers -> node.call("SendMessage", SEND, headers));
+
+    assertThat(lastSendRepeatsTheFirst()).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("clients")
+  void twoFirstAttemptsInOneSecondAreOneSendOnlyUnderAUniqueId(Client client) {
+    for (int i = 0; i < 2; i++) node.call("SendMessage", SEND, client.attempts.getFirst());
+
+    assertThat(lastSendRepeatsTheFirst()).isEqualTo(client.uniqueIds);
+  }
+
+  @ParameterizedTest
+  @MethodSource("clients")
+  void aReceiveIsReplayedOnlyUnderAUniqueId(Client client) {
+    client.attempts.forEach(headers -> node.call("ReceiveMessage", JOBS, headers));
+
+    var receives = node.shards.callsOf(Call.Receive.class);
+    assertThat(receives.getLast().replay()).isEqualTo(client.uniqueIds);
+    assertThat(receives.getLast().attempt() == receives.getFirst().attempt())
+        .isEqualTo(client.uniqueIds);
+  }
+
+  @ParameterizedTest
+  @MethodSource("clients")
+  void aRetriedDeleteHasItsOriginalsHashAndIsInDoubtUnlessItsIdIsUnique(Client client) {
+    client.attempts.forEach(headers -> node.call("DeleteQueue", JOBS, headers));
+
+    var retry = node.catalog.stamps.getLast();
+    assertThat(retry.hash()).isEqualTo(node.catalog.stamps.getFirst().hash());
+    assertThat(AttemptTag.isDoubtful(retry.attempt())).isNotEqualTo(client.uniqueIds);
+  }
+
+  /** The numbers are those of storage format 1, whose keys must match after an upgrade. */
+  @Test
+  void theHashesOfSendsAndPurgesNeverChange() {
+    node.call("SendMessage", SEND, attempt(BOTO, 1));
+    node.call("SendMessage", SEND, attempt(CPP, 2));
+    node.call("SendMessage", SEND.replace("}", ",'MessageDeduplicationId':'order-1'}"));
+    node.call("PurgeQueue", JOBS, attempt(BOTO, 2));
+
+    assertThat(node.shards.sentKeys())
+        .extracting(DedupKey::high)
+        .containsExactly(1224748991574413109L, 1224748991574413109L, 5940551715799887318L);
+    assertThat(node.shards.callsOf(Call.Purge.class).getFirst().key().high())
+        .isEqualTo(-1109725059192560587L);
+  }
+
+  @Test
+  void purgesWithNoIdShareAHashAndNothingElse() {
+    node.call("PurgeQueue", JOBS);
+    node.call("PurgeQueue", JOBS);
+
+    var keys = node.shards.callsOf(Call.Purge.class).stream().map(Call.Purge::key).toList();
+    assertThat(keys).doesNotHaveDuplicates().allMatch(key -> AttemptTag.isAnonymous(key.attempt()));
+    assertThat(keys.getLast().high()).isEqualTo(keys.getFirst().high());
+  }
+
+  @Test
+  void aPurgeThatMayHaveBeenMeantForADeletedQueueSparesItsSuccessor() {
+    String replayedByAProxy = node.request("PurgeQueue", JOBS, attempt(BOTO, 1));
+    node.loop.runFor(5_000);
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+    assertThat(node.call("PurgeQueue", JOBS).status()).as("while it is empty").isEqualTo(200);
+    node.call("SendMessage", SEND);
+
+    assertThat(
+            List.of(
+                node.exchange(replayedByAProxy),
+                node.call("PurgeQueue", JOBS, attempt(BOTO, 2)),
+                node.call("PurgeQueue", JOBS, NO_ID)))
+        .extracting(Answer::code)
+        .containsOnly("AWS.SimpleQueueService.PurgeQueueInProgress");
+    assertThat(node.shards.callsOf(Call.Purge.class)).isEmpty();
+
+    assertThat(node.call("PurgeQueue", JOBS, attempt(BOTO, 1)).status()).isEqualTo(200);
+    node.loop.runFor(61_000);
+    assertThat(node.call("PurgeQueue", JOBS, NO_ID).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"queue, messageGroup", "messageGroup, queue"})
+  void aSendLooksForItsKeyOfTheFormerDeduplicationScope(String before, String after) {
+    String send =
+        "{'QueueUrl':'a.fifo','MessageBody':'x','MessageGroupId':'g','MessageDeduplicationId':'17'}";
+    node.catalog.nowSeconds = node.loop.wallMillis() / 1000;
+    node.call(
+        "CreateQueue",
+        "{'QueueName':'a.fifo','Attributes':{'FifoQueue':'true','DeduplicationScope':'"
+            + before
+            + "'}}");
+    node.call("TagQueue", "{'QueueUrl':'a.fifo','Tags':{'team':'a'}}");
+    String original = node.call("SendMessage", send).text("/MessageId");
+    assertThat(node.shards.callsOf(Call.FindSends.class)).isEmpty();
+    node.call(
+        "SetQueueAttributes",
+        "{'QueueUrl':'a.fifo','Attributes':{'DeduplicationScope':'" + after + "'}}");
+
+    assertThat(node.call("SendMessage", send).text("/MessageId")).isEqualTo(original);
+    assertThat(node.call("SendMessage", send.replace("17", "18")).text("/MessageId"))
+        .isNotEqualTo(original);
+    assertThat(
+            node.call("GetQueueAttributes", "{'QueueUrl':'a.fifo','AttributeNames':['All']}")
+                .body())
+        .doesNotContain("Changed");
+  }
+
+  private boolean lastSendRepeatsTheFirst() {
+    var first = node.shards.sentKeys().getFirst();
+    var last = node.shards.sentKeys().getLast();
+    return last.high() == first.high() && AttemptTag.mayRepeat(last.attempt(), first.attempt());
+  }
+
+  private static Client numbering(String agent, boolean uniqueIds) {
+    return new Client(agent, uniqueIds, List.of(attempt(agent, 1), attempt(agent, 2)));
+  }
+
+  private static String[] attempt(String agent, int number) {
+    return new String[] {
+      "User-Agent",
+      agent,
+      "amz-sdk-invocation-id",
+      "id-1",
+      "amz-sdk-request",
+      "attempt=" + number + "; max=3"
+    };
+  }
+
+  private static String[] php(String retry) {
+    return new String[] {
+      "User-Agent", "aws-sdk-php/3.391.0", "aws-sdk-invocation-id", "id-1", "aws-sdk-retry", retry
+    };
+  }
+}

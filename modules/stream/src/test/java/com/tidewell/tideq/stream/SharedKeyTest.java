@@ -1,0 +1,114 @@
+package com.tidewell.tideq.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.raft.MemoryPages;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.stream.StreamOutcome.Done;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes whose hash may be that of another call, as those of forked workers are. */
+class SharedKeyTest {
+  private static final long ORDERS = 7;
+
+  private final SimulatedStream cluster = new SimulatedStream(1);
+  private long requests;
+
+  @Test
+  void firstAttemptsAreNeverOneCallAndEachKnowsItsOwnCopyAfterARestart() {
+    var keys = IntStream.range(0, 300).mapToObj(_ -> attempt(1)).toList();
+    var sequences = keys.stream().map(this::append).toList();
+    assertThat(sequences).doesNotHaveDuplicates();
+
+    cluster.nodes.ids().forEach(cluster.nodes::powerCut);
+    cluster.nodes.ids().forEach(cluster.nodes::restart);
+
+    assertThat(keys.stream().map(this::append)).containsExactlyElementsOf(sequences);
+  }
+
+  @Test
+  void aRetryIsTakenForTheOnlyEarlierAttempt() {
+    long original = append(attempt(1));
+
+    assertThat(append(attempt(2))).isEqualTo(original);
+    assertThat(append(attempt(3))).isEqualTo(original);
+  }
+
+  @Test
+  void aRetryIsStoredOnceItsIdIsKnownToBeShared() {
+    var firsts = List.of(append(attempt(1)), append(attempt(1)));
+
+    assertThat(append(attempt(2))).isNotIn(firsts);
+  }
+
+  @Test
+  void aStoredRetrySwallowsNeitherAFirstAttemptNorItsEqual() {
+    long retry = append(attempt(2));
+    assertThat(append(attempt(2))).isNotEqualTo(retry);
+
+    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 1_000);
+
+    retry = append(attempt(2));
+    assertThat(append(attempt(1))).isNotEqualTo(retry);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {AttemptTag.ANY, 1_800_000_000})
+  void aRetryFindsAKeyThatWasStoredWithoutDoubt(long storedTag) {
+    long original = append(new Stream.Key(1, 2, storedTag));
+
+    assertThat(append(attempt(2))).isEqualTo(original);
+  }
+
+  @Test
+  void aHashHasTwoEntriesHoweverManyCallsShareIt() {
+    var table = new DedupTable(new MemoryPages(), new DedupBudget(1 << 20).newShare());
+    for (int i = 0; i < 1_000; i++)
+      table.add(table.placeFor(new DedupTable.Scoped(1, 2, AttemptTag.doubtful(1, i)), 0), i, 0);
+
+    assertThat(table.withHash(new DedupTable.Scoped(1, 2, AttemptTag.ANY), 0)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 60", "2, 315"})
+  void aDoubtfulMarkIsLockedOutForAWhileAndARefusedRequestForGood(int number, int seconds) {
+    var first = attempt(number);
+    assertThat(mark(first)).isEqualTo(new Done(0, false));
+    assertThat(append(attempt(1))).isEqualTo(1);
+    cluster.simulation.runFor(1000L * seconds - 2_000);
+
+    var refused = attempt(number);
+    assertThat(mark(refused)).isEqualTo(StreamOutcome.Refused.LOCKED_OUT);
+    assertThat(mark(first)).isEqualTo(new Done(0, true));
+
+    cluster.simulation.runFor(3_000);
+    assertThat(mark(refused)).isEqualTo(StreamOutcome.Refused.LOCKED_OUT);
+    assertThat(mark(attempt(number))).isEqualTo(new Done(1, false));
+  }
+
+  private Stream.Key attempt(int number) {
+    return new Stream.Key(1, 2, AttemptTag.doubtful(number, ++requests));
+  }
+
+  private long append(Stream.Key key) {
+    var message = new Stream.Keyed(key, SimulatedStream.message(1).draft());
+    return ((Done) cluster.append(cluster.leader(), ORDERS, List.of(message)).getFirst())
+        .sequence();
+  }
+
+  private StreamOutcome mark(Stream.Key key) {
+    int leader = cluster.leader();
+    return cluster.simulation.await(done ->
+        cluster
+            .nodes
+            .get(leader)
+            .loop()
+            .execute(() -> cluster.on(leader).mark(ORDERS, 1, key, Replica.NO_DEADLINE, done)));
+  }
+}
