@@ -76,7 +76,9 @@ function assess(shard, down) {
   const groups = [shard.stream, shard.state].filter(Boolean);
   const replicas = groups.flatMap((group) => group.replicas);
   const leaderless = groups.some((group) => !group.leader);
-  const short = replicas.some((replica) => replica.suspect || down.has(replica.node));
+  const short = replicas.some(
+    (replica) => replica.suspect || replica.missingBodies > 0 || down.has(replica.node),
+  );
   // In a group with no leader, nobody knows how far a dead node had come.
   const measured = replicas.filter((replica) => !leaderless || !down.has(replica.node));
   const lag = Math.max(0, ...measured.map((replica) => replica.lag));
@@ -158,9 +160,10 @@ function shardTable(shards, down) {
 
 function replicaChips(group, down) {
   if (!group) return "";
-  const chips = group.replicas.map(({ node, lag, suspect }) => {
+  const chips = group.replicas.map(({ node, lag, suspect, missingBodies }) => {
     if (down.has(node)) return h("span", { class: "chip bad" }, `${node} down`);
     if (suspect) return h("span", { class: "chip warn" }, `${node} suspect`);
+    if (missingBodies > 0) return h("span", { class: "chip warn" }, `${node} lacks bodies`);
     if (lag > NOTABLE_LAG_ENTRIES) return h("span", { class: "chip warn" }, `${node} behind`);
     return node === group.leader
       ? h("span", { class: "chip leader", title: "Leader" }, node)

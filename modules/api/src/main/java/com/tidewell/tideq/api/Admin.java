@@ -9,7 +9,7 @@ public interface Admin {
   /** Stands for the catalog where a shard is asked for. */
   int CATALOG = -1;
 
-  /** How long the replicas have to hash their state in {@link #verify}. */
+  /** How long the replicas have for {@link #verify}. */
   long VERIFY_MILLIS = 3_600_000;
 
   CompletableFuture<Queue> queue(String tenant, String name);
@@ -46,13 +46,24 @@ public interface Admin {
    *
    * @param group {@code stream}, {@code state} or {@code catalog}
    * @param index the entry at which they were compared, or 0 if they could not be
+   * @param different also those that lack a body
+   * @param bodies one for each replica of a stream that has read them all
    */
   record Comparison(
       String group,
       long index,
       List<Integer> equal,
       List<Integer> different,
-      List<Integer> unchecked) {}
+      List<Integer> unchecked,
+      List<BodyCheck> bodies) {}
+
+  /**
+   * What one replica found when it read its bodies.
+   *
+   * @param bad those that were damaged or absent, and have since been asked for
+   * @param missing like {@code lost}, as in {@link ClusterStatus.ReplicaStatus}, afterwards
+   */
+  record BodyCheck(int node, long read, long bad, long missing, long lost) {}
 
   /** Every node that has not been removed, from this node's copy. Safe for any thread. */
   List<NodeLoad> nodes();
@@ -76,7 +87,10 @@ public interface Admin {
   /** Why the node cannot be stopped now, a sentence for each group at risk. Empty if it can. */
   CompletableFuture<List<String>> obstaclesToStop(int node);
 
-  /** Has the replicas of a shard, or of {@link #CATALOG}, hash their state. It may take minutes. */
+  /**
+   * Has the replicas of a shard, or of {@link #CATALOG}, hash their state, and read and mend their
+   * bodies. It may take minutes.
+   */
   CompletableFuture<List<Comparison>> verify(int shard);
 
   /**

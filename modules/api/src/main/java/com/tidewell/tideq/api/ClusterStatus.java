@@ -36,5 +36,12 @@ public record ClusterStatus(
    */
   public record GroupStatus(int leader, long term, List<ReplicaStatus> replicas) {}
 
-  public record ReplicaStatus(int node, long lag, boolean suspect) {}
+  /**
+   * One replica.
+   *
+   * @param missingBodies the live bodies that it is known to lack; only a stream has any
+   * @param lostBodies those of them that every other replica lacks too
+   */
+  public record ReplicaStatus(
+      int node, long lag, boolean suspect, long missingBodies, long lostBodies) {}
 }

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ public final class Control {
             answer.accept(
                 new Orders.Flag(
                     recentTenants.includeOthersThan(order.account(), home.nowMillis()))));
+    exchange.serve(Orders.CHECK_BODIES, (_, order, answer) -> checkBodies(order, answer));
     exchange.start();
   }
 
@@ -168,15 +170,30 @@ public final class Control {
 
   private void readMeters(Consumer<List<Report.Usage>> done) {
     Gather.<LocalShard, Report.Usage>all(
-        hosting.shards(),
-        (local, result) ->
-            local
-                .loop()
-                .execute(() -> {
-                  var usage = usage(local);
-                  home.execute(() -> result.accept(usage));
-                }),
-        done);
+        hosting.shards(), (local, result) -> onLoopOf(local, this::usage, result), done);
+  }
+
+  private void checkBodies(Orders.CheckBodies order, Consumer<Orders.Bodies> done) {
+    hosting.shards().stream()
+        .filter(local -> local.shard() == order.shard())
+        .findFirst()
+        .ifPresentOrElse(
+            found ->
+                onLoopOf(
+                    found,
+                    local -> Orders.Bodies.of(local.stream().copies(), order.ticket()),
+                    done),
+            () -> done.accept(Orders.Bodies.NO_REPLICA));
+  }
+
+  /** Gives the result on the home loop. */
+  private <R> void onLoopOf(LocalShard local, Function<LocalShard, R> work, Consumer<R> done) {
+    local
+        .loop()
+        .execute(() -> {
+          var result = work.apply(local);
+          home.execute(() -> done.accept(result));
+        });
   }
 
   private Report.Usage usage(LocalShard local) {
@@ -185,7 +202,8 @@ public final class Control {
         local.shard(),
         local.work().total(),
         local.heldBytes().getAsLong(),
-        local.sends().read(local.loop().nowMillis()));
+        local.sends().read(local.loop().nowMillis()),
+        local.stream().copies().health());
   }
 
   private void align(Orders.Align order, Consumer<Boolean> done) {

@@ -39,7 +39,7 @@ public final class LaneAdmin implements Admin {
     this.control = control;
     busyQueues = new BusyQueues(tables, index);
     roster = new Roster(catalog);
-    repairs = new Repairs(catalog, control);
+    repairs = new Repairs(loop, catalog, control);
   }
 
   @Override

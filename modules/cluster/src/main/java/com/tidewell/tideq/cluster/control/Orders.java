@@ -3,10 +3,14 @@ package com.tidewell.tideq.cluster.control;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.raft.Verdict;
+import com.tidewell.tideq.stream.BodyHealth;
+import com.tidewell.tideq.stream.LocalCopies;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one node can ask of another's replicas, and the answers. */
 final class Orders {
@@ -24,6 +28,10 @@ final class Orders {
   static final Exchange.Method<ForAccount, Flag> SERVED_OTHERS =
       new Exchange.Method<>(5, in -> new ForAccount(in.number()), Flag::decode);
 
+  static final Exchange.Method<CheckBodies, Bodies> CHECK_BODIES =
+      new Exchange.Method<>(
+          6, in -> new CheckBodies(in.smallNumber(), in.fixed64()), Bodies::decode);
+
   private Orders() {}
 
   /** Ignored by a node whose own copy shows another placement, so a late one does no harm. */
@@ -31,6 +39,50 @@ final class Orders {
     @Override
     public void encode(Encoder out) {
       out.number(group).value(placement);
+    }
+  }
+
+  /** See {@link LocalCopies#check}. It is answered at once, and so is asked again and again. */
+  record CheckBodies(int shard, long ticket) implements Encodable {
+    /** The ticket with which nothing is read. */
+    static final long KNOWN_GAPS_ONLY = 0;
+
+    static long newTicket(Loop loop) {
+      return loop.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(shard).fixed64(ticket);
+    }
+  }
+
+  /**
+   * What a replica says of its bodies.
+   *
+   * @param checked null while it is still reading, or has not started
+   */
+  record Bodies(LocalCopies.@Nullable Checked checked, BodyHealth health) implements Encodable {
+    static final Bodies NO_REPLICA = new Bodies(null, BodyHealth.WHOLE);
+
+    static Bodies of(LocalCopies copies, long ticket) {
+      var checked =
+          ticket == CheckBodies.KNOWN_GAPS_ONLY
+              ? new LocalCopies.Checked(0, 0)
+              : copies.check(ticket);
+      return new Bodies(checked, copies.health());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.bool(checked != null);
+      if (checked != null) out.number(checked.bodies()).number(checked.badBodies());
+      out.value(health);
+    }
+
+    static Bodies decode(Decoder in) {
+      var checked = in.bool() ? new LocalCopies.Checked(in.number(), in.number()) : null;
+      return new Bodies(checked, BodyHealth.decode(in));
     }
   }
 

@@ -4,21 +4,31 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.raft.Verdict;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * What an operator can do about a shard that may be damaged. Each starts from a survey of its
  * replicas.
  */
 final class Repairs {
-  private static final long ACCEPT_MILLIS = 5_000;
+  private static final long ANSWER_MILLIS = 5_000;
+  private static final long POLL_MILLIS = 200;
+
+  /** A replica that is silent for this many polls in a row goes unchecked. */
+  private static final int SILENT_POLLS = 3;
 
   /** An intact replica holds all that it ever acknowledged, whatever it has applied so far. */
   private static final Comparator<Report.Seen> BY_WORTH =
@@ -26,10 +36,12 @@ final class Repairs {
               seen -> !seen.status().suspect() && seen.status().term() > 0)
           .thenComparingLong(seen -> seen.status().commitIndex());
 
+  private final Loop loop;
   private final Catalog catalog;
   private final Control control;
 
-  Repairs(Catalog catalog, Control control) {
+  Repairs(Loop loop, Catalog catalog, Control control) {
+    this.loop = loop;
     this.catalog = catalog;
     this.control = control;
   }
@@ -50,19 +62,81 @@ final class Repairs {
                 Admin.VERIFY_MILLIS,
                 answer -> {
                   var verdict = (answer == null ? Orders.Compared.NOT_AT_ALL : answer).verdict();
-                  done.accept(
-                      new Admin.Comparison(
-                          Groups.kind(group),
-                          verdict.index(),
-                          verdict.equal(),
-                          verdict.different(),
-                          verdict.unchecked()));
+                  if (group == Groups.stream(shard)) checkBodies(job, shard, verdict, done);
+                  else done.accept(comparison(group, verdict, List.of()));
                 }),
         comparisons ->
             job.succeed(
                 comparisons.stream()
                     .sorted(Comparator.comparing(Admin.Comparison::group))
                     .toList()));
+  }
+
+  /** The hashes cover the index alone, so a stream's replica is equal only if it has the bodies. */
+  private void checkBodies(Job<?> job, int shard, Verdict hashes, Consumer<Admin.Comparison> done) {
+    var order = new Orders.CheckBodies(shard, Orders.CheckBodies.newTicket(loop));
+    Gather.<Integer, Optional<Admin.BodyCheck>>all(
+        hashes.equal(),
+        (node, result) -> pollBodies(job, node, order, 0, result),
+        results -> {
+          var checks = results.stream().flatMap(Optional::stream).toList();
+          var equal = new ArrayList<Integer>();
+          var different = new TreeSet<>(hashes.different());
+          var unchecked = new TreeSet<>(hashes.unchecked());
+          unchecked.addAll(hashes.equal());
+          for (var check : checks) {
+            unchecked.remove(check.node());
+            (check.missing() == 0 ? equal : different).add(check.node());
+          }
+          var verdict =
+              new Verdict(hashes.index(), equal, List.copyOf(different), List.copyOf(unchecked));
+          done.accept(comparison(Groups.stream(shard), verdict, checks));
+        });
+  }
+
+  private void pollBodies(
+      Job<?> job,
+      int node,
+      Orders.CheckBodies order,
+      int silentPolls,
+      Consumer<Optional<Admin.BodyCheck>> done) {
+    control.order(
+        job,
+        node,
+        Orders.CHECK_BODIES,
+        order,
+        ANSWER_MILLIS,
+        answer -> {
+          var checked = answer == null ? null : answer.checked();
+          int silent = answer == null ? silentPolls + 1 : 0;
+          if (answer != null && checked != null) {
+            var health = answer.health();
+            done.accept(
+                Optional.of(
+                    new Admin.BodyCheck(
+                        node,
+                        checked.bodies(),
+                        checked.badBodies(),
+                        health.missing(),
+                        health.lost())));
+          } else if (silent == SILENT_POLLS
+              || !catalog.topology().placement(order.shard()).hosts().contains(node)) {
+            done.accept(Optional.empty());
+          } else {
+            loop.schedule(POLL_MILLIS, () -> pollBodies(job, node, order, silent, done));
+          }
+        });
+  }
+
+  private static Admin.Comparison comparison(
+      int group, Verdict verdict, List<Admin.BodyCheck> bodies) {
+    return new Admin.Comparison(
+        Groups.kind(group),
+        verdict.index(),
+        verdict.equal(),
+        verdict.different(),
+        verdict.unchecked(),
+        bodies);
   }
 
   void acceptLoss(Job<List<Integer>> job, int shard, Set<Integer> goneNodes, Survey survey) {
@@ -136,7 +210,7 @@ final class Repairs {
               node,
               Orders.ACCEPT_LOSS,
               new Orders.ForGroup(group),
-              ACCEPT_MILLIS,
+              ANSWER_MILLIS,
               answer -> done.accept(answer != null && answer.set() ? node : 0));
         },
         nodes -> {

@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.routing.SendMeter;
 import com.tidewell.tideq.cluster.routing.WorkMeter;
 import com.tidewell.tideq.raft.ReplicaStatus;
+import com.tidewell.tideq.stream.BodyHealth;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -67,11 +68,12 @@ record Report(
    *
    * @param work a total, as {@link WorkMeter} counts it
    */
-  record Usage(int node, int shard, long work, long heldBytes, SendMeter.Reading sends)
+  record Usage(
+      int node, int shard, long work, long heldBytes, SendMeter.Reading sends, BodyHealth bodies)
       implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.number(node).number(shard).number(work).number(heldBytes).value(sends);
+      out.number(node).number(shard).number(work).number(heldBytes).value(sends).value(bodies);
     }
 
     static Usage decode(Decoder in) {
@@ -80,7 +82,8 @@ record Report(
           in.smallNumber(),
           in.number(),
           in.number(),
-          SendMeter.Reading.decode(in));
+          SendMeter.Reading.decode(in),
+          BodyHealth.decode(in));
     }
   }
 

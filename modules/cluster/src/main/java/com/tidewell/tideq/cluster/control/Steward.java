@@ -48,6 +48,7 @@ public final class Steward {
   private final Loop home;
   private final Watch watch;
   private final Scales scales;
+  private final CopyGuard copies;
   private @Nullable Findings findings;
   private long surveyDueMillis;
 
@@ -64,6 +65,7 @@ public final class Steward {
     this.home = control.home();
     watch = new Watch(replaceAfterMillis);
     scales = new Scales(weighing);
+    copies = new CopyGuard(control);
   }
 
   public void start() {
@@ -74,6 +76,7 @@ public final class Steward {
     if (!catalog.isLeader()) {
       watch.forget();
       scales.forget();
+      copies.keepOnly(Map.of());
       findings = null;
       start();
       return;
@@ -133,14 +136,17 @@ public final class Steward {
   /** Takes these shards a step further, and then plans anew. */
   private void advance(Job<Boolean> round, NavigableMap<Integer, Placement> shards) {
     long asOf = catalog.revision();
+    copies.keepOnly(shards);
     var advanced = new TreeMap<Integer, Placement>();
     Gather.<Map.Entry<Integer, Placement>, Boolean>all(
         shards.entrySet(),
         (shard, done) ->
-            align(
+            copies.guard(
                 round,
                 shard.getKey(),
                 shard.getValue(),
+                findings().health(),
+                result -> align(round, shard.getKey(), shard.getValue(), result),
                 aligned -> {
                   if (aligned) advanced.put(shard.getKey(), shard.getValue().advanced());
                   done.accept(aligned);

@@ -5,6 +5,7 @@ import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.hosting.Steering;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.ReplicaStatus;
+import com.tidewell.tideq.stream.BodyHealth;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -77,6 +78,7 @@ final class Survey {
             voters.stream()
                 .filter(member ->
                     member.node() != node && isUp(member.node()) && Steering.keepsUp(member))
+                .filter(member -> bodies(group, member.node()).isFullCopy())
                 .count();
         if (2 * left <= voters.size())
           obstacles.add(
@@ -148,7 +150,8 @@ final class Survey {
       for (var member : leader.status().members()) {
         var own = view(group, member.node());
         replicas.add(
-            new ClusterStatus.ReplicaStatus(
+            replica(
+                group,
                 member.node(),
                 member.lagEntries(),
                 member.suspect() || (own != null && own.status().suspect())));
@@ -159,7 +162,8 @@ final class Survey {
       for (int node : topology.placement(Groups.shardOf(group)).hosts()) {
         var own = view(group, node);
         replicas.add(
-            new ClusterStatus.ReplicaStatus(
+            replica(
+                group,
                 node,
                 newest - (own == null ? 0 : own.status().commitIndex()),
                 own != null && own.status().suspect()));
@@ -167,6 +171,22 @@ final class Survey {
     }
     replicas.sort(Comparator.comparingInt(ClusterStatus.ReplicaStatus::node));
     return new ClusterStatus.GroupStatus(leader == null ? 0 : leader.node(), term(group), replicas);
+  }
+
+  private ClusterStatus.ReplicaStatus replica(int group, int node, long lag, boolean suspect) {
+    var bodies = bodies(group, node);
+    return new ClusterStatus.ReplicaStatus(node, lag, suspect, bodies.missing(), bodies.lost());
+  }
+
+  /** Only a stream has bodies. */
+  private BodyHealth bodies(int group, int node) {
+    var report = byNode.get(node);
+    if (report == null) return BodyHealth.WHOLE;
+    return report.shards().stream()
+        .filter(usage -> Groups.stream(usage.shard()) == group)
+        .map(Report.Usage::bodies)
+        .findFirst()
+        .orElse(BodyHealth.WHOLE);
   }
 
   Report.@Nullable Seen view(int group, int node) {

@@ -103,7 +103,9 @@ public final class LaneHost {
   private Hosted startShard(int shard, List<Integer> founders) {
     var streamHost = raft.host(Groups.stream(shard), loop, post.peers(), founders);
     var stateHost = raft.host(Groups.state(shard), loop, post.peers(), founders);
-    var stream = new ReplicatedStream(streamHost, sizes.stream());
+    var stream =
+        new ReplicatedStream(
+            streamHost, sizes.stream(), () -> catalog.topology().placement(shard).hosts());
     var state = new ReplicatedStateStore(stateHost, sizes.statePages());
     var engine = new QueueEngine(shard, loop, stream, state, router.courier(), sizes.engine());
     var door = new ShardHost(shard, post, engine, state.replica(), catalog.topology());

@@ -5,14 +5,14 @@ import com.tidewell.tideq.cluster.routing.SendMeter;
 import com.tidewell.tideq.cluster.routing.WorkMeter;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.state.StateStore;
-import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.ReplicatedStream;
 import java.util.function.LongSupplier;
 
 /** This node's replica of a shard. Its parts belong to the loop. */
 public record LocalShard(
     int shard,
     Loop loop,
-    Stream stream,
+    ReplicatedStream stream,
     StateStore state,
     Engine engine,
     SendMeter sends,

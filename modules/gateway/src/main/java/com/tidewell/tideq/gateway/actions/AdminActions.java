@@ -76,6 +76,8 @@ final class AdminActions {
       out.number("node", replica.node());
       out.number("lag", replica.lag());
       out.bool("suspect", replica.suspect());
+      out.number("missingBodies", replica.missingBodies());
+      out.number("lostBodies", replica.lostBodies());
     };
   }
 

@@ -134,6 +134,18 @@ final class NodeActions {
       out.numbers("equal", "node", group.equal());
       out.numbers("different", "node", group.different());
       out.numbers("unchecked", "node", group.unchecked());
+      out.structures(
+          "bodies", "replica", group.bodies().stream().map(NodeActions::bodies).toList());
+    };
+  }
+
+  private static Result bodies(Admin.BodyCheck check) {
+    return out -> {
+      out.number("node", check.node());
+      out.number("read", check.read());
+      out.number("bad", check.bad());
+      out.number("missing", check.missing());
+      out.number("lost", check.lost());
     };
   }
 }

@@ -22,6 +22,7 @@ final class Diagnosis {
     LEADERLESS,
     SHORT,
     SUSPECT,
+    INCOMPLETE,
     LAGGING,
     MOVING,
     SOUND
@@ -107,6 +108,16 @@ final class Diagnosis {
                 shardsThatAre(Condition.SUSPECT),
                 "This ends by itself once all of the shard's nodes are up. Stop none of them meanwhile."),
             problem(
+                "A replica lacks message bodies",
+                "shard",
+                shardsWithReplica(replica -> missingBodies(replica) > lostBodies(replica)),
+                "It fetches them once a node that has them is up. Stop none of the shard's nodes meanwhile, and look at its disk."),
+            problem(
+                "Message bodies are lost on every replica",
+                "shard",
+                shardsWithReplica(replica -> lostBodies(replica) > 0),
+                "Those messages cannot be delivered, and stay until they expire or their queue is purged. See 'found no copy' in the nodes' logs."),
+            problem(
                 "A replica lags",
                 "shard",
                 shardsThatAre(Condition.LAGGING),
@@ -123,6 +134,7 @@ final class Diagnosis {
     if (shard.hasReplica(settled.and(this::isDown))) return Condition.SHORT;
     if (shard.hasReplica(settled.and(replica -> replica.path("suspect").asBoolean())))
       return Condition.SUSPECT;
+    if (shard.hasReplica(replica -> missingBodies(replica) > 0)) return Condition.INCOMPLETE;
     if (shard.hasReplica(
         settled.and(replica -> replica.path("lag").asLong() > NOTABLE_LAG_ENTRIES)))
       return Condition.LAGGING;
@@ -131,6 +143,19 @@ final class Diagnosis {
 
   private List<String> shardsThatAre(Condition wanted) {
     return shards.stream().filter(shard -> condition(shard) == wanted).map(Shard::name).toList();
+  }
+
+  /** Whatever else is wrong with them. */
+  private List<String> shardsWithReplica(Predicate<JsonNode> test) {
+    return shards.stream().filter(shard -> shard.hasReplica(test)).map(Shard::name).toList();
+  }
+
+  static long missingBodies(JsonNode replica) {
+    return replica.path("missingBodies").asLong(0);
+  }
+
+  private static long lostBodies(JsonNode replica) {
+    return replica.path("lostBodies").asLong(0);
   }
 
   private List<String> nodesThat(Predicate<JsonNode> test) {

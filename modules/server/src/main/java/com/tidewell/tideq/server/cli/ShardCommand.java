@@ -20,12 +20,14 @@ final class ShardCommand extends Subcommand {
       Duration.ofMillis(Admin.VERIFY_MILLIS).plusMinutes(1);
 
   @Command(
-      description = "Compare the replicas' state. Exit with 0 if all were compared and are equal.")
+      description =
+          "Compare the replicas, and read and mend their bodies. Exit with 0 if all were checked and are equal.")
   int verify(
       @Parameters(paramLabel = "SHARD", description = SHARD) String shard, @Mixin Output output) {
-    output.note("Hashing each replica. With a deep backlog this can take up to an hour.");
+    output.note("Reading each replica. With a deep backlog this can take up to an hour.");
     var answer = tideq().admin("VerifyShard", Map.of("shard", shard), VERIFY_TIMEOUT);
     var table = new Table("GROUP", "AT ENTRY", "EQUAL", "DIFFERENT", "UNCHECKED");
+    var bodies = new Table("NODE", "BODIES READ", "FOUND BAD", "STILL MISSING", "LOST");
     boolean sound = true;
     for (var group : answer.path("groups")) {
       table.row(
@@ -34,12 +36,19 @@ final class ShardCommand extends Subcommand {
           Table.joined(group.path("equal")),
           Table.joined(group.path("different")),
           Table.joined(group.path("unchecked")));
+      for (var check : group.path("bodies"))
+        bodies.row(
+            check.path("node"),
+            check.path("read"),
+            check.path("bad"),
+            check.path("missing"),
+            check.path("lost"));
       sound &=
           !group.path("equal").isEmpty()
               && group.path("different").isEmpty()
               && group.path("unchecked").isEmpty();
     }
-    output.print(answer, _ -> table);
+    output.print(answer, _ -> shard.equals("catalog") ? table : table + "\n\n" + bodies);
     return sound ? 0 : 1;
   }
 

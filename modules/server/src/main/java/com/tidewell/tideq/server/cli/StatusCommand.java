@@ -125,9 +125,11 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
   private static String replica(JsonNode replica, int leader) {
     int node = replica.path("node").asInt();
     long lag = replica.path("lag").asLong();
+    long missing = Diagnosis.missingBodies(replica);
     return node
         + (node == leader ? "*" : "")
         + (lag > 0 ? "(lag " + lag + ")" : "")
-        + (replica.path("suspect").asBoolean() ? "(suspect)" : "");
+        + (replica.path("suspect").asBoolean() ? "(suspect)" : "")
+        + (missing > 0 ? "(lacks " + missing + ")" : "");
   }
 }
