@@ -9,6 +9,8 @@ public enum Refusal {
   NO_SUCH_TENANT,
   TENANT_EXISTS,
   TOO_MANY_IN_FLIGHT,
+  /** The tenant's queues take all that they may of the memory of one of the shard's nodes. */
+  MEMORY_SHARE_SPENT,
   DISK_FULL,
   OVERLOADED,
   /** No majority answered in time. The call may or may not have taken effect. */

@@ -170,7 +170,7 @@ final class Receive {
     exchange.confirmBoth(confirmed -> {
       if (tryToClaim(confirmed)) return;
       if (isPastShare(confirmed)) {
-        exchange.refuse(Refusal.TOO_MANY_IN_FLIGHT);
+        exchange.refuse(Refusal.MEMORY_SHARE_SPENT);
         return;
       }
       if (tryToWait(confirmed)) return;

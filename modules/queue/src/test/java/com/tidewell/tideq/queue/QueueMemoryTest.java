@@ -23,7 +23,7 @@ class QueueMemoryTest {
   private static final long LIMIT_BYTES = 128 << 10;
   private static final long AMPLE_BYTES = 1 << 30;
   private static final int HOURS = 43_200;
-  private static final Reply REFUSED = new Reply.Refused(Refusal.TOO_MANY_IN_FLIGHT);
+  private static final Reply REFUSED = new Reply.Refused(Refusal.MEMORY_SHARE_SPENT);
 
   private SimulatedShards shards;
   private long memoryBytes = LIMIT_BYTES;

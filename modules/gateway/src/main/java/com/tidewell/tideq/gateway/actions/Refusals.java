@@ -30,6 +30,10 @@ public final class Refusals {
       case TOO_MANY_IN_FLIGHT ->
           SqsError.OVER_LIMIT.because(
               "The queue has too many messages in flight. Delete some first.");
+      case MEMORY_SHARE_SPENT ->
+          SqsError.OVER_LIMIT.because(
+              "The tenant has spent its share of a node's memory on messages in flight, delayed"
+                  + " messages, held-up FIFO groups or waiting receives. Delete or purge some first.");
       case TOO_MANY_QUEUES ->
           SqsError.OVER_LIMIT.because("The tenant has reached its quota of queues.");
       case CATALOG_FULL ->
