@@ -12,7 +12,10 @@ public interface Engine {
   /** How an engine reaches other shards, to move messages there. */
   @FunctionalInterface
   interface Courier {
-    /** Tries for some seconds, under no route's version. The reply is never a {@code Retry}. */
+    /** How long a call is tried. By its target's log time, it takes no effect later than that. */
+    long LIFE_MILLIS = 3_000;
+
+    /** Calls under no route's version. The reply is never a {@code Retry}. */
     void call(Part part, Call<?> call, Consumer<Reply> done);
   }
 

@@ -15,10 +15,12 @@ final class Management {
   private static final long MOVES_POLL_MILLIS = 20;
   private static final int MOVES_POLLS = 100;
 
+  private final Shard shard;
   private final Stores stores;
 
-  Management(Stores stores) {
-    this.stores = stores;
+  Management(Shard shard) {
+    this.shard = shard;
+    this.stores = shard.stores();
   }
 
   void configure(Exchange exchange, Call.Configure call) {
@@ -101,14 +103,20 @@ final class Management {
     stores.updateProfile(exchange.subject(), change, exchange.ifSure(() -> listRedrives(exchange)));
   }
 
-  /** Otherwise a purged message could reach its dead-letter queue after the purge was answered. */
+  /**
+   * Otherwise a purged message could reach its dead-letter queue after the purge was answered. The
+   * purge has taken effect by now, so nothing here may refuse it.
+   */
   private void awaitMoves(Exchange exchange, long last, int pollsLeft) {
-    exchange.enterWithoutExpiry(view -> {
-      if (view.nextDeparture(1) > last) exchange.answer(new Reply.Done());
-      else if (pollsLeft == 0) exchange.retry();
-      else
-        stores.loop().schedule(MOVES_POLL_MILLIS, () -> awaitMoves(exchange, last, pollsLeft - 1));
-    });
+    var view = shard.leads() ? shard.views().get(exchange.subject()) : null;
+    if (view != null && view.nextDeparture(1) > last) {
+      exchange.answer(new Reply.Done());
+    } else if (view == null || pollsLeft == 0) {
+      exchange.retry();
+    } else {
+      shard.mover().purged(view, last);
+      stores.loop().schedule(MOVES_POLL_MILLIS, () -> awaitMoves(exchange, last, pollsLeft - 1));
+    }
   }
 
   private static Consumer<Boolean> done(Exchange exchange) {

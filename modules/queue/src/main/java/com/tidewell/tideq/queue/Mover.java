@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
@@ -13,10 +15,11 @@ import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +28,36 @@ import org.jspecify.annotations.Nullable;
  * <p>A move begins with a swap to {@link Moving}, whose revision numbers it. Moves are sent to each
  * target strictly in that order, and the target keeps the highest number that it has taken from us.
  * So a batch may be sent again after any failure, by any leader, however much later.
+ *
+ * <p>A move that cannot be made is given up only once no earlier attempt can still arrive.
  */
 final class Mover {
   private static final int BATCH_MESSAGES = 256;
   private static final int BATCH_BYTES = 2 << 20;
   private static final long RETRY_MILLIS = 1000;
 
-  private record Lane(long subject, Part target) {}
+  /** A batch leaves within this of a quorum's word that its sender leads, or not at all. */
+  private static final long CONFIRMED_MILLIS = 1_000;
+
+  /** No attempt arrives later than this after its batch was read, whichever leader made it. */
+  private static final long QUIET_MILLIS = CONFIRMED_MILLIS + Engine.Courier.LIFE_MILLIS + 500;
+
+  private record Way(long subject, Part target) {}
+
+  /** The work on one queue's moves to one target. It takes one step at a time. */
+  private static final class Lane {
+    final long subject;
+    final Part target;
+    long triedMillis;
+    boolean failing;
+    long purgedThrough;
+
+    Lane(Way way, long nowMillis) {
+      subject = way.subject;
+      target = way.target;
+      triedMillis = nowMillis;
+    }
+  }
 
   private record Move(Stores.Entry entry, Revisioned record, Moving state) {}
 
@@ -39,7 +65,7 @@ final class Mover {
   private final Stores stores;
   private final Views views;
   private final Engine.Courier courier;
-  private final Set<Lane> busy = new HashSet<>();
+  private final Map<Way, Lane> lanes = new HashMap<>();
 
   Mover(int shard, Stores stores, Views views, Engine.Courier courier) {
     this.shard = shard;
@@ -62,29 +88,62 @@ final class Mover {
 
   void notice(QueueView view) {
     var departures = view.departures();
+    if (departures != null) departures.targets().forEach(target -> laneTo(view, target));
+  }
+
+  /** Those moves are still made if their target answers, and else are given up. */
+  void purged(QueueView view, long last) {
+    var departures = view.departures();
     if (departures == null) return;
     for (var target : departures.targets()) {
-      var lane = new Lane(view.subject(), target);
-      if (busy.add(lane)) stores.loop().execute(() -> readBatch(lane));
+      var lane = laneTo(view, target);
+      lane.purgedThrough = Math.max(lane.purgedThrough, last);
     }
   }
 
-  private void readBatch(Lane lane) {
+  @CanIgnoreReturnValue
+  private Lane laneTo(QueueView view, Part target) {
+    var way = new Way(view.subject(), target);
+    var known = lanes.get(way);
+    if (known != null) return known;
+    var lane = new Lane(way, stores.loop().nowMillis());
+    lanes.put(way, lane);
+    stores.loop().execute(() -> step(lane));
+    return lane;
+  }
+
+  private void step(Lane lane) {
     var view = stores.isLeader() ? views.get(lane.subject) : null;
     var departures = view == null ? null : view.departures();
-    if (departures == null || departures.to(lane.target).isEmpty()) {
-      busy.remove(lane);
+    var waiting = departures == null ? List.<Long>of() : departures.to(lane.target);
+    if (waiting.isEmpty()) {
+      lanes.remove(new Way(lane.subject, lane.target));
       return;
     }
+    var purged =
+        lane.failing && lane.purgedThrough > 0
+            ? batch(lane, Iterables.filter(waiting, sequence -> sequence <= lane.purgedThrough))
+            : List.<Move>of();
+    long untilQuietMillis = lane.triedMillis + QUIET_MILLIS - stores.loop().nowMillis();
+    if (purged.isEmpty()) read(lane, batch(lane, waiting));
+    else if (untilQuietMillis > 0) stores.loop().schedule(untilQuietMillis, () -> step(lane));
+    else replace(lane, purged, _ -> new Finished(0, stores.stateMillis()));
+  }
+
+  private List<Move> batch(Lane lane, Iterable<Long> sequences) {
     var moves = new ArrayList<Move>();
     long bytes = 0;
-    for (long sequence : departures.to(lane.target)) {
+    for (long sequence : sequences) {
       var entry = stores.entry(lane.subject, sequence);
       if (entry == null || moves.size() == BATCH_MESSAGES || bytes >= BATCH_BYTES) break;
       var record = Invariant.present(stores.record(lane.subject, sequence), "a move's record");
       moves.add(new Move(entry, record, (Moving) MessageState.of(record)));
       bytes += entry.bodyBytes();
     }
+    return moves;
+  }
+
+  private void read(Lane lane, List<Move> moves) {
     var entries = moves.stream().map(Move::entry).toList();
     stores.readBodies(lane.subject, entries, bodies -> send(lane, moves, bodies));
   }
@@ -101,14 +160,42 @@ final class Mover {
       retryLater(lane);
       return;
     }
-    courier.call(
-        lane.target,
-        new Call.Admit(lane.subject, messages),
-        reply -> {
-          if (reply instanceof Reply.Admitted(int count))
-            end(lane, moves.subList(0, messages.size()), count);
-          else retryLater(lane);
+    whileLeading(
+        lane,
+        moves,
+        () ->
+            courier.call(
+                lane.target,
+                new Call.Admit(lane.subject, messages),
+                reply -> {
+                  if (reply instanceof Reply.Admitted(int count))
+                    end(lane, moves.subList(0, messages.size()), count);
+                  else retryLater(lane);
+                }));
+  }
+
+  /** A deposed leader would send what its successor has given up. */
+  private void whileLeading(Lane lane, List<Move> moves, Runnable send) {
+    long askedMillis = stores.loop().nowMillis();
+    stores
+        .state()
+        .replica()
+        .barrier(passed -> {
+          if (passed
+              && stores.loop().nowMillis() - askedMillis <= CONFIRMED_MILLIS
+              && isUnchanged(lane, moves.getFirst())) {
+            lane.triedMillis = askedMillis;
+            send.run();
+          } else {
+            retryLater(lane);
+          }
         });
+  }
+
+  /** Another leader may have come and gone while the bodies were read. */
+  private boolean isUnchanged(Lane lane, Move move) {
+    var record = stores.isLeader() ? stores.record(lane.subject, move.entry.sequence()) : null;
+    return record != null && record.revision() == move.record.revision();
   }
 
   private Call.Moved pack(Lane lane, Move move, Bytes body) {
@@ -129,26 +216,33 @@ final class Mover {
 
   /** Finishes the messages that the target has taken, and sends back those that it never will. */
   private void end(Lane lane, List<Move> moves, int admitted) {
+    lane.failing = false;
     long nowMillis = stores.stateMillis();
+    long refusedRedrives =
+        moves.stream().skip(admitted).filter(move -> move.state.redrive()).count();
+    if (refusedRedrives > 0) failRedrive(lane, refusedRedrives);
+    replace(
+        lane,
+        moves,
+        i -> i < admitted ? new Finished(0, nowMillis) : moves.get(i).state.sentBack(nowMillis));
+  }
+
+  /** Gives each move the state for its index, and goes on with the lane. */
+  private void replace(Lane lane, List<Move> moves, IntFunction<MessageState> next) {
     var outcomes =
         new Gather<WriteOutcome>(
             moves.size(),
             all -> {
               if (all.stream().anyMatch(WriteOutcome.Failed.class::isInstance)) retryLater(lane);
-              else readBatch(lane);
+              else step(lane);
             });
-    long refusedRedrives =
-        moves.stream().skip(admitted).filter(move -> move.state.redrive()).count();
-    if (refusedRedrives > 0) failRedrive(lane, refusedRedrives);
     for (int i = 0; i < moves.size(); i++) {
       var move = moves.get(i);
-      MessageState next =
-          i < admitted ? new Finished(0, nowMillis) : move.state.sentBack(nowMillis);
       stores.put(
           lane.subject,
           move.entry.sequence(),
           move.record,
-          next,
+          next.apply(i),
           Replica.NO_DEADLINE,
           outcomes.slot(i));
     }
@@ -167,6 +261,7 @@ final class Mover {
   }
 
   private void retryLater(Lane lane) {
-    stores.loop().schedule(RETRY_MILLIS, () -> readBatch(lane));
+    lane.failing = true;
+    stores.loop().schedule(RETRY_MILLIS, () -> step(lane));
   }
 }

@@ -33,7 +33,7 @@ public final class QueueEngine implements Engine {
     lookUps = new LookUps(stream);
     receipts = new Receipts(this.shard);
     inspection = new Inspection(stores);
-    management = new Management(stores);
+    management = new Management(this.shard);
     this.shard.start();
   }
 

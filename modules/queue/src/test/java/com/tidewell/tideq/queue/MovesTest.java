@@ -130,24 +130,61 @@ class MovesTest {
   }
 
   @Test
-  void purgeWaitsForAMoveAndKeepsItsBody() {
+  void purgeWaitsForAMoveWhoseTargetAnswers() {
+    createQueues(1, STANDARD, 1);
+    exhaust(source, List.of("poison"));
+    shards.courierDelayMillis = 2_000;
+    source.receive(1, 30);
+    source.send("purged");
+
+    source.purge();
+
+    assertThat(dead.tally()).isEqualTo(new Tally(1, 0, 0));
+    assertThat(dead.drain()).containsExactly("poison");
+    assertThat(source.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeTakesAMoveWhoseTargetIsAwayAndSparesLaterOnes(boolean restarts) {
     createQueues(1, STANDARD, 1);
     exhaust(source, List.of("poison"));
     shards.courierIsCut = true;
     source.receive(1, 30);
-    source.send("purged");
     var purges = new ArrayList<Reply>();
     source.start(new Call.Purge(source.freshKey()), purges::add);
+    shards.simulation.runFor(1_000);
+    if (restarts) shards.restartAll();
+    shards.simulation.runFor(8_000);
+    assertThat(purges).containsExactly(new Reply.Done());
+    assertThat(source.heldBytes()).isZero();
+
+    exhaust(source, List.of("later"));
+    source.receive(1, 30);
+    shards.simulation.runFor(10_000);
+    shards.courierIsCut = false;
+    shards.simulation.runFor(10_000);
+
+    assertThat(dead.drain()).containsExactly("later");
+    assertThat(source.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  @Test
+  void moveKeepsItsBodyThoughItsQueueIsDeleted() {
+    createQueues(1, STANDARD, 1);
+    exhaust(source, List.of("poison"));
+    shards.courierIsCut = true;
+    source.receive(1, 30);
+    source.send("dropped");
+    source.call(new Call.Drop());
     shards.simulation.runFor(10_000);
     shards.restartAll();
     shards.simulation.runFor(10_000);
-    assertThat(purges).isEmpty();
     assertThat(source.heldBytes()).isEqualTo("poison".length());
 
     shards.courierIsCut = false;
-    shards.simulation.runUntil(() -> !purges.isEmpty());
+    shards.simulation.runFor(5_000);
     assertThat(dead.drain()).containsExactly("poison");
-    assertThat(source.tally()).isEqualTo(Tally.EMPTY);
   }
 
   @Test

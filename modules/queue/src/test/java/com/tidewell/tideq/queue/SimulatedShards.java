@@ -40,6 +40,10 @@ final class SimulatedShards {
   boolean courierIsCut;
 
   boolean courierLosesReplies;
+
+  /** How long a call to another shard is under way. */
+  long courierDelayMillis;
+
   private long lastNumber;
 
   /** A queue's account, by subject. It is 0 unless a test says otherwise. */
@@ -179,12 +183,15 @@ final class SimulatedShards {
 
   private void carry(Part part, Call<?> call, Consumer<Reply> done) {
     var unavailable = new Reply.Refused(Refusal.UNAVAILABLE);
+    Runnable deliver =
+        () ->
+            route(
+                part,
+                Request.ANY_VERSION,
+                call,
+                reply -> done.accept(courierLosesReplies ? unavailable : reply));
     if (courierIsCut) done.accept(unavailable);
-    else
-      route(
-          part,
-          Request.ANY_VERSION,
-          call,
-          reply -> done.accept(courierLosesReplies ? unavailable : reply));
+    else if (courierDelayMillis == 0) deliver.run();
+    else simulation.afterMillis(courierDelayMillis, deliver);
   }
 }
