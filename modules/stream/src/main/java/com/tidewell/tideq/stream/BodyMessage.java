@@ -53,11 +53,11 @@ sealed interface BodyMessage extends Encodable {
     }
   }
 
-  /** The sender has no memory for more dedup keys. */
-  record Crowded() implements BodyMessage {
+  /** The sender is short of memory for dedup keys. */
+  record Crowded(DedupBudget.Level level) implements BodyMessage {
     @Override
     public void encode(Encoder out) {
-      out.choice(Kind.CROWDED);
+      out.choice(Kind.CROWDED).number(level.usedBytes()).number(level.limitBytes());
     }
   }
 
@@ -65,7 +65,7 @@ sealed interface BodyMessage extends Encodable {
     return switch (in.choice(Kind.values())) {
       case REQUEST -> new Request(in.fixed64(), in.list(BodyRef::decode));
       case REPLY -> new Reply(in.fixed64(), in.list(Answer::decode));
-      case CROWDED -> new Crowded();
+      case CROWDED -> new Crowded(new DedupBudget.Level(in.number(), in.number()));
     };
   }
 }

@@ -1,7 +1,8 @@
 package com.tidewell.tideq.stream;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import com.tidewell.tideq.base.FairShare;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The memory for the dedup windows of all streams on a node, so that one busy stream may use what
@@ -9,12 +10,41 @@ import java.util.concurrent.atomic.AtomicLong;
  * Crowding} stops new keys before they reach the log. Any loop may use it.
  */
 public final class DedupBudget {
-  private final long limitBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicInteger holders = new AtomicInteger();
+  /** The index takes 6 to 10. */
+  private static final int KEY_BYTES = 8;
 
+  /** How full a node's memory for keys is. */
+  record Level(long usedBytes, long limitBytes) {
+    /** Whether even an owner of every key could add more. */
+    boolean isLow() {
+      return admitsSend(usedBytes);
+    }
+
+    boolean admitsSend(long heldBytes) {
+      return FairShare.admits(heldBytes, usedBytes, limitBytes);
+    }
+
+    /** Purges outlast sends, since they are how an operator gets rid of a flood. */
+    boolean admitsMark(long heldBytes) {
+      return FairShare.admits(heldBytes, usedBytes, limitBytes + marginOf(limitBytes));
+    }
+  }
+
+  private final long limitBytes;
+  private final LongUnaryOperator ownerOfSubject;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final DedupHolders appends = new DedupHolders();
+  private final DedupHolders marks = new DedupHolders();
+
+  /** Each subject is its own owner. */
   public DedupBudget(long limitBytes) {
+    this(limitBytes, LongUnaryOperator.identity());
+  }
+
+  /** The subjects of one owner are refused together. */
+  public DedupBudget(long limitBytes, LongUnaryOperator ownerOfSubject) {
     this.limitBytes = limitBytes;
+    this.ownerOfSubject = ownerOfSubject;
   }
 
   public long limitBytes() {
@@ -25,8 +55,36 @@ public final class DedupBudget {
     return usedBytes.get();
   }
 
+  Level level() {
+    return new Level(usedBytes(), limitBytes);
+  }
+
+  void countAppends(long subject, int keys, long nowMillis) {
+    appends.add(ownerOfSubject.applyAsLong(subject), (long) keys * KEY_BYTES, nowMillis);
+  }
+
+  void countMark(long subject, long nowMillis) {
+    marks.add(ownerOfSubject.applyAsLong(subject), KEY_BYTES, nowMillis);
+  }
+
+  /** The level may be another replica's, which holds the same keys. */
+  boolean admitsSend(long subject, Level level, long nowMillis) {
+    if (level.isLow()) return true;
+    long owner = ownerOfSubject.applyAsLong(subject);
+    return level.admitsSend(appends.bytesOf(owner, nowMillis) + marks.bytesOf(owner, nowMillis));
+  }
+
+  /** Only its marks count, so that an owner whose sends are refused can still purge. */
+  boolean admitsMark(long subject, Level level, long nowMillis) {
+    return level.admitsMark(marks.bytesOf(ownerOfSubject.applyAsLong(subject), nowMillis));
+  }
+
   Share newShare() {
     return new Share();
+  }
+
+  private static long marginOf(long limitBytes) {
+    return limitBytes / 16;
   }
 
   /** What one stream holds. It belongs to that stream's loop. */
@@ -38,7 +96,6 @@ public final class DedupBudget {
     }
 
     Memory allocate(long size, boolean onHeap) {
-      if (bytes == 0) holders.incrementAndGet();
       bytes += size;
       usedBytes.addAndGet(size);
       return Memory.allocate(size, onHeap);
@@ -49,27 +106,11 @@ public final class DedupBudget {
       memory.free();
       usedBytes.addAndGet(-size);
       bytes -= size;
-      if (bytes == 0) holders.decrementAndGet();
     }
 
-    /** Whether this much more would leave every stream taking sends. */
+    /** Whether this much more would still leave a margin. */
     boolean canSpare(long size) {
-      return usedBytes() + size < limitBytes - marginBytes();
-    }
-
-    /** The streams that hold the most stop first, so that the quiet ones go on serving. */
-    boolean hasRoomForSends() {
-      long used = usedBytes();
-      return canSpare(0) || (used < limitBytes && (bytes == 0 || bytes * holders.get() < used));
-    }
-
-    /** Purges outlast sends, since they are how an operator gets rid of a flood. */
-    boolean hasRoomForMarks() {
-      return usedBytes() < limitBytes + marginBytes();
-    }
-
-    private long marginBytes() {
-      return limitBytes / 16;
+      return usedBytes() + size < limitBytes - marginOf(limitBytes);
     }
   }
 }

@@ -82,7 +82,7 @@ public final class ReplicatedStream implements Stream {
       List<Keyed> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
-    boolean crowded = !crowding.hasRoomForSends();
+    boolean crowded = !crowding.hasRoomForSends(subject);
     boolean full = crowded || !admission.admits(subject, replica.roomBytes());
     var commands = new ArrayList<Bytes>(messages.size());
     var keys = new ArrayList<Key>(messages.size());
@@ -122,7 +122,7 @@ public final class ReplicatedStream implements Stream {
   @Override
   public void mark(
       long subject, long version, Key key, long deadlineMillis, Consumer<StreamOutcome> done) {
-    if (context.dedupShare().hasRoomForMarks()) {
+    if (crowding.hasRoomForMarks(subject)) {
       submit(new Command.Mark(subject, version, key), deadlineMillis, done);
     } else {
       context.loop().execute(() -> done.accept(BUSY));
@@ -286,7 +286,7 @@ public final class ReplicatedStream implements Stream {
     switch (BodyMessage.decode(new Decoder(message))) {
       case BodyMessage.Request request -> server.serve(node, request);
       case BodyMessage.Reply reply -> fetcher.receive(node, reply);
-      case BodyMessage.Crowded _ -> crowding.peerIsCrowded();
+      case BodyMessage.Crowded crowded -> crowding.peerIsCrowded(node, crowded.level());
     }
   }
 

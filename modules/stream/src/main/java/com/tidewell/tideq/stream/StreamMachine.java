@@ -48,9 +48,15 @@ final class StreamMachine implements StateMachine<StreamOutcome> {
 
   @Override
   public StreamOutcome apply(long index, long timeMillis, Bytes command, Location location) {
-    var outcome = context.state().apply(Command.decode(new Decoder(command)), timeMillis, location);
-    crowding.afterApply();
+    var decoded = Command.decode(new Decoder(command));
+    var outcome = context.state().apply(decoded, timeMillis, location);
+    crowding.applied(index, decoded, outcome);
     return outcome;
+  }
+
+  @Override
+  public boolean retainsCommands() {
+    return true;
   }
 
   @Override
