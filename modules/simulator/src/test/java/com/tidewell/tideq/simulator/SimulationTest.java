@@ -35,6 +35,9 @@ class SimulationTest {
             "refused DISK_FULL",
             "Delete REFUSED",
             "Purge OK",
+            "sends under a shared ID",
+            "purges repeated with no ID",
+            "deletions retried late",
             "redriven deliveries",
             "messages seen to expire");
   }

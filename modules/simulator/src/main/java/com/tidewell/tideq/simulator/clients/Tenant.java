@@ -3,16 +3,19 @@ package com.tidewell.tideq.simulator.clients;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.harness.history.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the run's queues and changes their settings, and takes others from birth to deletion. */
@@ -26,6 +29,7 @@ final class Tenant {
   private boolean busy;
   private int names;
   private int changes;
+  private long requests;
 
   Tenant(Client client) {
     this.client = client;
@@ -124,9 +128,19 @@ final class Tenant {
     }
   }
 
+  /** Its late retry, with a unique ID or none, must leave the name's next queue alone. */
   private void delete(String name) {
+    boolean unique = !client.dice().oneIn(4);
+    long hash = unique ? client.dice().random().nextLong() : name.hashCode();
+    Function<Backend, CompletableFuture<Boolean>> attempt =
+        backend -> {
+          long tag =
+              unique ? AttemptTag.ANY : AttemptTag.doubtful(AttemptTag.ANONYMOUS, ++requests);
+          var call = new CallStamp(hash, tag, client.world().simulation.nowMillis() / 1000);
+          return backend.directory().delete(Wire.ACCOUNT, name, call);
+        };
     wire.ask(
-        backend -> backend.directory().delete(Wire.ACCOUNT, name),
+        attempt,
         step(_ ->
             wire.call(
                 name,
@@ -134,7 +148,30 @@ final class Tenant {
                 count -> {
                   require(!count.ok(), "a deleted queue is gone on every node", count);
                   busy = false;
+                  if (client.dice().oneIn(2)) repeatOnNextQueue(name, attempt);
                 })));
+  }
+
+  private void repeatOnNextQueue(
+      String name, Function<Backend, CompletableFuture<Boolean>> delete) {
+    busy = true;
+    Consumer<Answer<Boolean>> look =
+        _ ->
+            wire.call(
+                name,
+                new Call.Count(),
+                count -> {
+                  require(
+                      count.refusal() != Refusal.NO_SUCH_QUEUE,
+                      "a retried deletion spares a newer queue",
+                      count);
+                  client.world().trace.count("deletions retried late", 1);
+                  names++;
+                  busy = false;
+                });
+    wire.ask(
+        backend -> backend.directory().create(Wire.ACCOUNT, name, settings(rules(false, null))),
+        step(_ -> wire.ask(delete, look)));
   }
 
   /** A step that fails may still take effect, so nothing more is known of the name. */

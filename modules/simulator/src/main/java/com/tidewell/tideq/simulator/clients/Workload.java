@@ -70,6 +70,7 @@ public final class Workload {
       weigh(30, redrives::act);
     }
     if (dice.oneIn(4)) weigh(8, new Expiry(client, tenant)::act);
+    if (dice.oneIn(4)) weigh(8, new Repeaters(client, tenant)::act);
     weigh(dice.between(2, 12), senders::resend);
     weigh(dice.between(2, 12), workers::useOldReceipt);
     weigh(dice.between(0, 2), tenant::passThrough);
