@@ -1,7 +1,9 @@
 package com.tidewell.tideq.cluster;
 
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Admission;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.CatalogSizes;
 import com.tidewell.tideq.cluster.control.Control;
@@ -77,7 +79,8 @@ public final class Node {
       Network network) {
     var home = loops.getFirst();
     var raft = new RaftNode(spec.id(), storage, home, raftSettings);
-    var peers = IntStream.range(0, loops.size()).mapToObj(network.join(raft.greeter())).toList();
+    var admission = new Admission(spec.id(), raft.greeter());
+    var peers = IntStream.range(0, loops.size()).mapToObj(network.join(admission)).toList();
     long lobbyBytes = spec.memoryBytes() / LOBBY_DIVISOR;
     var catalog =
         new Catalog(
@@ -86,6 +89,7 @@ public final class Node {
             spec.founders().stream().map(Founder::asMember).toList(),
             spec.shards(),
             CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()));
+    admission.follow(catalog.revocations());
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
     var posts = Post.connect(loops, peers, catalog.topology().lanes(loops.size()));
@@ -146,10 +150,18 @@ public final class Node {
   /**
    * Runs {@code done}, on the first loop, once the replicas here are loaded and have caught up or
    * found no leader; after 10 s at the latest. Until then a turn can take seconds, and a client is
-   * better off refused, so that it tries another node.
+   * better off refused, so that it tries another node. It also waits for the revocations that this
+   * node has missed.
    */
   public void afterFirstRush(Runnable done) {
-    hosting.afterFirstRush(done);
+    var both = new Gather<Boolean>(2, _ -> done.run());
+    hosting.afterFirstRush(() -> both.slot(0).accept(true));
+    catalog.afterCatchingUp(() -> both.slot(1).accept(true));
+  }
+
+  /** Runs the task on the first loop, once this node knows that it has been removed. */
+  public void whenRemoved(Runnable task) {
+    catalog.revocations().whenRemoved(task);
   }
 
   /**

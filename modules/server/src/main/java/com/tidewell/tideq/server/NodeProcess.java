@@ -46,6 +46,7 @@ public final class NodeProcess {
   private final Node node;
   private final Monitor monitor;
   private final Gateway gateway;
+  private final CompletableFuture<Boolean> removed = new CompletableFuture<>();
   private @Nullable Channel clientListener;
 
   private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
@@ -132,9 +133,18 @@ public final class NodeProcess {
     var process = new NodeProcess(config, nodeDir);
     var calm = new CompletableFuture<Boolean>();
     process.node.afterFirstRush(() -> calm.complete(true));
-    calm.join();
-    process.serveClients();
+    process.node.whenRemoved(() -> process.removed.complete(true));
+    CompletableFuture.anyOf(calm, process.removed).join();
+    if (!process.removed.isDone()) process.serveClients();
     return process;
+  }
+
+  /** Returns only if this node learns that it has been removed, which it then logs. */
+  public void awaitRemoval() {
+    removed.join();
+    LOG.error(
+        "Node {} has been removed from the cluster, and serves no more. To use this machine again, make a new node with 'tideq join'.",
+        config.id());
   }
 
   /** Lets the process end without failing a call. Nothing needs saving: every start recovers. */

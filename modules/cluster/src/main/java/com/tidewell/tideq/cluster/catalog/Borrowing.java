@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Fills an empty copy from another node's. A wiped node otherwise knows only the founders and the
- * first placement until the catalog answers, and the catalog may be waiting for that very node.
+ * Brings the copy level with another node's, without the catalog. A wiped node otherwise knows only
+ * the founders and the first placement, and the catalog may be waiting for that very node. One that
+ * has missed a revocation would go on accepting the key.
+ *
+ * <p>It gives up as soon as either copy changes, since the catalog is then at work.
  */
 final class Borrowing {
   private static final long PAGE_MILLIS = 3_000;
@@ -18,6 +21,9 @@ final class Borrowing {
   private final Runnable filled;
   private boolean busy;
 
+  /** What differs waits on the heap. Beyond the budget it is left to the feed. */
+  private boolean tooLarge;
+
   Borrowing(Exchange exchange, CatalogCopy copy, long maxBytes, Runnable filled) {
     this.maxBytes = maxBytes;
     this.exchange = exchange;
@@ -25,40 +31,65 @@ final class Borrowing {
     this.filled = filled;
   }
 
-  /** That node has a whole copy at that revision, if it is not 0. */
-  void offer(int lender, long revision) {
-    if (busy || revision == 0 || !copy.isBlank()) return;
-    busy = true;
-    fetch(lender, revision, Bytes.EMPTY, new ArrayList<>(), 0);
+  boolean isPossible() {
+    return !tooLarge;
   }
 
-  /** The pages wait on the heap. A catalog beyond the budget is left to the feed, for good. */
-  private void fetch(
-      int lender, long revision, Bytes afterKey, List<List<Entry>> pages, long heldBytes) {
-    if (heldBytes > maxBytes) return;
-    exchange.ask(
-        lender,
-        Contact.METHOD,
-        new Question.Dump(afterKey),
-        PAGE_MILLIS,
-        answer -> {
-          if (!(answer instanceof Answer.Changes page)
-              || page.through() != revision
-              || !copy.isBlank()) {
-            busy = false;
-          } else if (page.complete()) {
-            pages.forEach(entries -> copy.take(new Answer.Changes(0, 0, 0, false, entries)));
-            copy.take(new Answer.Changes(0, 0, revision, true, List.of()));
-            filled.run();
-          } else {
-            pages.add(page.entries());
-            fetch(
-                lender,
-                revision,
-                page.entries().getLast().key(),
-                pages,
-                heldBytes + page.entries().stream().mapToLong(Entry::sizeBytes).sum());
-          }
-        });
+  void borrowFrom(int lender) {
+    if (busy || tooLarge) return;
+    busy = true;
+    new Loan(lender).fetch(Bytes.EMPTY);
+  }
+
+  /** The feed has brought the copy up to date. */
+  void caughtUp() {
+    tooLarge = false;
+  }
+
+  private final class Loan {
+    private final int lender;
+    private final long changesBefore = copy.changeCount();
+    private final List<List<Entry>> differences = new ArrayList<>();
+    private long heldBytes;
+
+    /** That of the lender's copy, from its first page on. */
+    private long revision;
+
+    Loan(int lender) {
+      this.lender = lender;
+    }
+
+    void fetch(Bytes afterKey) {
+      exchange.ask(
+          lender,
+          Contact.METHOD,
+          new Question.Dump(afterKey),
+          PAGE_MILLIS,
+          answer -> {
+            if (answer instanceof Answer.Changes page && fits(page)) take(afterKey, page);
+            else busy = false;
+          });
+    }
+
+    private boolean fits(Answer.Changes page) {
+      return (revision == 0 || revision == page.through())
+          && copy.changeCount() == changesBefore
+          && copy.isOlderThan(page.through());
+    }
+
+    private void take(Bytes afterKey, Answer.Changes page) {
+      revision = page.through();
+      var different = copy.differencesFrom(afterKey, page);
+      differences.add(different);
+      heldBytes += different.stream().mapToLong(Entry::sizeBytes).sum();
+      tooLarge = heldBytes > maxBytes;
+      busy = !tooLarge && !page.complete();
+      if (busy) {
+        fetch(page.entries().getLast().key());
+      } else if (!tooLarge) {
+        copy.levelWith(revision, differences);
+        filled.run();
+      }
+    }
   }
 }

@@ -44,6 +44,8 @@ public final class Catalog {
   private final Loop home;
   private final Tables tables = new Tables();
   private final Topology topology;
+  private final Revocations revocations;
+  private final int self;
   private final Exchange exchange;
   private final Contact contact;
   private final List<Waiter> waiters = new ArrayList<>();
@@ -53,7 +55,7 @@ public final class Catalog {
   private final long restMillis;
   private volatile @Nullable Feed feed;
   private volatile @Nullable CatalogCopy copy;
-  private @Nullable Borrowing borrowing;
+  private @Nullable Gossip gossip;
   private @Nullable CatalogServer server;
   private boolean barrierOpen;
   private boolean statingBudget;
@@ -64,6 +66,8 @@ public final class Catalog {
     this.home = home;
     lobby = new Lobby(home, sizes.stalledBytes());
     topology = new Topology(founders, shards, tables);
+    self = peers.self();
+    revocations = new Revocations(self, home, tables, topology);
     budget = new CatalogBudget(peers.self(), sizes.budgetBytes(), tables, topology);
     exchange = new Exchange(home, peers, Ports.CATALOG, topology);
     contact =
@@ -80,7 +84,7 @@ public final class Catalog {
 
               @Override
               public void offered(int node, long copyRevision) {
-                Invariant.present(borrowing, "borrowing").offer(node, copyRevision);
+                gossip().offer(node, copyRevision);
               }
             });
     restMillis = Math.max(5, founders.size() / 2);
@@ -91,6 +95,15 @@ public final class Catalog {
     copy = new CatalogCopy(storage, home, tables);
     copy().checkFounding(topology.fingerprint());
     copy().load();
+    var borrowing =
+        new Borrowing(
+            exchange,
+            copy(),
+            sizes.budgetBytes(),
+            () -> {
+              wake();
+              feed().poll();
+            });
     feed =
         new Feed(
             home,
@@ -101,16 +114,11 @@ public final class Catalog {
             () -> {
               wake();
               stateBudget();
+              if (copy().wholeRevision() > 0) borrowing.caughtUp();
             });
-    borrowing =
-        new Borrowing(
-            exchange,
-            copy(),
-            sizes.budgetBytes(),
-            () -> {
-              wake();
-              feed().poll();
-            });
+    gossip = new Gossip(self, home, exchange, topology, copy(), borrowing);
+    revocations.start(copy(), gossip());
+    gossip().start();
     exchange.serve(Contact.METHOD, this::handle);
     exchange.start();
     feed().poll();
@@ -122,6 +130,26 @@ public final class Catalog {
 
   public Topology topology() {
     return topology;
+  }
+
+  public Revocations revocations() {
+    return revocations;
+  }
+
+  /**
+   * For a node that has just started. Goes on, on the home loop, once the copy has every revocation
+   * that the catalog or else the peers in reach know of.
+   */
+  public void afterCatchingUp(Runnable done) {
+    home.execute(() -> {
+      Job<Boolean> job = Job.detached(home);
+      gossip()
+          .canvass(() -> {
+            job.succeed(true);
+            done.run();
+          });
+      sync(job, gossip()::finishCanvass);
+    });
   }
 
   /**
@@ -320,6 +348,10 @@ public final class Catalog {
 
   private CatalogCopy copy() {
     return Invariant.present(copy, "the copy");
+  }
+
+  private Gossip gossip() {
+    return Invariant.present(gossip, "the gossip");
   }
 
   private Feed feed() {

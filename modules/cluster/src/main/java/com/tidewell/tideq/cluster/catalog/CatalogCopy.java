@@ -8,7 +8,9 @@ import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.storage.Storage;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -23,6 +25,8 @@ final class CatalogCopy {
   private static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
   private static final Bytes FOUNDING_KEY = Bytes.wrap(new byte[] {1});
 
+  private static final Bytes REMOVED_KEY = Bytes.wrap(new byte[] {2});
+
   private final Tables tables;
   private final GroupStorage storage;
   private final Pages entries;
@@ -33,6 +37,18 @@ final class CatalogCopy {
 
   /** Whether the copy is exactly the catalog as of {@link #saved}, and not between two pages. */
   private boolean whole;
+
+  /** The latest revision at which the copy was whole. The tables never show less. */
+  private volatile long wholeThrough;
+
+  /** The tables show nothing newer than this. */
+  private volatile long newestShown;
+
+  /** No key, tenant or node has changed after this revision and up to {@link #wholeThrough}. */
+  private volatile long accessRevision;
+
+  private boolean accessChanged;
+  private long changeCount;
 
   /** Where the next page starts. */
   private long cursor;
@@ -47,6 +63,8 @@ final class CatalogCopy {
     storage = nodeStorage.attach(GROUP, loop);
     entries = storage.pages(ENTRIES_TABLE);
     position = storage.pages(POSITION_TABLE);
+    List.of(tables.keys, tables.adminKeys, tables.accounts, tables.members)
+        .forEach(table -> table.listen((_, _, _) -> accessChanged = true));
   }
 
   /**
@@ -74,7 +92,7 @@ final class CatalogCopy {
     entries.scanFrom(
         Bytes.EMPTY,
         (_, value) -> {
-          tables.show(Entry.decode(new Decoder(value)));
+          show(Entry.decode(new Decoder(value)));
           return true;
         });
     storage.replay((_, record) -> {
@@ -83,6 +101,67 @@ final class CatalogCopy {
       if (changes.since() == saved) apply(changes);
     });
     cursor = saved;
+    // Removals leave no trace here, so any revision may have been one.
+    accessChanged = true;
+    settle();
+  }
+
+  boolean isMarkedRemoved() {
+    return position.get(REMOVED_KEY) != null;
+  }
+
+  /** For good: this node gets no further changes, among them the one that removed it. */
+  void markRemoved(Runnable durable) {
+    position.put(REMOVED_KEY, Bytes.wrap(new byte[1]));
+    storage.checkpoint(durable);
+  }
+
+  long wholeThrough() {
+    return wholeThrough;
+  }
+
+  long newestShown() {
+    return newestShown;
+  }
+
+  long accessRevision() {
+    return accessRevision;
+  }
+
+  long changeCount() {
+    return changeCount;
+  }
+
+  /** Whether a whole copy at that revision would be a step forward for every entry. */
+  boolean isOlderThan(long revision) {
+    return revision > wholeThrough && revision >= Math.max(newestShown, reloadAt);
+  }
+
+  /** The changes that would make this copy's keys after that one match a page of another's dump. */
+  List<Entry> differencesFrom(Bytes afterKey, Answer.Changes page) {
+    var theirs = new TreeMap<Bytes, Entry>();
+    page.entries().forEach(entry -> theirs.put(entry.key(), entry));
+    var last = page.complete() ? null : theirs.lastKey();
+    entries.scanFrom(
+        afterKey,
+        (key, value) -> {
+          if (last != null && key.compareTo(last) > 0) return false;
+          if (key.equals(afterKey)) return true;
+          var own = Entry.decode(new Decoder(value));
+          if (!theirs.remove(key, own))
+            theirs.putIfAbsent(own.key(), new Entry(own.key(), page.through(), Bytes.EMPTY));
+          return true;
+        });
+    return List.copyOf(theirs.values());
+  }
+
+  /** Takes all the differences from a whole copy at that revision. It ends any reload. */
+  void levelWith(long revision, List<List<Entry>> differences) {
+    unseen.clear();
+    reloadAt = 0;
+    differences.forEach(some -> take(new Answer.Changes(saved, 0, saved, false, some)));
+    accessChanged = true;
+    take(new Answer.Changes(saved, 0, revision, true, List.of()));
   }
 
   /** Whether it holds nothing, and nothing has begun to arrive. */
@@ -131,7 +210,7 @@ final class CatalogCopy {
       reloadAt = 0;
     }
     cursor = page.through();
-    if (changed.isEmpty() && cursor == saved) return;
+    if (changed.isEmpty() && cursor == saved && (whole || !page.complete())) return;
     var record =
         new Answer.Changes(saved, 0, reloadAt == 0 ? cursor : saved, page.complete(), changed);
     storage.append(Bytes.EMPTY, record.toBytes());
@@ -160,10 +239,25 @@ final class CatalogCopy {
       } else {
         entries.put(entry.key(), entry.toBytes());
       }
-      tables.show(entry);
+      show(entry);
     }
+    changeCount++;
     saved = changes.through();
     whole = changes.complete();
     position.put(POSITION_KEY, new Encoder(10).number(saved).bool(whole).toBytes());
+    settle();
+  }
+
+  private void show(Entry entry) {
+    newestShown = Math.max(newestShown, entry.revision());
+    tables.show(entry);
+  }
+
+  private void settle() {
+    newestShown = Math.max(newestShown, saved);
+    if (!whole) return;
+    wholeThrough = saved;
+    if (accessChanged) accessRevision = saved;
+    accessChanged = false;
   }
 }

@@ -110,7 +110,16 @@ public final class LaneAdmin implements Admin {
   @Override
   public CompletableFuture<Member> removeNode(int node) {
     return Job.start(
-        loop, job -> catalog.sync(job, () -> roster.assign(job, node, Member.Role.REMOVED)));
+        loop,
+        job -> {
+          var member = topology.member(node);
+          // Its peers may cut this node off before its copy shows the change.
+          if (member != null && node == control.self()) {
+            var removed = member.withRole(Member.Role.REMOVED);
+            catalog.revocations().whenRemoved(() -> job.resume(() -> job.succeed(removed)));
+          }
+          catalog.sync(job, () -> roster.assign(job, node, Member.Role.REMOVED));
+        });
   }
 
   @Override

@@ -11,6 +11,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Run one node in the foreground, until it is told to stop.")
 final class NodeCommand implements Callable<Integer> {
+  /** EX_CONFIG. The systemd unit does not restart a node after it. */
+  private static final int EXIT_REMOVED = 78;
+
   @Option(
       names = "--dir",
       required = true,
@@ -19,13 +22,13 @@ final class NodeCommand implements Callable<Integer> {
   private Path dir = Path.of("");
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     requireOneOf("TIDEQ_LOG_LEVEL", "OFF", "ERROR", "WARN", "INFO", "DEBUG", "TRACE");
     requireOneOf("TIDEQ_LOG_FORMAT", "text", "json");
     var node = NodeProcess.start(dir);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
-    Thread.currentThread().join();
-    return 0;
+    node.awaitRemoval();
+    return EXIT_REMOVED;
   }
 
   /** Logback would take any other level for DEBUG, which logs every failed call. */

@@ -1,0 +1,89 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Greeter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the catalog's part to each greeting between nodes. A removed node is told so, and no message
+ * passes to or from it. Any other hears of the latest change of access that its peer knows of.
+ */
+public final class Admission implements Greeter {
+  private record Greeting(boolean youAreRemoved, long accessRevision, Bytes inner)
+      implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.bool(youAreRemoved).number(accessRevision).raw(inner);
+    }
+
+    static Greeting decode(Bytes bytes) {
+      var in = new Decoder(bytes);
+      return new Greeting(in.bool(), in.number(), in.rest());
+    }
+  }
+
+  private final int self;
+  private final Greeter inner;
+
+  /** Set late, since the catalog needs the network, and the network its greeter. */
+  private volatile @Nullable Revocations revocations;
+
+  public Admission(int self, Greeter inner) {
+    this.self = self;
+    this.inner = inner;
+  }
+
+  /** Call it before the node is reachable. */
+  public void follow(Revocations source) {
+    revocations = source;
+  }
+
+  @Override
+  public Bytes greeting(int peer) {
+    var known = revocations;
+    long revision = known == null || known.isRemoved(peer) ? 0 : known.accessRevision();
+    return new Greeting(isRemoved(peer), revision, inner.greeting(peer)).toBytes();
+  }
+
+  @Override
+  public void greeted(int peer, Bytes greeting, Runnable proceed) {
+    // A removed node is no witness either. It still gets its answer, which tells it why.
+    if (isRemoved(peer)) proceed.run();
+    else inner.greeted(peer, Greeting.decode(greeting).inner, proceed);
+  }
+
+  @Override
+  public long stamp() {
+    return inner.stamp();
+  }
+
+  @Override
+  public Meeting meet(int peer, Bytes said, Bytes heard) {
+    var theirs = Greeting.decode(heard);
+    var known = revocations;
+    if (known != null && !known.isRemoved(peer)) {
+      if (theirs.youAreRemoved) known.learnOfRemoval();
+      else known.hear(peer, theirs.accessRevision);
+    }
+    var meeting = inner.meet(peer, Greeting.decode(said).inner, theirs.inner);
+    return new Meeting() {
+      @Override
+      public void stamped(long stamp) {
+        meeting.stamped(stamp);
+      }
+
+      @Override
+      public boolean isStale() {
+        return theirs.youAreRemoved || isRemoved(peer) || isRemoved(self) || meeting.isStale();
+      }
+    };
+  }
+
+  private boolean isRemoved(int node) {
+    var known = revocations;
+    return known != null && known.isRemoved(node);
+  }
+}

@@ -1,0 +1,178 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.rpc.Exchange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads changes of keys, tenants and nodes without the catalog. Nodes tell each other the latest
+ * that they know of, and one that has missed it borrows the other's copy.
+ */
+final class Gossip {
+  private static final long ROUND_MILLIS = 1_000;
+  private static final int NODES_PER_ROUND = 4;
+
+  /** How long a starting node gives the catalog, which may be electing its leader. */
+  private static final long SHORTEST_CANVASS_MILLIS = 1_500;
+
+  /** How long it waits for a peer that neither answers nor refuses the link. */
+  private static final long ANSWER_MILLIS = 5_000;
+
+  private static final long CANVASS_STEP_MILLIS = 250;
+
+  /** Besides its neighbours and the catalog's replicas. */
+  private static final int OTHERS_CANVASSED = 16;
+
+  private record News(long accessRevision) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(accessRevision);
+    }
+
+    static News decode(Decoder in) {
+      return new News(in.number());
+    }
+  }
+
+  private static final Exchange.Method<News, News> METHOD =
+      new Exchange.Method<>(2, News::decode, News::decode);
+
+  private final int self;
+  private final Loop loop;
+  private final Exchange exchange;
+  private final Topology topology;
+  private final CatalogCopy copy;
+  private final Borrowing borrowing;
+  private final ArrayDeque<Integer> turns = new ArrayDeque<>();
+
+  /** The latest change that this node has heard of while its copy lacked it, and when. */
+  private long missed;
+
+  private long missedMillis;
+  private @Nullable Runnable afterCanvass;
+
+  /** The nodes of the canvass that have not answered, refused or run out of time. */
+  private final Set<Integer> silent = new TreeSet<>();
+
+  Gossip(
+      int self,
+      Loop loop,
+      Exchange exchange,
+      Topology topology,
+      CatalogCopy copy,
+      Borrowing borrowing) {
+    this.self = self;
+    this.loop = loop;
+    this.exchange = exchange;
+    this.topology = topology;
+    this.copy = copy;
+    this.borrowing = borrowing;
+  }
+
+  void start() {
+    exchange.serve(
+        METHOD,
+        (node, news, answer) -> {
+          answer.accept(new News(copy.accessRevision()));
+          hear(node, news.accessRevision);
+        });
+    loop.onNextBeat(ROUND_MILLIS, this::round);
+  }
+
+  /** That node's copy is whole, and its latest change of access has that revision. */
+  void hear(int node, long accessRevision) {
+    if (accessRevision <= copy.revision()) return;
+    missed = Math.max(missed, accessRevision);
+    missedMillis = loop.nowMillis();
+    borrowing.borrowFrom(node);
+  }
+
+  /** A node that could not answer for the catalog has a whole copy at that revision, or 0. */
+  void offer(int node, long copyRevision) {
+    if (copyRevision <= copy.revision()) return;
+    if (copy.isBlank()) borrowing.borrowFrom(node);
+    else ask(node);
+  }
+
+  private void ask(int node) {
+    if (node == self) return;
+    exchange.ask(
+        node,
+        METHOD,
+        new News(copy.accessRevision()),
+        ANSWER_MILLIS,
+        news -> {
+          silent.remove(node);
+          if (news != null) hear(node, news.accessRevision);
+        });
+  }
+
+  /** Asks around for a while, and goes on once no peer that answers knows of a later change. */
+  void canvass(Runnable done) {
+    var nodes = neighbours();
+    nodes.addAll(topology.placement(Groups.CATALOG_SHARD).replicas());
+    nodes.addAll(someMembers(OTHERS_CANVASSED));
+    nodes.remove(self);
+    silent.addAll(nodes);
+    long endMillis = loop.nowMillis() + SHORTEST_CANVASS_MILLIS;
+    afterCanvass = done;
+    loop.schedule(CANVASS_STEP_MILLIS, () -> canvass(nodes, endMillis));
+  }
+
+  /** Ends the canvass early. */
+  void finishCanvass() {
+    var done = afterCanvass;
+    afterCanvass = null;
+    if (done != null) done.run();
+  }
+
+  private void canvass(Set<Integer> nodes, long endMillis) {
+    if (afterCanvass == null) return;
+    long now = loop.nowMillis();
+    if (now >= endMillis && silent.isEmpty() && !canCatchUp(now)) {
+      finishCanvass();
+      return;
+    }
+    nodes.forEach(this::ask);
+    loop.schedule(CANVASS_STEP_MILLIS, () -> canvass(nodes, endMillis));
+  }
+
+  private boolean canCatchUp(long now) {
+    return missed > copy.revision()
+        && now < missedMillis + ANSWER_MILLIS
+        && copy.isOlderThan(missed)
+        && borrowing.isPossible();
+  }
+
+  private void round() {
+    if (turns.isEmpty()) turns.addAll(neighbours());
+    if (turns.isEmpty()) turns.addAll(someMembers(NODES_PER_ROUND));
+    for (int i = 0; i < NODES_PER_ROUND && !turns.isEmpty(); i++) ask(turns.remove());
+    loop.onNextBeat(ROUND_MILLIS, this::round);
+  }
+
+  /** The nodes that share a shard with this one. They have links for their heartbeats anyway. */
+  private Set<Integer> neighbours() {
+    var nodes = new TreeSet<Integer>();
+    for (int shard : topology.shardsOn(self)) nodes.addAll(topology.placement(shard).hosts());
+    nodes.remove(self);
+    return nodes;
+  }
+
+  private List<Integer> someMembers(int count) {
+    var ids = new ArrayList<>(topology.members().stream().map(Member::id).toList());
+    Collections.shuffle(ids, loop.random());
+    return ids.subList(0, Math.min(count, ids.size()));
+  }
+}

@@ -1,0 +1,158 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 1 to 3 hold the catalog and shard 0, and nodes 4 to 6 hold shard 1. */
+class ShutOutTest {
+  private static final String LEAKED = "leaked";
+
+  private final TestCluster cluster = new TestCluster(1, 6, 2);
+  private Queue queue;
+
+  @BeforeEach
+  void createTenantAndQueue() {
+    assertThat(cluster.hosts(Groups.CATALOG_SHARD)).containsExactly(1, 2, 3);
+    assertThat(cluster.hosts(1)).containsExactly(4, 5, 6);
+    cluster.on(1, node -> node.tenants().create(new Tenant("acme", ACCOUNT), key(LEAKED)));
+    cluster.on(1, node -> node.tenants().addKey(key("good")));
+    queue = cluster.queueOnEachShard(1).get(1);
+    cluster.simulation.runFor(1_000);
+  }
+
+  @Test
+  void startingNodeTakesNoClientsUntilItsPeersHaveToldItOfARevocation() {
+    cluster.kill(6);
+    revokeAndLoseTheCatalog();
+    for (int peer : List.of(4, 5)) cluster.network.delay(peer, 6, 900);
+    cluster.start(6);
+
+    var opened = new AtomicBoolean();
+    cluster.node(6).afterFirstRush(() -> opened.set(true));
+    cluster.simulation.runUntil(opened::get);
+
+    assertThat(knows(6, LEAKED)).isFalse();
+    assertThat(knows(6, "good")).isTrue();
+  }
+
+  @Test
+  void nodeThatWasCutOffLearnsOfARevocationFromItsPeersAndKeepsIt() {
+    cluster.network.isolate(6);
+    revokeAndLoseTheCatalog();
+    assertThat(knows(6, LEAKED)).isTrue();
+
+    cluster.network.heal();
+    cluster.eventually(2_000, () -> !knows(6, LEAKED));
+
+    cluster.simulation.runFor(100);
+    cluster.kill(4, 5);
+    cluster.cutPower(6);
+    cluster.start(6);
+    cluster.simulation.runFor(100);
+    assertThat(knows(6, LEAKED)).isFalse();
+    assertThat(knows(6, "good")).isTrue();
+  }
+
+  @Test
+  void nodeThatHasBorrowedACopyFollowsTheCatalogAgain() {
+    cluster.network.isolate(6);
+    cluster.create(1, "made-meanwhile");
+    revokeAndLoseTheCatalog();
+    cluster.network.heal();
+    cluster.eventually(2_000, () -> !knows(6, LEAKED));
+    assertThat(cluster.lookUp(6, "made-meanwhile").name()).isEqualTo("made-meanwhile");
+
+    cluster.start(1, 2, 3);
+    cluster.on(6, node -> node.tenants().addKey(key("later")));
+
+    assertThat(knows(6, "later")).isTrue();
+  }
+
+  @Test
+  void removedNodeThatIsStartedAgainLearnsOnlyThatAndReachesNoShard() {
+    drain(6);
+    cluster.kill(6);
+    cluster.on(1, node -> node.admin().removeNode(6));
+    cluster.on(1, node -> node.tenants().addKey(key("later")));
+    cluster.simulation.runFor(1_000);
+
+    cluster.start(6);
+
+    awaitRemoval(6);
+    assertThat(cluster.refusal(cluster.call(6, queue, cluster.sendOf("ghost"))))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(knows(6, "later")).isFalse();
+    assertThat(cluster.drain(1, queue)).isEmpty();
+
+    cluster.kill(1, 2, 3, 4, 5);
+    cluster.cutPower(6);
+    cluster.start(6);
+    awaitRemoval(6);
+  }
+
+  @Test
+  void removedNodeWithAnEmptyDiskIsToldToo() {
+    drain(6);
+    cluster.wipe(6);
+    cluster.on(1, node -> node.admin().removeNode(6));
+    cluster.simulation.runFor(1_000);
+
+    cluster.start(6);
+
+    awaitRemoval(6);
+    cluster.simulation.runFor(10_000);
+    assertThat(knows(6, "good")).isFalse();
+  }
+
+  @Test
+  void nodeCanBeRemovedThroughItselfThoughItsPeersKnowFirst() {
+    drain(6);
+    for (int peer : List.of(1, 2, 3)) cluster.network.delay(6, peer, 200);
+    cluster.on(1, node -> node.tenants().addKey(key("later")));
+
+    var removed = cluster.on(6, node -> node.admin().removeNode(6));
+
+    assertThat(removed.role()).isEqualTo(Member.Role.REMOVED);
+    awaitRemoval(6);
+  }
+
+  private void revokeAndLoseTheCatalog() {
+    cluster.on(1, node -> node.tenants().revokeKey(LEAKED));
+    cluster.eventually(1_000, () -> !knows(4, LEAKED) && !knows(5, LEAKED));
+    cluster.kill(1, 2, 3);
+    cluster.simulation.runFor(2_000);
+  }
+
+  private void drain(int id) {
+    cluster.on(1, node -> node.admin().setDraining(id, true));
+    cluster.eventually(60_000, () -> cluster.node(id).replicas().isEmpty());
+    cluster.simulation.runFor(5_000);
+  }
+
+  private void awaitRemoval(int id) {
+    var told = new AtomicBoolean();
+    cluster.node(id).whenRemoved(() -> told.set(true));
+    cluster.eventually(5_000, told::get);
+  }
+
+  private boolean knows(int id, String keyId) {
+    return cluster.node(id).backend(0).tenants().known(keyId) != null;
+  }
+
+  private static TenantKey key(String id) {
+    return new TenantKey(id, Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 100, TenantKey.NEVER);
+  }
+}
