@@ -16,14 +16,31 @@ public sealed interface Call<R extends Reply> {
    */
   record Outgoing(DedupKey key, int delaySeconds, long group, Bytes payload) {}
 
+  /** A call whose reply carries messages. */
+  sealed interface Fetch extends Call<Reply.Messages> {
+    Allowance allowance();
+
+    Fetch within(Allowance other);
+  }
+
   /**
    * Claims up to {@code max} messages, waiting up to {@code waitMillis} for the first.
    *
    * @param attempt not 0, and the same for every attempt at this call
    * @param replay whether an earlier attempt may have claimed messages, to be returned again
    */
-  record Receive(int max, int visibilitySeconds, int waitMillis, long attempt, boolean replay)
-      implements Call<Reply.Messages> {
+  record Receive(
+      int max,
+      int visibilitySeconds,
+      int waitMillis,
+      long attempt,
+      boolean replay,
+      Allowance allowance)
+      implements Fetch {
+    public Receive(int max, int visibilitySeconds, int waitMillis, long attempt, boolean replay) {
+      this(max, visibilitySeconds, waitMillis, attempt, replay, Allowance.ANY);
+    }
+
     /** Claims nothing, and is answered as soon as a receive would be likely to get a message. */
     public static Receive watch(int waitMillis) {
       return new Receive(0, 0, waitMillis, 1, false);
@@ -31,6 +48,17 @@ public sealed interface Call<R extends Reply> {
 
     public boolean isWatch() {
       return max == 0;
+    }
+
+    @Override
+    public Receive within(Allowance other) {
+      return new Receive(max, visibilitySeconds, waitMillis, attempt, replay, other);
+    }
+
+    /** The same receive, asked once more. */
+    public Receive again(int waitLeftMillis, boolean mayHaveClaimed) {
+      return new Receive(
+          max, visibilitySeconds, waitLeftMillis, attempt, replay || mayHaveClaimed, allowance);
     }
   }
 
@@ -46,10 +74,28 @@ public sealed interface Call<R extends Reply> {
   record ListMessages(long afterSequence, int max) implements Call<Reply.Listing> {}
 
   /** Reads a message without claiming it. The reply is empty if it is gone. */
-  record Get(long sequence) implements Call<Reply.Messages> {}
+  record Get(long sequence, Allowance allowance) implements Fetch {
+    public Get(long sequence) {
+      this(sequence, Allowance.ANY);
+    }
+
+    @Override
+    public Get within(Allowance other) {
+      return new Get(sequence, other);
+    }
+  }
 
   /** Like {@link Get}, for a dead letter by its ID. It searches the queue's index. */
-  record FindDeadLetter(long idSubject, long idSequence) implements Call<Reply.Messages> {}
+  record FindDeadLetter(long idSubject, long idSequence, Allowance allowance) implements Fetch {
+    public FindDeadLetter(long idSubject, long idSequence) {
+      this(idSubject, idSequence, Allowance.ANY);
+    }
+
+    @Override
+    public FindDeadLetter within(Allowance other) {
+      return new FindDeadLetter(idSubject, idSequence, other);
+    }
+  }
 
   record Purge(DedupKey key) implements Call<Reply.Done> {}
 

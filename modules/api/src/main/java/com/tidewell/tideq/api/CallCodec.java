@@ -38,6 +38,7 @@ final class CallCodec {
       case Call.Receive receive -> {
         out.choice(Kind.RECEIVE).number(receive.max()).number(receive.visibilitySeconds());
         out.number(receive.waitMillis()).fixed64(receive.attempt()).bool(receive.replay());
+        out.value(receive.allowance());
       }
       case Call.Delete delete -> out.choice(Kind.DELETE).list(delete.receipts());
       case Call.ChangeVisibility change ->
@@ -45,9 +46,12 @@ final class CallCodec {
       case Call.Count _ -> out.choice(Kind.COUNT);
       case Call.ListMessages list ->
           out.choice(Kind.LIST_MESSAGES).number(list.afterSequence()).number(list.max());
-      case Call.Get get -> out.choice(Kind.GET).number(get.sequence());
+      case Call.Get get -> out.choice(Kind.GET).number(get.sequence()).value(get.allowance());
       case Call.FindDeadLetter find ->
-          out.choice(Kind.FIND_DEAD_LETTER).number(find.idSubject()).number(find.idSequence());
+          out.choice(Kind.FIND_DEAD_LETTER)
+              .number(find.idSubject())
+              .number(find.idSequence())
+              .value(find.allowance());
       case Call.Purge purge -> out.choice(Kind.PURGE).value(purge.key());
       case Call.FindSends find -> out.choice(Kind.FIND_SENDS).list(find.keys());
       case Call.FindPurge find -> out.choice(Kind.FIND_PURGE).value(find.key());
@@ -75,13 +79,19 @@ final class CallCodec {
       case SEND -> new Call.Send(in.list(CallCodec::outgoing));
       case RECEIVE ->
           new Call.Receive(
-              in.smallNumber(), in.smallNumber(), in.smallNumber(), in.fixed64(), in.bool());
+              in.smallNumber(),
+              in.smallNumber(),
+              in.smallNumber(),
+              in.fixed64(),
+              in.bool(),
+              Allowance.decode(in));
       case DELETE -> new Call.Delete(in.list(Receipt::decode));
       case CHANGE_VISIBILITY -> new Call.ChangeVisibility(in.list(CallCodec::change));
       case COUNT -> new Call.Count();
       case LIST_MESSAGES -> new Call.ListMessages(in.number(), in.smallNumber());
-      case GET -> new Call.Get(in.number());
-      case FIND_DEAD_LETTER -> new Call.FindDeadLetter(in.number(), in.number());
+      case GET -> new Call.Get(in.number(), Allowance.decode(in));
+      case FIND_DEAD_LETTER ->
+          new Call.FindDeadLetter(in.number(), in.number(), Allowance.decode(in));
       case PURGE -> new Call.Purge(DedupKey.decode(in));
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import com.google.common.collect.Lists;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Gather;
@@ -80,7 +81,12 @@ final class Delivery {
   }
 
   void claim() {
-    shard.bodyBytes().take(bodyBytes);
+    if (!shard.bodyBytes().hasRoom(view.subject(), bodyBytes)) {
+      unreserve();
+      exchange.refuse(Refusal.OVERLOADED);
+      return;
+    }
+    shard.bodyBytes().take(view.subject(), bodyBytes);
     stores.readBodies(
         view.subject(),
         Lists.transform(candidates, Candidate::entry),
@@ -100,6 +106,10 @@ final class Delivery {
                 outcomes.slot(i));
           }
         });
+  }
+
+  private void unreserve() {
+    for (var candidate : candidates) shard.unreserve(view, candidate.sequence());
   }
 
   /** A cold body takes time to read, and much can change meanwhile. */
@@ -134,8 +144,8 @@ final class Delivery {
   }
 
   private void finish(List<Claim> claims, List<WriteOutcome> outcomes) {
-    shard.bodyBytes().giveBack(bodyBytes);
-    for (var candidate : candidates) shard.unreserve(view, candidate.sequence());
+    shard.bodyBytes().giveBack(view.subject(), bodyBytes);
+    unreserve();
     var messages = new ArrayList<Message>(claims.size());
     Proposal.Failure failure = null;
     sequences.clear();

@@ -5,7 +5,8 @@ final class Shard implements Views.Observer {
   private final Stores stores;
   private final Views views;
   private final Retention retention;
-  private final Quota bodyBytes;
+  private final BodyBudget bodyBytes;
+  private final Offers offers;
   private final Admission admission;
   private final WaitingRooms waitingRooms;
   private final Sweeper sweeper;
@@ -16,7 +17,8 @@ final class Shard implements Views.Observer {
 
   Shard(int id, Stores stores, Engine.Courier courier, EngineLimits limits) {
     this.stores = stores;
-    bodyBytes = new Quota(limits.bodyBytes());
+    bodyBytes = new BodyBudget(stores.loop(), limits.bodyBytes());
+    offers = new Offers(stores.loop());
     admission = new Admission(id, stores.loop(), courier, limits.memory());
     views = new Views(stores, this, limits);
     retention = new Retention(stores);
@@ -55,7 +57,11 @@ final class Shard implements Views.Observer {
     return retention;
   }
 
-  Quota bodyBytes() {
+  Offers offers() {
+    return offers;
+  }
+
+  BodyBudget bodyBytes() {
     return bodyBytes;
   }
 

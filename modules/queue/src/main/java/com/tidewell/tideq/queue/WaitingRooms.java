@@ -56,12 +56,13 @@ final class WaitingRooms {
   private final Loop loop;
   private final Views views;
   private final Retention retention;
-  private final Quota bodyBytes;
+  private final BodyBudget bodyBytes;
   private final QueueMemory memory;
   private final Long2ObjectMap<Room> rooms = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Room> stirred = new ArrayDeque<>();
 
-  WaitingRooms(Loop loop, Views views, Retention retention, Quota bodyBytes, QueueMemory memory) {
+  WaitingRooms(
+      Loop loop, Views views, Retention retention, BodyBudget bodyBytes, QueueMemory memory) {
     this.memory = memory;
     this.loop = loop;
     this.views = views;

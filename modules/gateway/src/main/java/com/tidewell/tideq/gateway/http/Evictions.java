@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.http;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ final class Evictions {
   }
 
   /** Of the long calls, that of the tenant with the most connections. */
-  private static @Nullable Connection pickFrom(LinkedHashSet<Connection> line, long nowMillis) {
+  private static @Nullable Connection pickFrom(SequencedSet<Connection> line, long nowMillis) {
     Connection best = null;
     for (int tries = Math.min(TRIES, line.size()); tries > 0; tries--) {
       var next = line.removeFirst();

@@ -1,0 +1,42 @@
+package com.tidewell.tideq.api;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+
+/**
+ * How much of messages a caller has room for. If a shard has more for it, the shard claims nothing
+ * and says how much, so that the caller can find the memory first.
+ *
+ * @param bytes the most for the sum of {@link #bytesFor} over a reply's messages, decompressed
+ * @param takesFewer whether the caller prefers those that fit to asking again
+ */
+public record Allowance(int bytes, boolean takesFewer) implements Encodable {
+  /** For a caller that keeps no budget. */
+  public static final Allowance ANY = new Allowance(Integer.MAX_VALUE, false);
+
+  /** An answer up to this size is too common to be worth a second call. */
+  public static final int SMALL_BYTES = 64 << 10;
+
+  /** For a message's IDs, digests and markup. */
+  private static final int OVERHEAD_BYTES = 1 << 10;
+
+  /** What a message with a payload of that size counts as. */
+  public static int bytesFor(int payloadBytes) {
+    return payloadBytes + OVERHEAD_BYTES;
+  }
+
+  /** Whether the caller expects a large answer. */
+  public boolean isLarge() {
+    return bytes > SMALL_BYTES && bytes != ANY.bytes;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(bytes).bool(takesFewer);
+  }
+
+  static Allowance decode(Decoder in) {
+    return new Allowance(in.smallNumber(), in.bool());
+  }
+}

@@ -1,0 +1,45 @@
+package com.tidewell.tideq.api;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.MalformedException;
+
+/** The one thing that a shard learns from the gateway's payloads: how large they become. */
+public final class Payloads {
+  /** The first byte of a payload whose body is its length, and then an LZ4 block. */
+  public static final int COMPRESSED = 2;
+
+  public static final int MD5_BYTES = 16;
+
+  private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int TEXTS = 3;
+  private static final int FIELDS_PER_ATTRIBUTE = 3;
+
+  private Payloads() {}
+
+  /** What the message counts as in an {@link Allowance}. */
+  public static int allowanceFor(Bytes payload) {
+    return Allowance.bytesFor(expandedBytes(payload));
+  }
+
+  private static int expandedBytes(Bytes payload) {
+    var in = new Decoder(payload);
+    if (payload.length() == 0 || in.u8() != COMPRESSED) return payload.length();
+    try {
+      in.skip(MD5_BYTES);
+      var _ = in.number();
+      var _ = in.number();
+      skipFields(in, TEXTS);
+      skipFields(in, FIELDS_PER_ATTRIBUTE * in.number());
+      int bodyBytes = Math.clamp(in.number(), 0, MAX_BODY_BYTES);
+      return payload.length() + Math.max(0, bodyBytes - in.remaining());
+    } catch (MalformedException _) {
+      // No gateway will expand it either.
+      return payload.length();
+    }
+  }
+
+  private static void skipFields(Decoder in, long count) {
+    for (long i = 0; i < count; i++) in.skip(in.smallNumber());
+  }
+}

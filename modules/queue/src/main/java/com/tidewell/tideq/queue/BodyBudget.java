@@ -1,0 +1,41 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Allowance;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Shares;
+
+/**
+ * The bodies that one shard holds for replies. Large replies have a budget of their own, shared by
+ * queue, so that they hold up neither small ones nor other queues'. The last taker may overshoot.
+ */
+final class BodyBudget {
+  private final Loop loop;
+  private final Quota small;
+  private final Shares large;
+
+  BodyBudget(Loop loop, long limitBytes) {
+    this.loop = loop;
+    small = new Quota(limitBytes);
+    large = new Shares(limitBytes / 2);
+  }
+
+  /** Whether even a small reply must wait. */
+  boolean isSpent() {
+    return small.isSpent();
+  }
+
+  boolean hasRoom(long subject, long bytes) {
+    return bytes > Allowance.SMALL_BYTES ? large.admits(subject, 0) : bytes == 0 || !isSpent();
+  }
+
+  void take(long subject, long bytes) {
+    if (bytes > Allowance.SMALL_BYTES) large.add(subject, bytes);
+    else small.take(bytes);
+  }
+
+  /** A large reply counts until the turn's end, or one turn could overflow a link with them. */
+  void giveBack(long subject, long bytes) {
+    if (bytes > Allowance.SMALL_BYTES) loop.atEndOfTurn(() -> large.add(subject, -bytes));
+    else small.giveBack(bytes);
+  }
+}
