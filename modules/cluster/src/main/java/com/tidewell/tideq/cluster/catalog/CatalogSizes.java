@@ -14,8 +14,10 @@ public record CatalogSizes(long budgetBytes, long stalledBytes, int pageBytes) {
   private static final long SMALL_BUDGET_BYTES = 32 << 20;
 
   public static CatalogSizes of(long memoryBytes, long stalledBytes, int pageBytes) {
-    long budgetBytes =
-        Math.clamp(SMALL_BUDGET_BYTES, memoryBytes / BUDGET_DIVISOR, memoryBytes / 4);
-    return new CatalogSizes(budgetBytes, stalledBytes, pageBytes);
+    return new CatalogSizes(budgetFor(memoryBytes), stalledBytes, pageBytes);
+  }
+
+  public static long budgetFor(long memoryBytes) {
+    return Math.clamp(SMALL_BUDGET_BYTES, memoryBytes / BUDGET_DIVISOR, memoryBytes / 4);
   }
 }

@@ -34,6 +34,7 @@ public final class Workload {
 
   private final int busyGapMicros;
   private @Nullable Redrives redrives;
+  private @Nullable CatalogFiller catalogFiller;
   private final Map<TestQueue, Widening> widenings = new HashMap<>();
   private int gapMicros;
   private int generation;
@@ -71,6 +72,11 @@ public final class Workload {
     }
     if (dice.oneIn(4)) weigh(8, new Expiry(client, tenant)::act);
     if (dice.oneIn(4)) weigh(8, new Repeaters(client, tenant)::act);
+    if (CatalogFiller.canFill(world.shape) && dice.oneIn(2)) {
+      catalogFiller = new CatalogFiller(client);
+      catalogFiller.begin();
+      weigh(20, catalogFiller::act);
+    }
     weigh(dice.between(2, 12), senders::resend);
     weigh(dice.between(2, 12), workers::useOldReceipt);
     weigh(dice.between(0, 2), tenant::passThrough);
@@ -118,6 +124,7 @@ public final class Workload {
   /** Empties every queue. Dead-letter queues were declared first, and so go last. */
   public void drain() {
     tenant.tidyUp();
+    if (catalogFiller != null) catalogFiller.check();
     if (redrives != null) redrives.drain();
     for (var queue : tenant.queues().reversed()) {
       var empty = new AtomicBoolean();
