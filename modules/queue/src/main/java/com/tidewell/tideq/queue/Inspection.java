@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.queue.MessageState.History;
@@ -11,6 +12,7 @@ import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +27,11 @@ final class Inspection {
   private static final int MAX_LISTING_BYTES = 4 << 20;
 
   private final Stores stores;
+  private final BodyBudget budget;
 
-  Inspection(Stores stores) {
-    this.stores = stores;
+  Inspection(Shard shard) {
+    stores = shard.stores();
+    budget = shard.bodyBytes();
   }
 
   void count(Exchange exchange) {
@@ -55,8 +59,7 @@ final class Inspection {
           long after =
               Math.min(Math.max(call.afterSequence(), view.oldest() - 1), view.lastSequence());
           stores.stream().scan(view.subject(), after, page);
-          stores.readBodies(
-              view.subject(), page.deadLetters, bodies -> page.answer(exchange, bodies));
+          readBodies(exchange, page.deadLetters, bodies -> page.answer(exchange, bodies));
         });
   }
 
@@ -118,7 +121,7 @@ final class Inspection {
         });
   }
 
-  /** Gives the message, or nothing if it is gone. A body that is not to be had ends the call. */
+  /** Gives the message, or nothing if it is gone. */
   private void read(
       Exchange exchange,
       QueueView view,
@@ -132,20 +135,33 @@ final class Inspection {
     var record = state(view, entry.sequence());
     long claim = record instanceof Leased lease ? lease.claim() : 0;
     var history = history(record, entry.tag());
-    stores.stream()
-        .read(
-            view.subject(),
-            entry.sequence(),
-            body -> {
-              if (body == null) {
-                exchange.retry();
-              } else {
-                done.accept(
-                    List.of(
-                        Envelope.open(entry.tag(), body)
-                            .toMessage(entry.sequence(), state, claim, history)));
-              }
-            });
+    readBodies(
+        exchange,
+        List.of(entry),
+        bodies -> {
+          var envelope = Envelope.open(entry.tag(), bodies.getFirst());
+          done.accept(List.of(envelope.toMessage(entry.sequence(), state, claim, history)));
+        });
+  }
+
+  /** Ends the call if the shard has no room for them, or one is not to be had. */
+  private void readBodies(
+      Exchange exchange, List<Stores.Entry> entries, Consumer<List<Bytes>> done) {
+    long subject = exchange.subject();
+    long bytes = entries.stream().mapToLong(Stores.Entry::bodyBytes).sum();
+    if (!budget.hasRoom(subject, bytes)) {
+      exchange.refuse(Refusal.OVERLOADED);
+      return;
+    }
+    budget.take(subject, bytes);
+    stores.readBodies(
+        subject,
+        entries,
+        bodies -> {
+          budget.giveBack(subject, bytes);
+          if (bodies.stream().anyMatch(Objects::isNull)) exchange.retry();
+          else done.accept(bodies.stream().map(Objects::requireNonNull).toList());
+        });
   }
 
   private static void confirmed(Exchange exchange, Consumer<QueueView> next) {
@@ -213,16 +229,11 @@ final class Inspection {
     }
 
     /** Takes the bodies of the page's dead letters. */
-    void answer(Exchange exchange, List<@Nullable Bytes> bodies) {
+    void answer(Exchange exchange, List<Bytes> bodies) {
       var origins = new HashMap<Long, Message.@Nullable Origin>();
       for (int i = 0; i < bodies.size(); i++) {
-        var body = bodies.get(i);
-        if (body == null) {
-          exchange.retry();
-          return;
-        }
         var entry = deadLetters.get(i);
-        origins.put(entry.sequence(), Envelope.open(entry.tag(), body).origin());
+        origins.put(entry.sequence(), Envelope.open(entry.tag(), bodies.get(i)).origin());
       }
       listed.replaceAll(each -> each.from(origins.get(each.sequence())));
       exchange.answer(new Reply.Listing(listed, resumeAfter));

@@ -32,7 +32,7 @@ public final class QueueEngine implements Engine {
     sends = new Sends(stores, this.shard.views());
     lookUps = new LookUps(stream);
     receipts = new Receipts(this.shard);
-    inspection = new Inspection(stores);
+    inspection = new Inspection(this.shard);
     management = new Management(this.shard);
     this.shard.start();
   }
