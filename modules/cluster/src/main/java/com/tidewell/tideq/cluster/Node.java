@@ -13,9 +13,11 @@ import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.directory.TenantIndex;
+import com.tidewell.tideq.cluster.hosting.Holdings;
 import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.hosting.LaneHost;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
+import com.tidewell.tideq.cluster.hosting.SetAsideWatch;
 import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.routing.Post;
 import com.tidewell.tideq.cluster.routing.Router;
@@ -99,6 +101,7 @@ public final class Node {
         new DedupBudget(Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES));
     var sizes = ShardSizes.of(spec.memoryBytes() / spec.shardsPerNode(), dedupBudget);
 
+    var holdings = new Holdings(home, catalog, index, storage);
     var hosts = new ArrayList<LaneHost>();
     var routers = new ArrayList<Router>();
     var directories = new ArrayList<LaneDirectory>();
@@ -106,7 +109,7 @@ public final class Node {
       var router = new Router(post, catalog.topology(), heldBytes, stalledBytes);
       post.loop().execute(router::start);
       routers.add(router);
-      hosts.add(new LaneHost(post, router, raft, catalog, index, sizes));
+      hosts.add(new LaneHost(post, router, raft, catalog, index, sizes, holdings));
       directories.add(
           new LaneDirectory(
               post.loop(), catalog, index, tenantIndex, router, lobbyBytes / loops.size()));
@@ -117,6 +120,7 @@ public final class Node {
     home.execute(() -> {
       catalog.start(storage);
       hosting.start(storage);
+      new SetAsideWatch(spec.id(), home, catalog, hosting, storage).start();
       control.start();
       new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing()).start();
       directories.getFirst().startChores();

@@ -28,6 +28,7 @@ public final class LaneHost {
   private final Catalog catalog;
   private final QueueIndex index;
   private final ShardSizes sizes;
+  private final Holdings holdings;
 
   /** By shard. Other threads may look at what is here. */
   final SortedMap<Integer, Hosted> hosted = new ConcurrentSkipListMap<>();
@@ -40,7 +41,9 @@ public final class LaneHost {
       RaftNode raft,
       Catalog catalog,
       QueueIndex index,
-      ShardSizes sizes) {
+      ShardSizes sizes,
+      Holdings holdings) {
+    this.holdings = holdings;
     this.index = index;
     this.loop = post.loop();
     this.post = post;
@@ -120,10 +123,12 @@ public final class LaneHost {
             door.sends(),
             door.work(),
             streamHost.storage()::retainedBytes);
+    stream.admitBy(holdings.add(local));
     var salvager = new Salvager(local, catalog, index);
     salvager.start();
     Runnable stopAndDrop =
         () -> {
+          holdings.remove(local);
           salvager.close();
           door.close();
           engine.close();

@@ -1,0 +1,141 @@
+package com.tidewell.tideq.cluster.hosting;
+
+import com.tidewell.tideq.base.FairShare;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.storage.Storage;
+import com.tidewell.tideq.stream.Admission;
+import com.tidewell.tideq.stream.Stream;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * What each tenant holds on this node, so that near a full disk the largest holders are refused
+ * first. It is measured only while some shard is near that, so a send pays next to nothing for it.
+ */
+public final class Holdings {
+  /**
+   * A disk is too dear to keep a fifth of it from a tenant that is alone. Counted at this fraction,
+   * one gets 94%.
+   */
+  private static final int WEIGHT_DIVISOR = 16;
+
+  private static final int PAGE_QUEUES = 128;
+  private static final long PAGE_GAP_MILLIS = 1;
+  private static final long LEAST_REST_MILLIS = 250;
+
+  /** Rows of idle queues come from the disk, so measuring may take only so much of the time. */
+  private static final int REST_PER_WORK = 10;
+
+  private record Held(long account, long subject) {}
+
+  private final Loop home;
+  private final Catalog catalog;
+  private final QueueIndex index;
+  private final Storage storage;
+  private final AtomicBoolean measuring = new AtomicBoolean();
+  private final Map<Integer, LocalShard> shards = new ConcurrentHashMap<>();
+
+  /** Replaced and never changed. */
+  private volatile Long2LongMap bytesByAccount = Long2LongMaps.EMPTY_MAP;
+
+  public Holdings(Loop home, Catalog catalog, QueueIndex index, Storage storage) {
+    this.home = home;
+    this.catalog = catalog;
+    this.index = index;
+    this.storage = storage;
+  }
+
+  /** Counts a shard that has started here, and gives the rule for its stream. On its loop. */
+  Admission add(LocalShard local) {
+    shards.put(local.shard(), local);
+    return (subject, roomBytes) -> admits(local.stream(), subject, roomBytes);
+  }
+
+  void remove(LocalShard local) {
+    shards.remove(local.shard());
+  }
+
+  private boolean admits(Stream stream, long subject, long roomBytes) {
+    long storedBytes = storage.logBytes();
+    // Measuring begins at twice the room at which the owner of all that is here would be refused.
+    if (fits(storedBytes, storedBytes, roomBytes / 2)) return true;
+    if (!measuring.get() && measuring.compareAndSet(false, true))
+      home.execute(() -> new Measurement().nextPage());
+
+    var queue = index.withSubject(subject);
+    long measured = queue == null ? 0 : bytesByAccount.get(queue.account());
+    return fits(Math.max(measured, stream.heldBytes(subject)), storedBytes, roomBytes);
+  }
+
+  private static boolean fits(long heldBytes, long storedBytes, long roomBytes) {
+    return FairShare.admits(heldBytes / WEIGHT_DIVISOR, storedBytes, storedBytes + roomBytes);
+  }
+
+  /** One walk through the catalog's queues, a page at a time. It belongs to the home loop. */
+  private final class Measurement {
+    private final long startMillis = home.nowMillis();
+    private final Iterator<QueueEntry> queues =
+        catalog.tables().queues.sorted().values().iterator();
+    private final Long2LongMap sums = new Long2LongOpenHashMap();
+
+    void nextPage() {
+      if (!queues.hasNext()) {
+        finish();
+        return;
+      }
+      var byShard = new TreeMap<Integer, List<Held>>();
+      for (int i = 0; i < PAGE_QUEUES && queues.hasNext(); i++) {
+        var queue = queues.next().queue();
+        for (var part : queue.parts()) {
+          byShard
+              .computeIfAbsent(part.shard(), _ -> new ArrayList<>())
+              .add(new Held(queue.account(), part.subject()));
+        }
+      }
+      Gather.<Map.Entry<Integer, List<Held>>, Boolean>all(
+          List.copyOf(byShard.entrySet()),
+          (page, done) -> weigh(page.getKey(), page.getValue(), () -> done.accept(true)),
+          _ -> home.schedule(PAGE_GAP_MILLIS, this::nextPage));
+    }
+
+    private void weigh(int shard, List<Held> parts, Runnable done) {
+      var local = shards.get(shard);
+      if (local == null) {
+        done.run();
+        return;
+      }
+      local
+          .loop()
+          .execute(() -> {
+            var bytes = new long[parts.size()];
+            if (local.equals(shards.get(shard)))
+              Arrays.setAll(bytes, i -> local.stream().heldBytes(parts.get(i).subject));
+            home.execute(() -> {
+              for (int i = 0; i < bytes.length; i++)
+                sums.mergeLong(parts.get(i).account, bytes[i], Long::sum);
+              done.run();
+            });
+          });
+    }
+
+    private void finish() {
+      bytesByAccount = sums;
+      long restMillis =
+          Math.max(LEAST_REST_MILLIS, REST_PER_WORK * (home.nowMillis() - startMillis));
+      home.schedule(restMillis, () -> measuring.set(false));
+    }
+  }
+}
