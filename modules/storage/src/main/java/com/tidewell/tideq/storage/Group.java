@@ -104,10 +104,15 @@ final class Group implements GroupStorage {
     var cached = readCached(location);
     if (cached != null) {
       loop().execute(() -> done.accept(cached));
-      return;
+    } else {
+      readCold(location, done);
     }
-    if (reads.isEmpty()) loop().atEndOfTurn(this::submitReads);
-    reads.add(new ColdReads.Request(location, done));
+  }
+
+  @Override
+  public void readFromDisk(Location location, Consumer<@Nullable LogRecord> done) {
+    if (location.end() > node.buffer.syncedAddress()) read(location, done);
+    else readCold(location, done);
   }
 
   @Override
@@ -268,6 +273,11 @@ final class Group implements GroupStorage {
   private void changed(int pageBytes) {
     if (!hasData) hasData = true;
     if (!saving) node.checkpointer.noteChange(pageBytes);
+  }
+
+  private void readCold(Location location, Consumer<@Nullable LogRecord> done) {
+    if (reads.isEmpty()) loop().atEndOfTurn(this::submitReads);
+    reads.add(new ColdReads.Request(location, done));
   }
 
   private void submitReads() {

@@ -48,6 +48,9 @@ public interface GroupStorage {
   /** Gives null if the record fails its checksum or has been freed. */
   void read(Location location, Consumer<@Nullable LogRecord> done);
 
+  /** As {@link #read}, but a synced record comes from the disk even if it is in memory too. */
+  void readFromDisk(Location location, Consumer<@Nullable LogRecord> done);
+
   /** Counts the record as live. The counts are saved with the pages. */
   void retain(Location location);
 

@@ -112,7 +112,10 @@ final class BodyFetcher {
           if (answer.status() == BodyMessage.Status.HERE && ref.matches(answer.body())) {
             if (keep(ref, answer.body())) bodies.put(ref, answer.body());
             helpfulNode = node;
-          } else if (answer.status() != BodyMessage.Status.RELEASED) {
+          } else if (answer.status() == BodyMessage.Status.RELEASED) {
+            // That is committed, however far behind this replica is.
+            context.bodies().gaps().forget(ref.subject(), ref.sequence());
+          } else {
             stillMissing.add(ref);
           }
         }

@@ -96,7 +96,7 @@ final class BodyStore {
   void readFromDisk(BodyRef ref, Consumer<@Nullable Bytes> done) {
     var location = locate(ref.subject(), ref.sequence());
     if (location == null) done.accept(null);
-    else storage.read(location, record -> take(ref, location, record, done));
+    else storage.readFromDisk(location, record -> take(ref, location, record, done));
   }
 
   /** For reading only. */

@@ -52,6 +52,10 @@ final class Gaps {
   void fill(long subject, long sequence) {
     if (!has(subject, sequence)) return;
     filledCount++;
+    forget(subject, sequence);
+  }
+
+  void forget(long subject, long sequence) {
     forget(PageId.of(subject, sequence), bit(sequence));
   }
 

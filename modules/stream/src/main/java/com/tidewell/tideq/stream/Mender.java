@@ -137,7 +137,10 @@ final class Mender {
 
     void step() {
       if (context.isClosed()) return;
-      if (context.storage().isBackedUp()) {
+      if (context.storage().isExhausted()) {
+        leave(List.of());
+        end();
+      } else if (context.storage().isBackedUp()) {
         context.later(LEAST_PAUSE_MILLIS, this::step);
       } else if (!ahead.isEmpty()) {
         mend(BacklogCursor.takeBatch(ahead, context.settings().batchBytes(), _ -> true));

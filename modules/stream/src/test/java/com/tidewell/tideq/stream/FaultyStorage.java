@@ -59,10 +59,12 @@ final class FaultyStorage implements GroupStorage {
 
   @Override
   public void read(Location location, Consumer<@Nullable LogRecord> done) {
-    faults.reads++;
-    real.read(
-        location,
-        record -> done.accept(location.address() < faults.damagedBelow ? damage(record) : record));
+    real.read(location, through(location, done));
+  }
+
+  @Override
+  public void readFromDisk(Location location, Consumer<@Nullable LogRecord> done) {
+    real.readFromDisk(location, through(location, done));
   }
 
   @Override
@@ -163,6 +165,13 @@ final class FaultyStorage implements GroupStorage {
   @Override
   public void drop() {
     real.drop();
+  }
+
+  private Consumer<@Nullable LogRecord> through(
+      Location location, Consumer<@Nullable LogRecord> done) {
+    faults.reads++;
+    return record ->
+        done.accept(location.address() < faults.damagedBelow ? damage(record) : record);
   }
 
   private @Nullable LogRecord damage(@Nullable LogRecord record) {
