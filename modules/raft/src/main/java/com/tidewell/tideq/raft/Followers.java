@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,6 +15,10 @@ final class Followers {
   private List<Progress> all = List.of();
 
   private int majority;
+
+  /** Null unless it is joint, which is too brief to be worth a fast count. */
+  private @Nullable Membership joint;
+
   private final ToLongFunction<Progress> roomIfActive =
       follower -> isActive(follower) ? follower.roomBytes : 0;
 
@@ -43,6 +48,7 @@ final class Followers {
     }
     all = adopted;
     majority = membership.voters().size() / 2 + 1;
+    joint = membership.isJoint() ? membership : null;
   }
 
   /** The highest value that a majority has reached, counting the leader and trusted voters. */
@@ -57,6 +63,7 @@ final class Followers {
 
   /** Whether the leader and the voters that pass the test are a majority. */
   boolean majority(Predicate<Progress> test) {
+    if (joint != null) return hasMajority(joint, true, test);
     return 1 + all.stream().filter(follower -> follower.voter && test.test(follower)).count()
         >= majority;
   }
@@ -123,10 +130,21 @@ final class Followers {
   }
 
   private boolean isReached(long candidate, long own, ToLongFunction<Progress> value) {
+    if (joint != null) {
+      return hasMajority(
+          joint,
+          own >= candidate,
+          follower -> follower.counts() && value.applyAsLong(follower) >= candidate);
+    }
     int count = own >= candidate ? 1 : 0;
     for (var follower : all) {
       if (follower.counts() && value.applyAsLong(follower) >= candidate) count++;
     }
     return count >= majority;
+  }
+
+  private boolean hasMajority(Membership membership, boolean ownWord, Predicate<Progress> test) {
+    return membership.hasMajority(node ->
+        node == group.self ? ownWord : test.test(Invariant.present(find(node), "a follower")));
   }
 }

@@ -9,13 +9,21 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Who belongs to a group. It takes effect when its entry is appended, one seat at a time. */
+/**
+ * Who belongs to a group. It takes effect when its entry is appended. While one voter takes the
+ * place of another it is <i>joint</i>: a decision needs a majority of the old voters and of the
+ * new.
+ */
 record Membership(SortedMap<Integer, Seat> seats) implements Encodable {
   enum Seat {
     VOTER,
     LEARNER,
     /** A voter before a loss was accepted: a learner that the leader promotes unasked. */
-    RETURNING
+    RETURNING,
+    /** In a joint membership, among the old voters only. */
+    OUTGOING,
+    /** In a joint membership, among the new voters only. */
+    INCOMING
   }
 
   static Membership ofVoters(List<Integer> voters) {
@@ -25,7 +33,12 @@ record Membership(SortedMap<Integer, Seat> seats) implements Encodable {
   }
 
   boolean isVoter(int node) {
-    return seats.get(node) == Seat.VOTER;
+    var seat = seats.get(node);
+    return seat == Seat.VOTER || seat == Seat.OUTGOING || seat == Seat.INCOMING;
+  }
+
+  boolean isJoint() {
+    return seats.containsValue(Seat.INCOMING);
   }
 
   List<Integer> voters() {
@@ -33,7 +46,11 @@ record Membership(SortedMap<Integer, Seat> seats) implements Encodable {
   }
 
   boolean hasMajority(Predicate<Integer> counts) {
-    var voters = voters();
+    return hasMajorityWithout(Seat.INCOMING, counts) && hasMajorityWithout(Seat.OUTGOING, counts);
+  }
+
+  private boolean hasMajorityWithout(Seat seat, Predicate<Integer> counts) {
+    var voters = voters().stream().filter(node -> seats.get(node) != seat).toList();
     return 2 * voters.stream().filter(counts).count() > voters.size();
   }
 
@@ -45,8 +62,16 @@ record Membership(SortedMap<Integer, Seat> seats) implements Encodable {
     return new Membership(changed);
   }
 
-  Membership withSoleVoter(int survivor) {
+  /** What a joint membership leads to. Any other stays as it is. */
+  Membership settled() {
     var changed = new TreeMap<>(seats);
+    changed.values().remove(Seat.OUTGOING);
+    changed.replaceAll((_, seat) -> seat == Seat.INCOMING ? Seat.VOTER : seat);
+    return new Membership(changed);
+  }
+
+  Membership withSoleVoter(int survivor) {
+    var changed = new TreeMap<>(settled().seats);
     changed.replaceAll((_, seat) -> seat == Seat.VOTER ? Seat.RETURNING : seat);
     changed.put(survivor, Seat.VOTER);
     return new Membership(changed);

@@ -113,6 +113,11 @@ final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
+  public void replace(int voter, int learner, Consumer<Boolean> done) {
+    reconfigure(done, members -> members.replace(voter, learner, done));
+  }
+
+  @Override
   public boolean acceptLoss() {
     if (group.isClosed() || core.leader() != 0 || core.puller.isInstalling()) return false;
     LOG.warn(

@@ -4,7 +4,10 @@ import com.tidewell.tideq.raft.Membership.Seat;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Changes the membership by one seat at a time, so that old and new majorities always overlap. */
+/**
+ * Changes the membership so that old and new majorities always overlap: by one seat at a time, or
+ * through a joint membership where one voter takes the place of another.
+ */
 final class Reconfiguration {
   private record Change(long index, long expiresMillis, Consumer<Boolean> done) {}
 
@@ -40,19 +43,26 @@ final class Reconfiguration {
   }
 
   void remove(int node, Consumer<Boolean> done) {
-    if (node != core.group.self) {
-      change(log.membership().with(node, null), done);
-      return;
+    if (node == core.group.self) stepAside(done);
+    else change(log.membership().with(node, null), done);
+  }
+
+  void replace(int voter, int learner, Consumer<Boolean> done) {
+    var current = log.membership();
+    if (!current.isVoter(voter) || current.isVoter(learner) || !hasCaughtUp(learner)) {
+      answer(done, false);
+    } else if (voter == core.group.self) {
+      stepAside(done);
+    } else {
+      change(current.with(voter, Seat.OUTGOING).with(learner, Seat.INCOMING), done);
     }
-    // A leader that stays a voter keeps every rule simple, so its successor removes it.
-    leadership.handOver.beginWithBest(0);
-    answer(done, false);
   }
 
   void tick() {
     recentCommit = commitAtLastTick;
     commitAtLastTick = log.appliedIndex();
     if (change != null && core.group.loop.nowMillis() >= change.expiresMillis) finish(false);
+    leaveJoint();
     log.membership()
         .seats()
         .forEach((node, seat) -> {
@@ -61,7 +71,9 @@ final class Reconfiguration {
   }
 
   void advance() {
-    if (change != null && log.appliedIndex() >= change.index) finish(true);
+    if (change == null || log.appliedIndex() < change.index) return;
+    finish(true);
+    leaveJoint();
   }
 
   void finish(boolean committed) {
@@ -69,7 +81,26 @@ final class Reconfiguration {
     change = null;
   }
 
+  /** Any leader does this unasked, so a replacement ends even if the one that began it is gone. */
+  private void leaveJoint() {
+    var current = log.membership();
+    if (!current.isJoint()) return;
+    if (current.settled().isVoter(core.group.self)) append(current.settled(), _ -> {});
+    else stepAside(_ -> {});
+  }
+
+  /** A leader that stays a voter keeps every rule simple, so its successor removes it. */
+  private void stepAside(Consumer<Boolean> done) {
+    leadership.handOver.beginWithBest(0);
+    answer(done, false);
+  }
+
   private void change(Membership next, Consumer<Boolean> done) {
+    if (log.membership().isJoint()) answer(done, false);
+    else append(next, done);
+  }
+
+  private void append(Membership next, Consumer<Boolean> done) {
     // Before its own first commit, a leader may not know of a change that its predecessor began.
     if (!leadership.isEstablished() || !log.isMembershipCommitted() || change != null) {
       answer(done, false);

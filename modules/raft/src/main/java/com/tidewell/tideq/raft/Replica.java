@@ -78,6 +78,13 @@ public interface Replica<R> {
   void remove(int node, Consumer<Boolean> done);
 
   /**
+   * Gives a voter's seat to a learner that has caught up, and takes the voter out. The two never
+   * count as two, so the group survives losing both at any moment. True means that the exchange
+   * will be completed unasked. A leader that is to be replaced hands over and gives false.
+   */
+  void replace(int voter, int learner, Consumer<Boolean> done);
+
+  /**
    * An operator's last resort when a majority has lost its data: this replica's log becomes the
    * truth, and it leads alone. The other voters are overwritten and promoted again as they appear.
    *

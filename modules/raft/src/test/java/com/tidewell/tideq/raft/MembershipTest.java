@@ -68,6 +68,68 @@ class MembershipTest {
         .isFalse();
   }
 
+  @Story
+  void replacementSurvivesTheLossOfBothItsNodesAtOnce(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults(), 1);
+    int old = beginReplacement(trio);
+
+    trio.nodes.crash(old);
+    trio.nodes.crash(SPARE);
+
+    trio.write(1, 10);
+    trio.simulation.runFor(1_000);
+    assertThat(trio.voters()).hasSize(3).contains(SPARE).doesNotContain(old);
+  }
+
+  @Story
+  void replacementDoesNotCommitWithoutAMajorityOfTheOldVoters(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults(), 1);
+    int leader = trio.leader();
+    beginReplacement(trio);
+
+    Trio.FOUNDERS.stream().filter(node -> node != leader).forEach(trio.nodes::crash);
+
+    assertThat(trio.propose(leader, 1)).isEqualTo(new Failed<>(Failure.UNKNOWN));
+  }
+
+  @Story
+  void replacementDoesNotCommitWithoutAMajorityOfTheNewVoters(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults(), 1);
+    int leader = trio.leader();
+    int old = beginReplacement(trio);
+
+    trio.voters().stream().filter(node -> node != leader && node != old).forEach(trio.nodes::crash);
+
+    assertThat(trio.propose(leader, 1)).isEqualTo(new Failed<>(Failure.UNKNOWN));
+  }
+
+  @Story
+  void replacementIsCompletedThoughOnlyTheOutgoingVoterCanLead(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults(), 1);
+    int leader = trio.leader();
+    int bystander = trio.follower(1);
+    int old = beginReplacement(trio);
+    trio.nodes.network().cut(leader, bystander);
+    trio.nodes.network().cut(leader, SPARE);
+    trio.simulation.runFor(50);
+
+    trio.nodes.crash(leader);
+    trio.simulation.runFor(10_000);
+
+    assertThat(trio.voters()).containsExactlyInAnyOrder(leader, bystander, SPARE);
+    assertThat(trio.leader()).isNotEqualTo(old);
+  }
+
+  /** Returns the voter that is to go, with the joint membership in the leader's log alone. */
+  private static int beginReplacement(Trio trio) {
+    int old = trio.follower(0);
+    untilDone(trio, done -> trio.replica(trio.leader()).addLearner(SPARE, done));
+    trio.simulation.runFor(1_000);
+    trio.replica(trio.leader()).replace(old, SPARE, _ -> {});
+    assertThat(trio.voters()).hasSize(4);
+    return old;
+  }
+
   private static void untilDone(Trio trio, Consumer<Consumer<Boolean>> change) {
     for (int tries = 0; !trio.simulation.await(change); tries++) {
       assertThat(tries).isLessThan(50);

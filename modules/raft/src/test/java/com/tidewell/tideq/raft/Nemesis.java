@@ -90,7 +90,8 @@ final class Nemesis {
     if (voters.contains(node)) {
       if (voters.size() > 3) leader.remove(node, _ -> {});
     } else if (leader.status().members().stream().anyMatch(member -> member.node() == node)) {
-      leader.promote(node, _ -> {});
+      if (random.nextBoolean()) leader.promote(node, _ -> {});
+      else leader.replace(world.anyOf(voters), node, _ -> {});
     } else {
       leader.addLearner(node, _ -> {});
     }

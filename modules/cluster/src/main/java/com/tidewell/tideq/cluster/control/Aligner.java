@@ -44,8 +44,8 @@ final class Aligner {
   }
 
   /**
-   * A voter leaves only after its successor has got a vote, even if it seems dead. It may be back
-   * in a moment, and a group of two voters would be closed for good by the loss of one disk.
+   * A voter leaves only as its successor gets a vote, even if it seems dead. It may be back in a
+   * moment, and a group of two voters would be closed for good by the loss of one disk.
    */
   private boolean mayLeave(int node) {
     return !is(node, member -> member.voter())
@@ -60,7 +60,16 @@ final class Aligner {
     if (unseated.isEmpty()) {
       next.run();
     } else {
-      replica.addLearner(unseated.get(), _ -> replica.promote(unseated.get(), _ -> next.run()));
+      replica.addLearner(unseated.get(), _ -> seat(unseated.get(), next));
+    }
+  }
+
+  /** Four voters, two of them in one zone, would lose their majority with that zone. */
+  private void seat(int node, Runnable next) {
+    if (is(placement.leaving(), member -> member.voter())) {
+      replica.replace(placement.leaving(), node, _ -> next.run());
+    } else {
+      replica.promote(node, _ -> next.run());
     }
   }
 
