@@ -34,6 +34,9 @@ public interface Tenants {
   /** For a caller that holds memory meanwhile: see {@link Directory#pinning}. */
   CompletableFuture<Access> find(String keyId, long pinnedBytes);
 
+  /** Completes once this node's copy shows every change that was acknowledged before this call. */
+  CompletableFuture<?> awaitCurrent(long pinnedBytes);
+
   CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey);
 
   /** Those whose names sort after {@code afterName}. */

@@ -30,6 +30,9 @@ final class FakeTenants implements Tenants {
   /** How much memory the latest look-up was said to pin. */
   long pinnedBytes;
 
+  /** The changes that this node has missed. */
+  Runnable onCatchingUp = () -> {};
+
   FakeTenants() {
     put(FakeCatalog.TENANT, Scope.ALL);
     put(FakeCatalog.STRANGER, Scope.ALL);
@@ -38,6 +41,11 @@ final class FakeTenants implements Tenants {
   void put(AccessKey key, Scope scope) {
     tenants.putIfAbsent(key.account(), new Tenant(key.id(), key.account()));
     keys.put(key.id(), vault.seal(key, scope, 0));
+    version++;
+  }
+
+  void expire(AccessKey key, long seconds) {
+    keys.compute(key.id(), (_, stored) -> stored.expiringBy(seconds));
     version++;
   }
 
@@ -72,6 +80,12 @@ final class FakeTenants implements Tenants {
     this.pinnedBytes = pinnedBytes;
     var access = known(keyId);
     return access == null ? refused(Refusal.NO_SUCH_KEY) : completedFuture(access);
+  }
+
+  @Override
+  public CompletableFuture<?> awaitCurrent(long pinnedBytes) {
+    onCatchingUp.run();
+    return completedFuture(true);
   }
 
   @Override

@@ -18,6 +18,7 @@ final class Ledger implements StateMachine<Integer> {
   }
 
   final List<Long> values = new ArrayList<>();
+  final List<Epoch> epochs = new ArrayList<>();
   final GroupHost host;
   final Replica<Integer> replica;
   int snapshots;
@@ -61,6 +62,11 @@ final class Ledger implements StateMachine<Integer> {
     observer.applied(index, timeMillis, value, values.size());
     values.add(value);
     return values.size() - 1;
+  }
+
+  @Override
+  public void begin(Epoch epoch) {
+    epochs.add(epoch);
   }
 
   @Override

@@ -2,6 +2,7 @@ package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.PageReader;
@@ -57,6 +58,11 @@ final class StreamMachine implements StateMachine<StreamOutcome> {
   @Override
   public boolean retainsCommands() {
     return true;
+  }
+
+  @Override
+  public void begin(Epoch epoch) {
+    context.state().begin(epoch);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state, as loaded from one table, and the rules by which commands change it. */
 final class StreamState {
+  /** No subject takes a million messages in a millisecond. */
+  private static final int SERIAL_BITS_PER_MILLI = 20;
+
   private final Pages table;
   private final BodyStore bodies;
   private final List<Stream.Listener> listeners;
@@ -21,6 +25,9 @@ final class StreamState {
   private final DedupTable dedup;
   private long reliedOn;
   private long savedReliedOn;
+
+  /** What is added to the sequence numbers of this epoch. See {@link Serials}. */
+  private long serialBase;
 
   StreamState(
       Pages table,
@@ -36,6 +43,8 @@ final class StreamState {
     var row = table.get(RowKind.RELIED_ON.key());
     reliedOn = row == null ? 0 : new Decoder(row).number();
     savedReliedOn = reliedOn;
+    var epoch = table.get(RowKind.EPOCH.key());
+    serialBase = epoch == null ? 0 : new Decoder(epoch).number();
   }
 
   PageReader table() {
@@ -78,6 +87,11 @@ final class StreamState {
       }
       case Command.Tick _ -> new Done(0, false);
     };
+  }
+
+  void begin(Epoch epoch) {
+    serialBase = epoch.skipFrom(serialBase, SERIAL_BITS_PER_MILLI);
+    table.put(RowKind.EPOCH.key(), numberRow(serialBase));
   }
 
   void save() {
@@ -161,6 +175,7 @@ final class StreamState {
   }
 
   private Done store(Subject subject, Command.Content content, long timeMillis, Location location) {
+    subject.serials = subject.serials.with(subject.last + 1, serialBase, timeMillis, subject.floor);
     long sequence = index.append(subject, timeMillis, content);
     bodies.place(subject.id, sequence, location);
     for (var listener : listeners) {

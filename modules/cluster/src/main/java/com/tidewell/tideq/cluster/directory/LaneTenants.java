@@ -90,6 +90,11 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
+  public CompletableFuture<?> awaitCurrent(long pinnedBytes) {
+    return Job.startPinning(loop, pinnedBytes, job -> catalog.sync(job, () -> job.succeed(true)));
+  }
+
+  @Override
   public CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey) {
     return synced(job -> create(job, tenant, firstKey));
   }

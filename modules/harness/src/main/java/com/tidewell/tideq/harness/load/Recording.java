@@ -66,6 +66,10 @@ public final class Recording implements Closeable {
     return queues;
   }
 
+  public Handouts handouts() {
+    return new Handouts(wire, admin.createTenant(), report);
+  }
+
   public HistoryWriter history() {
     return history;
   }

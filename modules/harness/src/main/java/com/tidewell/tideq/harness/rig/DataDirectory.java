@@ -54,11 +54,18 @@ public final class DataDirectory {
     Commands.run("cp", "-Rp", dir, backup);
   }
 
-  /** Puts the backup in the directory's place, so every file is a copy. */
+  /** Puts the backup in the directory's place. After {@link #backUp}, every file is a copy. */
   public void restoreCopy() throws IOException {
     report.say("replace %s with its backup", dir);
     MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
     Files.move(backup, dir);
+  }
+
+  /** Sets the very files aside as the backup, and puts copies in their place. */
+  public void runOnCopy() throws IOException {
+    report.say("replace %s with a copy", dir);
+    Files.move(dir, backup);
+    Commands.run("cp", "-Rp", backup, dir);
   }
 
   /** Writes the backup over the same files, as a disk does that returns to a snapshot. */
