@@ -38,9 +38,9 @@ final class Core<R> {
   private int leader;
 
   /**
-   * Whether this run has applied an entry of a leader that was then running. That leader either
-   * began an {@link Epoch} or knew as much itself, so the log has one that is newer than any
-   * restore of the whole group. Never saved, since a backup would restore it too.
+   * Whether this run has met a leader whose first entry it has applied. That leader either began an
+   * {@link Epoch} or knew as much itself, so the log has one that is newer than any restore of the
+   * whole group. Never saved, since a backup would restore it too.
    */
   private boolean hasCurrentEpoch;
 
@@ -94,6 +94,7 @@ final class Core<R> {
     Invariant.check(leader == 0 || leader == node, "both %d and %d lead one term", leader, node);
     election.heardFromLeader();
     setLeader(node);
+    noteEpoch();
   }
 
   void lead(Membership membership) {
@@ -162,7 +163,11 @@ final class Core<R> {
       }
       case VERIFY -> verifier.applied(entry.index());
     }
-    if (leader != 0 && entry.term() == term()) hasCurrentEpoch = true;
+    noteEpoch();
+  }
+
+  private void noteEpoch() {
+    if (!hasCurrentEpoch && leader != 0) hasCurrentEpoch = log.appliedPoint().term() == term();
   }
 
   /** At once, so that no call finds this replica leading before its listeners know. */
