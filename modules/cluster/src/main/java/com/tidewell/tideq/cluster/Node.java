@@ -21,6 +21,7 @@ import com.tidewell.tideq.cluster.hosting.SetAsideWatch;
 import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.routing.Post;
 import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.queue.QueueMemory;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.raft.Replica;
@@ -50,19 +51,15 @@ public final class Node {
 
   private static final long MIN_DEDUP_BYTES = 8 << 20;
 
-  private final DedupBudget dedupBudget;
+  private final ShardSizes sizes;
   private final Catalog catalog;
   private final Hosting hosting;
   private final Control control;
   private final List<Backend> backends;
 
   private Node(
-      Catalog catalog,
-      Hosting hosting,
-      Control control,
-      List<Backend> backends,
-      DedupBudget dedupBudget) {
-    this.dedupBudget = dedupBudget;
+      Catalog catalog, Hosting hosting, Control control, List<Backend> backends, ShardSizes sizes) {
+    this.sizes = sizes;
     this.catalog = catalog;
     this.hosting = hosting;
     this.control = control;
@@ -99,7 +96,7 @@ public final class Node {
     long stalledBytes = spec.memoryBytes() / STALLED_CALLS_DIVISOR / loops.size();
     var dedupBudget =
         new DedupBudget(Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES));
-    var sizes = ShardSizes.of(spec.memoryBytes() / spec.shardsPerNode(), dedupBudget);
+    var sizes = ShardSizes.of(spec, dedupBudget, index);
 
     var holdings = new Holdings(home, catalog, index, storage);
     var hosts = new ArrayList<LaneHost>();
@@ -138,7 +135,7 @@ public final class Node {
               new LaneAdmin(loop, catalog, index, control, directory.backups()),
               new LaneActivity(loop, routers.get(backends.size()), catalog.topology(), control)));
     }
-    return new Node(catalog, hosting, control, backends, dedupBudget);
+    return new Node(catalog, hosting, control, backends, sizes);
   }
 
   /** To be used on that lane's loop. */
@@ -184,7 +181,11 @@ public final class Node {
   }
 
   public DedupBudget dedupBudget() {
-    return dedupBudget;
+    return sizes.stream().dedupBudget();
+  }
+
+  public QueueMemory queueMemory() {
+    return sizes.engine().memory();
   }
 
   /** The replicas of shards that run here now. */

@@ -23,8 +23,9 @@ final class DeadlineHeap {
     return pairs.size() / 2;
   }
 
+  /** It allows for the array's next growth, so that a charge never leaps past a budget. */
   long heapBytes() {
-    return OBJECT_BYTES + (long) pairs.elements().length * Long.BYTES;
+    return OBJECT_BYTES + 2L * pairs.size() * Long.BYTES;
   }
 
   /** {@link Long#MAX_VALUE} if the heap is empty. */
@@ -46,7 +47,7 @@ final class DeadlineHeap {
     long first = number(0);
     swap(0, size() - 1);
     pairs.size(pairs.size() - 2);
-    if (pairs.size() < pairs.elements().length / 4) pairs.trim(2 * pairs.size());
+    if (pairs.size() < pairs.elements().length / 2) pairs.trim(pairs.size() * 3 / 2);
     for (int place = 0, child = 1; child < size(); place = child, child = 2 * child + 1) {
       if (child + 1 < size() && deadline(child + 1) < deadline(child)) child++;
       if (deadline(place) <= deadline(child)) break;

@@ -191,7 +191,7 @@ final class GroupOrder implements Order {
         from,
         (sequence, _, tag, _) -> {
           if (sequence > through) return false;
-          boolean delayed = view.isDelayed(sequence, tag);
+          boolean delayed = view.isDelayed(sequence);
           if ((forPick && (wanted <= 0 || delayed)) || --stepsLeft < 0) {
             searchedThrough = sequence - 1;
             return false;
@@ -231,8 +231,7 @@ final class GroupOrder implements Order {
               && owner.knownThrough >= from
               && owner.knownThrough < sequence
               && owner.hasRoom()) {
-            if (view.visible().contains(sequence) || view.isDelayed(sequence, tag))
-              owner.add(sequence);
+            if (view.visible().contains(sequence) || view.isDelayed(sequence)) owner.add(sequence);
             owner.knowThrough(sequence);
             rank(owner);
           }

@@ -127,7 +127,7 @@ final class Inspection {
       QueueView view,
       Stores.@Nullable Entry entry,
       Consumer<List<Message>> done) {
-    var state = entry == null ? null : view.stateOf(entry.sequence(), entry.tag());
+    var state = entry == null ? null : view.stateOf(entry.sequence());
     if (entry == null || state == null) {
       done.accept(List.of());
       return;
@@ -198,7 +198,7 @@ final class Inspection {
 
     @Override
     public boolean visit(long sequence, long timeMillis, long tag, int bodyBytes) {
-      var state = view.stateOf(sequence, tag);
+      var state = view.stateOf(sequence);
       boolean full = listed.size() == max || deadLetterBytes >= MAX_LISTING_BYTES;
       if (++steps > MAX_STEPS || (state != null && full)) {
         resumeAfter = sequence - 1;

@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * fence, so a write with a version below every fence is a look-up, ordered with all other writes.
  */
 final class LookUps {
-  private static final long BELOW_EVERY_FENCE = 0;
+  static final long BELOW_EVERY_FENCE = 0;
   private static final Stream.Draft NO_MESSAGE = new Stream.Draft(0, Bytes.EMPTY);
 
   private final Stream stream;

@@ -29,7 +29,7 @@ public final class QueueEngine implements Engine {
     this.shard = new Shard(shard, stores, courier, limits);
     receives = new Quota(limits.receives());
     otherCalls = new Quota(limits.otherCalls());
-    sends = new Sends(stores, this.shard.views());
+    sends = new Sends(stores, this.shard.views(), this.shard.admission());
     lookUps = new LookUps(stream);
     receipts = new Receipts(this.shard);
     inspection = new Inspection(this.shard);

@@ -129,8 +129,8 @@ final class QueueView {
     return departures == null ? SequenceSet.NONE : departures.next(from);
   }
 
-  boolean isDelayed(long sequence, long tag) {
-    return delayed != null && delayed.contains(sequence, tag);
+  boolean isDelayed(long sequence) {
+    return delayed != null && delayed.contains(sequence);
   }
 
   boolean hasDelayed() {
@@ -142,10 +142,10 @@ final class QueueView {
   }
 
   /** Null if the message is gone. */
-  Message.@Nullable State stateOf(long sequence, long tag) {
+  Message.@Nullable State stateOf(long sequence) {
     if (visible.contains(sequence)) return Message.State.VISIBLE;
     if (inFlight.contains(sequence)) return Message.State.IN_FLIGHT;
-    return isDelayed(sequence, tag) ? Message.State.DELAYED : null;
+    return isDelayed(sequence) ? Message.State.DELAYED : null;
   }
 
   /** The oldest message that is not gone. It may be one that has not been sent yet. */
@@ -159,7 +159,7 @@ final class QueueView {
     long lapse =
         inFlight.count() == 0
             ? Long.MAX_VALUE
-            : millisUntil(inFlight.nextLapseMillis(), stores.stateMillis());
+            : millisUntil(inFlight.nextDueMillis(), stores.stateMillis());
     if (delayed == null) return lapse;
     return Math.min(lapse, millisUntil(delayed.nextDueMillis(), stores.streamMillis()));
   }
@@ -171,19 +171,20 @@ final class QueueView {
       long stateMillis =
           leads ? stores.stateMillis() : stores.state().replica().appliedTimeMillis();
 
-      inFlight.lapse(
+      inFlight.removeDue(
           stateMillis,
-          (sequence, tag) -> {
+          sequence -> {
             show(sequence);
-            order.changed(sequence, tag);
+            var lease = Invariant.present(stores.lease(subject, sequence), "a lapsed lease");
+            order.changed(sequence, lease.history().tag());
             if (leads) stores.mishaps().lapsedLeases.count(subject);
           });
     }
     if (delayed != null) {
-      delayed.ripen(
+      delayed.removeDue(
           leads ? stores.streamMillis() : stores.stream().replica().appliedTimeMillis(),
           this::show);
-      if (delayed.nextDueMillis() == Long.MAX_VALUE) delayed = null;
+      if (delayed.count() == 0) delayed = null;
     }
   }
 
@@ -215,7 +216,7 @@ final class QueueView {
     if (delaySeconds == 0 || !visible.contains(sequence)) return;
     visible.remove(sequence);
     if (delayed == null) delayed = new Delayed(stores, subject);
-    delayed.add(sequence, tag, timeMillis + delaySeconds * 1000L);
+    delayed.add(sequence, timeMillis + delaySeconds * 1000L);
     recharge();
   }
 
@@ -230,7 +231,7 @@ final class QueueView {
     switch (MessageState.of(after)) {
       case Leased lease when sequence <= floor -> chores.closed(lease.claimedMillis());
       case Leased lease -> {
-        inFlight.addLeased(sequence, lease.untilMillis());
+        inFlight.add(sequence, lease.untilMillis());
         // Without its attempt a lease is not replayed, and its message waits for the timeout.
         if (attempts.hasFreePlace() || charge.isWithinShare(QueueMemory.Margin.WIDE))
           attempts.add(lease.attempt(), sequence);
@@ -240,7 +241,7 @@ final class QueueView {
         if (departures == null) departures = new Departures();
         departures.add(move.target(), after.revision(), sequence);
         if (sequence <= floor) return;
-        inFlight.addMoving(sequence);
+        inFlight.add(sequence, TimedSet.NEVER);
         tookOff(sequence, move.history().tag());
       }
       case Finished finished -> {
@@ -248,7 +249,7 @@ final class QueueView {
         chores.finished(sequence, finished.finishedMillis());
         if (left != null) {
           // A stream that is behind reports a delay after the lease that followed it has lapsed.
-          if (delayed != null) delayed.remove(sequence, left.tag());
+          if (delayed != null) delayed.remove(sequence);
           order.finished(sequence, left.tag());
         }
       }
@@ -285,7 +286,7 @@ final class QueueView {
   }
 
   private void tookOff(long sequence, long tag) {
-    if (delayed != null) delayed.remove(sequence, tag);
+    if (delayed != null) delayed.remove(sequence);
     order.changed(sequence, tag);
   }
 

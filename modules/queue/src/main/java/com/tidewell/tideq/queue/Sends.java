@@ -2,11 +2,13 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Takes messages in. Each is one append to the stream. The state store is written only before a
@@ -15,15 +17,22 @@ import java.util.List;
 final class Sends {
   private final Stores stores;
   private final Views views;
+  private final Admission admission;
 
-  Sends(Stores stores, Views views) {
+  Sends(Stores stores, Views views, Admission admission) {
+    this.admission = admission;
     this.stores = stores;
     this.views = views;
   }
 
   void send(Exchange exchange, Call.Send call) {
     exchange.enterWithoutExpiry(view -> {
-      if (view.profile().delaysFrom() != 0 || !hasDelay(call)) {
+      boolean delays = hasDelay(call);
+      if (delays && !admission.mayGrow(view)) {
+        refuseUnlessStored(exchange, call);
+        return;
+      }
+      if (!delays || view.profile().delaysFrom() != 0) {
         append(exchange, call);
         return;
       }
@@ -76,7 +85,25 @@ final class Sends {
     return new Stream.Key(key.high(), key.low(), key.attempt());
   }
 
+  /** A resend still gets its original's answer. See {@link LookUps}. */
+  private void refuseUnlessStored(Exchange exchange, Call.Send call) {
+    append(
+        exchange,
+        call,
+        LookUps.BELOW_EVERY_FENCE,
+        outcomes -> {
+          if (outcomes.contains(StreamOutcome.Refused.STALE_VERSION))
+            exchange.refuse(Refusal.MEMORY_SHARE_SPENT);
+          else answer(exchange, outcomes);
+        });
+  }
+
   private void append(Exchange exchange, Call.Send call) {
+    append(exchange, call, exchange.request().version(), outcomes -> answer(exchange, outcomes));
+  }
+
+  private void append(
+      Exchange exchange, Call.Send call, long version, Consumer<List<StreamOutcome>> done) {
     var messages = new ArrayList<Stream.Keyed>(call.messages().size());
     for (var message : call.messages()) {
       var draft =
@@ -85,12 +112,7 @@ final class Sends {
     }
     var request = exchange.request();
     stores.stream()
-        .append(
-            request.subject(),
-            request.version(),
-            messages,
-            request.deadline().streamMillis(),
-            outcomes -> answer(exchange, outcomes));
+        .append(request.subject(), version, messages, request.deadline().streamMillis(), done);
   }
 
   private static void answer(Exchange exchange, List<StreamOutcome> outcomes) {

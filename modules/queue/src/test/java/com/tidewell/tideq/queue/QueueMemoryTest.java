@@ -144,6 +144,31 @@ class QueueMemoryTest {
   }
 
   @Test
+  void delayedSendsPastTheShareAreRefusedButResendsAndPlainSendsGoOn() {
+    start(_ -> LIMIT_BYTES);
+    var queue = greedyQueue(0, STANDARD);
+    var first = new Call.Send(List.of(queue.outgoing("first", 900, 0)));
+    var firstReply = queue.reply(first);
+    int stored = 1;
+    while (true) {
+      var batch = IntStream.range(0, 200).mapToObj(n -> queue.outgoing("m", 900 - n, 0)).toList();
+      if (queue.reply(new Call.Send(batch)).equals(REFUSED)) break;
+      stored += batch.size();
+      assertThat(stored).isLessThan(300_000);
+    }
+
+    assertThat(queue.reply(first)).isEqualTo(firstReply);
+    queue.send("plain");
+    assertThat(queue.tally()).isEqualTo(new Tally(1, 0, stored));
+    assertNeighbourIsServed();
+    shards.simulation.runFor(900_000);
+    assertThat(queue.tally()).isEqualTo(new Tally(stored + 1, 0, 0));
+    queue.sendDelayed("again", 1);
+    queue.purge();
+    assertNothingStaysCharged();
+  }
+
+  @Test
   void blockedGroupsBacklogCostsBitsAndLoadsOverManyTurns() {
     shards = new SimulatedShards(1, new Sizes(200_000, 100, _ -> LIMIT_BYTES));
     var queue = greedyQueue(0, FIFO);

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.queue.EngineLimits;
 import com.tidewell.tideq.queue.QueueMemory;
 import com.tidewell.tideq.stream.DedupBudget;
@@ -12,18 +14,33 @@ public record ShardSizes(StreamSettings stream, int statePages, EngineLimits eng
   /** About what the engine and its host keep for a call that is open. */
   private static final int CALL_BYTES = 512;
 
+  /** Small nodes are slow ones, so they load less in a turn. */
+  private static final int MEMORY_BYTES_PER_LOAD_STEP = 256 << 10;
+
+  /** A sixteenth of the default memory lets one queue have its 2 million messages in flight. */
+  private static final int QUEUE_MEMORY_DIVISOR = 16;
+
   /**
    * Divides the node's memory among its shards. The engine's limits may add up to more than the
    * caches, since a node leads only a third of its shards, and few of those are at a limit at once.
    */
-  public static ShardSizes of(long shareBytes, DedupBudget dedupBudget) {
-    var memory = new QueueMemory(Long.MAX_VALUE, _ -> QueueMemory.NO_ACCOUNT);
+  public static ShardSizes of(NodeSpec spec, DedupBudget dedupBudget, QueueIndex index) {
+    long shareBytes = spec.memoryBytes() / spec.shardsPerNode();
+    var memory =
+        new QueueMemory(
+            spec.memoryBytes() / QUEUE_MEMORY_DIVISOR,
+            subject -> {
+              var queue = index.withSubject(subject);
+              return queue == null ? QueueMemory.NO_ACCOUNT : queue.account();
+            });
+    // One tenant's long polls must reach its share of the memory before they fill a shard.
+    long waitingReceives = memory.limitBytes() / EngineLimits.WAITING_RECEIVE_BYTES;
     var engine =
         new EngineLimits(
-            Math.clamp(shareBytes / 2 / CALL_BYTES, 10_000, 200_000),
+            Math.clamp(waitingReceives, 10_000, Integer.MAX_VALUE),
             Math.clamp(shareBytes / 8 / CALL_BYTES, 5_000, 50_000),
             Math.clamp(shareBytes / 4, 4 << 20, 32 << 20),
-            8192,
+            Math.clamp(spec.memoryBytes() / MEMORY_BYTES_PER_LOAD_STEP, 1, 8192),
             memory);
     return new ShardSizes(
         StreamSettings.of(shareBytes / 16, dedupBudget),
