@@ -1,0 +1,57 @@
+package com.tidewell.tideq.acceptance;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(300)
+class FullCatalogTest {
+  private static final String LETTER = Character.toString(0x20000);
+  private static final Map<String, String> LARGEST_TAGS =
+      IntStream.range(10, 60)
+          .boxed()
+          .collect(toMap(i -> i + LETTER.repeat(126), _ -> LETTER.repeat(256)));
+
+  /** Their tags take 38 MB. The smallest node has a heap of 80 MB, and a budget of 32 MB. */
+  private static final int QUEUES = 500;
+
+  @Test
+  void smallNodeStartsOnTagsBeyondItsBudgetAndThenRefusesOnlyTheirTenant() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "2");
+        var greedy = cluster.sdk(1).build()) {
+      for (int i = 0; i < QUEUES; i++) {
+        var name = "q" + i;
+        greedy.createQueue(queue -> queue.queueName(name).tags(LARGEST_TAGS));
+      }
+
+      restartWithLeastMemory(cluster);
+
+      var urls = greedy.listQueues().queueUrls();
+      assertThat(urls).hasSize(QUEUES);
+      assertThat(greedy.listQueueTags(queue -> queue.queueUrl(urls.getLast())).tags())
+          .isEqualTo(LARGEST_TAGS);
+      greedy.sendMessage(send -> send.queueUrl(urls.getLast()).messageBody("job"));
+      for (var url : urls.subList(0, 130)) greedy.deleteQueue(queue -> queue.queueUrl(url));
+      Tenant.assertRefused("OverLimit", () -> greedy.createQueue(queue -> queue.queueName("more")));
+      try (var neighbour = new Tenant(cluster)) {
+        assertThat(neighbour.sqs().createQueue(queue -> queue.queueName("jobs")).queueUrl())
+            .endsWith("/jobs");
+      }
+    }
+  }
+
+  private static void restartWithLeastMemory(DevCluster cluster)
+      throws IOException, InterruptedException {
+    cluster.stop(1);
+    Files.writeString(cluster.nodeDir(1).resolve("node.yaml"), "\nmemoryMb: 256\n", APPEND);
+    cluster.restart(1);
+    cluster.awaitReady(1);
+  }
+}
