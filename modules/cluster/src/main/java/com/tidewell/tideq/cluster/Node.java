@@ -95,7 +95,8 @@ public final class Node {
     long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / loops.size();
     long stalledBytes = spec.memoryBytes() / STALLED_CALLS_DIVISOR / loops.size();
     var dedupBudget =
-        new DedupBudget(Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES));
+        new DedupBudget(
+            Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES), index::accountOf);
     var sizes = ShardSizes.of(spec, dedupBudget, index);
 
     var holdings = new Holdings(home, catalog, index, storage);

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.queue.QueueMemory;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What is worked out from the copy's queues, once for the whole node. Any thread may read it. */
 public final class QueueIndex {
+
   private final Map<Long, Queue> bySubject = new ConcurrentHashMap<>();
   private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
   private final Map<QueueName, QueueEntry> widened = new ConcurrentSkipListMap<>();
@@ -38,6 +40,12 @@ public final class QueueIndex {
 
   public @Nullable Queue withSubject(long subject) {
     return bySubject.get(subject);
+  }
+
+  /** The account whose queue has the subject. */
+  public long accountOf(long subject) {
+    var queue = bySubject.get(subject);
+    return queue == null ? QueueMemory.NO_ACCOUNT : queue.account();
   }
 
   int partsOn(int shard) {

@@ -26,13 +26,7 @@ public record ShardSizes(StreamSettings stream, int statePages, EngineLimits eng
    */
   public static ShardSizes of(NodeSpec spec, DedupBudget dedupBudget, QueueIndex index) {
     long shareBytes = spec.memoryBytes() / spec.shardsPerNode();
-    var memory =
-        new QueueMemory(
-            spec.memoryBytes() / QUEUE_MEMORY_DIVISOR,
-            subject -> {
-              var queue = index.withSubject(subject);
-              return queue == null ? QueueMemory.NO_ACCOUNT : queue.account();
-            });
+    var memory = new QueueMemory(spec.memoryBytes() / QUEUE_MEMORY_DIVISOR, index::accountOf);
     // One tenant's long polls must reach its share of the memory before they fill a shard.
     long waitingReceives = memory.limitBytes() / EngineLimits.WAITING_RECEIVE_BYTES;
     var engine =
