@@ -17,14 +17,15 @@ public interface Queues {
   <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call);
 
   /**
-   * For a call that a client made that long ago. Its age comes off the time in which it may take
-   * effect, so a resend that had to wait here cannot outlast the first attempt's dedup key.
+   * For a client's call. Its age comes off the time in which it may take effect, so an attempt that
+   * had to wait here cannot outlast another attempt's dedup key.
    *
+   * @param arrivedMillis the earliest that it can have reached this node, by the cluster clock
    * @param pinnedBytes the memory that the caller holds until it has the answer. Calls that would
    *     pin too much of it for shards that do not answer fail early, as NO_ROOM_TO_WAIT.
    */
   default <R extends Reply> CompletableFuture<R> call(
-      Queue queue, Part part, Call<R> call, long ageMillis, long pinnedBytes) {
+      Queue queue, Part part, Call<R> call, long arrivedMillis, long pinnedBytes) {
     return call(queue, part, call);
   }
 

@@ -42,14 +42,26 @@ public sealed interface Reply extends Encodable {
 
   enum Verdict {
     OK,
-    /** A later claim, a purge or a move has voided the receipt. */
+    /** A later claim, a purge or a move has voided the receipt, which never deleted the message. */
     STALE_RECEIPT,
     /** A visibility change after the delete with this receipt. */
     ALREADY_DELETED,
     /** The receipt's timeout is over, in a FIFO queue. */
     LAPSED,
     /** The change would hide the message for more than 12 hours from its receive. */
-    PAST_LIMIT
+    PAST_LIMIT,
+    /** The message is gone, and so is the record of which receipt deleted it, if any did. */
+    FORGOTTEN,
+    /** The receipt is of no use now, but an earlier attempt at this call may have used it. */
+    UNKNOWN;
+
+    /**
+     * What the verdict proves if an earlier attempt went unanswered. The record shows whether a
+     * delete won, but a change of visibility leaves no trace of who made it.
+     */
+    public Verdict afterUnansweredAttempt(boolean deletes) {
+      return this == OK || (deletes && this != FORGOTTEN) ? this : UNKNOWN;
+    }
   }
 
   record Counts(long visible, long inFlight, long delayed, long oldestAgeMillis, long storedBytes)

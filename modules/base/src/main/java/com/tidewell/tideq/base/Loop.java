@@ -17,8 +17,13 @@ public interface Loop extends Executor {
     void cancel();
   }
 
-  /** A clock that never jumps and has no meaning outside this process. */
+  /** A clock that never jumps, stops with its machine, and has no meaning outside this process. */
   long nowMillis();
+
+  /** The process's clock for the age of calls. Only loops that hear from peers have it. */
+  default ClusterClock clusterClock() {
+    throw Invariant.broken("this loop hears from no peers");
+  }
 
   /** The time of day. It may jump, so it is for display and never for a decision about data. */
   long wallMillis();

@@ -144,7 +144,15 @@ class FailoverTest {
     var _ = cluster.call(GATEWAY, queue, cluster.sendOf("young"));
     var old =
         cluster.begin(
-            GATEWAY, node -> node.queues().call(queue, part, cluster.sendOf("old"), 9_000, 0));
+            GATEWAY,
+            node ->
+                node.queues()
+                    .call(
+                        queue,
+                        part,
+                        cluster.sendOf("old"),
+                        node.loop().clusterClock().nowMillis() - 9_000,
+                        0));
 
     assertThat(cluster.refusal(old)).isEqualTo(Refusal.UNAVAILABLE);
     cluster.simulation.runFor(20_000);
@@ -153,14 +161,19 @@ class FailoverTest {
 
   @Test
   void longPauseFailsHeldCalls() {
-    var poll = cluster.poll(GATEWAY, queue, 20_000);
+    var poll = cluster.poll(GATEWAY, queue, 500);
+    cluster.network.isolate(GATEWAY);
+    var send = cluster.call(GATEWAY, queue, cluster.sendOf("old"));
     cluster.process(GATEWAY).pause();
     cluster.simulation.runFor(11_000);
+    cluster.network.heal();
     cluster.process(GATEWAY).resume();
 
-    cluster.simulation.runUntil(100, poll::isDone);
+    cluster.simulation.runUntil(100, () -> poll.isDone() && send.isDone());
 
     assertThat(cluster.refusal(poll)).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(send)).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.drain(1, queue)).isEmpty();
   }
 
   @Test

@@ -78,7 +78,12 @@ class SilentCatalogTest {
         via,
         node ->
             node.queues()
-                .call(stale, stale.parts().getFirst(), cluster.sendOf("job"), 0, PINNED_BYTES));
+                .call(
+                    stale,
+                    stale.parts().getFirst(),
+                    cluster.sendOf("job"),
+                    node.loop().clusterClock().nowMillis(),
+                    PINNED_BYTES));
   }
 
   @Test

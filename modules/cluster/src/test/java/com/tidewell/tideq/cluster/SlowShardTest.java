@@ -142,7 +142,13 @@ class SlowShardTest {
         node ->
             CompletableFuture.completedFuture(
                 Stream.generate(() ->
-                        node.queues().call(queue, part, cluster.sendOf("job"), 0, PINNED_BYTES))
+                        node.queues()
+                            .call(
+                                queue,
+                                part,
+                                cluster.sendOf("job"),
+                                node.loop().clusterClock().nowMillis(),
+                                PINNED_BYTES))
                     .limit(count)
                     .toList()));
   }

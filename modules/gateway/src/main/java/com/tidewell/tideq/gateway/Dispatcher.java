@@ -14,6 +14,7 @@ import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.HttpService;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
+import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.tenancy.Applicant;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Callers;
@@ -26,6 +27,7 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each request of one loop from its signature to its answer. Every request is answered. */
 final class Dispatcher implements HttpService {
@@ -80,7 +82,7 @@ final class Dispatcher implements HttpService {
     traffic.failed(error.error());
     var id = HttpCall.newId();
     failures.failed(() -> id, error, null);
-    return Protocol.of(headers).failure(error, id);
+    return Protocol.of(headers).failure(turnedAway(headers, error), id);
   }
 
   private Response readiness() {
@@ -112,7 +114,7 @@ final class Dispatcher implements HttpService {
 
   private void turnAway(HttpCall call, Protocol protocol, Throwable failure) {
     call.discardBody();
-    gate.turnAway(() -> fail(call, protocol, failure));
+    gate.turnAway(() -> fail(call, protocol, failure, null));
   }
 
   /** A request that names a known key. */
@@ -142,14 +144,15 @@ final class Dispatcher implements HttpService {
         pass.checkStanding();
         var request = protocol.parse(call);
         var exchange = new Exchange(context, call, request, pass, signature, startMillis);
+        exchange.checkAge();
         Actions.find(request, pass.caller().isAdmin())
             .run(exchange)
             .whenComplete((result, failure) -> {
               if (failure == null) succeed(pass, exchange, request.action(), result);
-              else end(pass, failure);
+              else end(pass, failure, exchange);
             });
       } catch (RuntimeException | Error e) {
-        end(pass, e);
+        end(pass, e, null);
       }
     }
 
@@ -185,7 +188,7 @@ final class Dispatcher implements HttpService {
 
     @Override
     public void refuse(SqsException reason) {
-      fail(call, protocol, reason);
+      fail(call, protocol, reason, null);
     }
 
     private void succeed(Pass pass, Exchange exchange, String action, Result result) {
@@ -199,17 +202,18 @@ final class Dispatcher implements HttpService {
                 .orElse(response));
         traffic.succeeded(action, backend.loop().nowMillis() - startMillis);
       } catch (RuntimeException | Error e) {
-        end(pass, e);
+        end(pass, e, exchange);
       }
     }
 
-    private void end(Pass pass, Throwable failure) {
+    private void end(Pass pass, Throwable failure, @Nullable Exchange begun) {
       pass.end(false);
-      fail(call, protocol, failure);
+      fail(call, protocol, failure, begun);
     }
   }
 
-  private void fail(HttpCall call, Protocol protocol, Throwable failure) {
+  /** The exchange is null unless the failure came from what the action found in the cluster. */
+  private void fail(HttpCall call, Protocol protocol, Throwable failure, @Nullable Exchange begun) {
     var cause = Refusals.unwrap(failure);
     var error =
         switch (cause) {
@@ -224,7 +228,18 @@ final class Dispatcher implements HttpService {
       traffic.failed(error.error());
       failures.failed(call::id, error, error.error() == SqsError.INTERNAL_FAILURE ? cause : null);
     }
+    if (begun == null) error = turnedAway(call.headers(), error);
+    else if (begun.mayHaveActed()) error = error.afterUnansweredAttempt();
     call.respond(protocol.failure(error, call.id()));
+  }
+
+  /** What is wrong with a request itself was wrong with its earlier attempts too. */
+  private static SqsException turnedAway(RequestHead headers, SqsException error) {
+    return switch (error.error()) {
+      case THROTTLED, UNKNOWN_KEY, ACCESS_DENIED, REQUEST_TIMEOUT ->
+          Invocation.of(headers, 0, 0, 0).isRetry() ? error.afterUnansweredAttempt() : error;
+      default -> error;
+    };
   }
 
   private SqsException report(Throwable bug) {

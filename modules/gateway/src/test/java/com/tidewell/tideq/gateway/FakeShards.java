@@ -34,8 +34,8 @@ final class FakeShards implements Queues {
   /** The latest watch on each part. None is ever answered by itself. */
   final Map<Part, CompletableFuture<Reply>> watches = new HashMap<>();
 
-  /** How old the latest call was said to be. */
-  long ageMillis;
+  /** When the latest call was said to have arrived. */
+  long arrivedMillis;
 
   /** How much memory the latest call was said to pin. */
   long pinnedBytes;
@@ -86,8 +86,8 @@ final class FakeShards implements Queues {
 
   @Override
   public <R extends Reply> CompletableFuture<R> call(
-      Queue queue, Part part, Call<R> call, long ageMillis, long pinnedBytes) {
-    this.ageMillis = ageMillis;
+      Queue queue, Part part, Call<R> call, long arrivedMillis, long pinnedBytes) {
+    this.arrivedMillis = arrivedMillis;
     this.pinnedBytes = pinnedBytes;
     return call(queue, part, call);
   }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway;
 
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -17,6 +18,7 @@ final class ManualLoop implements Loop {
   private final RandomGenerator random = new SplittableRandom(1);
   private long nowMillis;
 
+  private final ClusterClock clusterClock = new ClusterClock(this::nowMillis, START_WALL_MILLIS);
   boolean overworked;
 
   void runFor(long millis) {
@@ -37,6 +39,11 @@ final class ManualLoop implements Loop {
   @Override
   public long nowMillis() {
     return nowMillis;
+  }
+
+  @Override
+  public ClusterClock clusterClock() {
+    return clusterClock;
   }
 
   @Override

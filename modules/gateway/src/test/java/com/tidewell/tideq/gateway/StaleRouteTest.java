@@ -63,12 +63,16 @@ class StaleRouteTest {
   void aSendThatIsRoutedAgainKeepsItsAge() {
     node.shards.holding = true;
     node.connect().write(node.request("SendMessage", "{'QueueUrl':'jobs','MessageBody':'hi'}"));
+    long arrivedMillis = node.shards.arrivedMillis;
     node.loop.runFor(9_000);
     node.call("TagQueue", "{'QueueUrl':'jobs','Tags':{'team':'new'}}");
 
     node.shards.held.getFirst().completeExceptionally(new RefusedException(Refusal.STALE_ROUTE));
 
-    assertThat(node.shards.ageMillis).isEqualTo(9_000);
+    assertThat(node.shards.held).hasSize(2);
+    assertThat(node.shards.arrivedMillis)
+        .isEqualTo(arrivedMillis)
+        .isLessThanOrEqualTo(node.loop.clusterClock().nowMillis() - 9_000);
   }
 
   @Test

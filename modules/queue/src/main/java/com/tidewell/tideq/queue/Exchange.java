@@ -18,6 +18,7 @@ final class Exchange {
   private final Request request;
   private final Quota quota;
   private @Nullable Consumer<Reply> done;
+  private boolean wrote;
 
   /** The caller has taken one from the quota. It is given back when the exchange ends. */
   Exchange(Shard shard, Request request, Quota quota, Consumer<Reply> done) {
@@ -52,8 +53,15 @@ final class Exchange {
     done = null;
   }
 
+  /** From now on a refusal would no longer mean that the call did nothing. */
+  void markWritten() {
+    wrote = true;
+  }
+
+  /** After a write it has the router repeat the call, so that the router knows of the doubt. */
   void refuse(Refusal refusal) {
-    answer(new Reply.Refused(refusal));
+    if (wrote && refusal == Refusal.STALE_ROUTE) retry();
+    else answer(new Reply.Refused(refusal));
   }
 
   void retry() {
@@ -77,8 +85,12 @@ final class Exchange {
   /** The next step after a write to the stream, which takes the sequence number that it gave. */
   Consumer<StreamOutcome> ifDone(LongConsumer next) {
     return outcome -> {
-      if (outcome instanceof StreamOutcome.Done written) next.accept(written.sequence());
-      else fail(outcome);
+      if (outcome instanceof StreamOutcome.Done written) {
+        markWritten();
+        next.accept(written.sequence());
+      } else {
+        fail(outcome);
+      }
     };
   }
 

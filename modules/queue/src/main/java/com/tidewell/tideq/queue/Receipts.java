@@ -86,7 +86,8 @@ final class Receipts {
         case Leased lease
             when lease.claim() == receipt.claim() && receipt.sequence() > view.floor() ->
             judge(view, lease);
-        case null, default -> Verdict.STALE_RECEIPT;
+        case null -> Verdict.FORGOTTEN;
+        default -> Verdict.STALE_RECEIPT;
       };
     }
 
@@ -110,6 +111,7 @@ final class Receipts {
 
     private void swap(QueueView view, @Nullable Revisioned seen, Leased lease, Verdict verdict) {
       long deadlineMillis = exchange.request().deadline().stateMillis();
+      exchange.markWritten();
       view.reserve(receipt.sequence());
       stores.put(
           view.subject(),
@@ -128,8 +130,9 @@ final class Receipts {
     }
 
     private void answer(QueueView view, Verdict verdict) {
-      if (verdict == Verdict.STALE_RECEIPT || verdict == Verdict.LAPSED)
-        stores.mishaps().refusedReceipts.count(view.subject());
+      if (verdict == Verdict.STALE_RECEIPT
+          || verdict == Verdict.FORGOTTEN
+          || verdict == Verdict.LAPSED) stores.mishaps().refusedReceipts.count(view.subject());
       done.accept(verdict);
     }
 

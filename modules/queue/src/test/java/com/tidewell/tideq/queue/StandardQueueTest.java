@@ -261,7 +261,7 @@ class StandardQueueTest {
     for (long sequence : new long[] {Long.MIN_VALUE, -1, 0, 2, Long.MAX_VALUE}) {
       assertThat(queue.call(new Call.Get(sequence)).messages()).isEmpty();
       assertThat(queue.call(new Call.Delete(List.of(new Receipt(sequence, 1)))).verdicts())
-          .containsExactly(Verdict.STALE_RECEIPT);
+          .containsExactly(Verdict.FORGOTTEN);
       assertThat(queue.call(new Call.ListMessages(sequence, 10)).messages())
           .hasSize(sequence < 1 ? 1 : 0);
     }

@@ -34,7 +34,7 @@ class SweeperTest {
     assertThat(queue.delete(messages.getFirst())).isEqualTo(Verdict.OK);
     simulation.runFor(100_000);
     assertThat(queue.recordKeys()).isEmpty();
-    assertThat(queue.delete(messages.getFirst())).isEqualTo(Verdict.STALE_RECEIPT);
+    assertThat(queue.delete(messages.getFirst())).isEqualTo(Verdict.FORGOTTEN);
     assertThat(queue.tally()).isEqualTo(Tally.EMPTY);
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simkit;
 
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Greeter.Meeting;
@@ -16,6 +17,9 @@ import java.util.function.IntFunction;
 
 /** One process's place on the simulated network. */
 public final class SimHost {
+  /** What a frame says of its sender. */
+  record Stamp(long position, ClusterClock.Reading clock) {}
+
   /** What has come from one process of a peer. It is held back until the greeting is done. */
   private final class Connection {
     private final int peer;
@@ -30,13 +34,15 @@ public final class SimHost {
       this.receiver = receiver;
     }
 
-    void take(long stamp, List<Parcel> parcels) {
+    void take(Stamp stamp, List<Parcel> parcels) {
       if (!greeted) {
         held.add(() -> take(stamp, parcels));
         return;
       }
-      receiver.stamped(stamp);
-      if (!receiver.isStale()) deliver(peer, parcels);
+      receiver.stamped(stamp.position());
+      if (receiver.isStale()) return;
+      process.clusterClock().hear(stamp.clock());
+      deliver(peer, parcels);
     }
 
     void proceed() {
@@ -80,11 +86,11 @@ public final class SimHost {
     return process.isAlive();
   }
 
-  long stamp() {
-    return greeter.stamp();
+  Stamp stamp() {
+    return new Stamp(greeter.stamp(), process.clusterClock().reading());
   }
 
-  void arrive(SimHost from, long stamp, List<Parcel> parcels) {
+  void arrive(SimHost from, Stamp stamp, List<Parcel> parcels) {
     reader.execute(() -> connection(from).take(stamp, parcels));
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simkit;
 
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
@@ -36,13 +37,18 @@ final class SimLoop implements Loop {
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
     var timer = new SimTimer(task);
-    simulation.afterMillis(Math.max(0, delayMillis), () -> execute(timer));
+    process.afterOwnMillis(Math.max(0, delayMillis), () -> execute(timer));
     return timer;
   }
 
   @Override
   public long nowMillis() {
     return process.monotonicMillis();
+  }
+
+  @Override
+  public ClusterClock clusterClock() {
+    return process.clusterClock();
   }
 
   @Override

@@ -1,11 +1,14 @@
 package com.tidewell.tideq.simkit;
 
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One run of a node's program: loops that are paused together, and die together. */
 public final class SimProcess {
+  private static final long AWAKE = -1;
+
   private final Simulation simulation;
   private final List<SimLoop> loops = new ArrayList<>();
   private final List<Runnable> onDeath = new ArrayList<>();
@@ -13,6 +16,15 @@ public final class SimProcess {
   /** Differs between processes, so that code which compares their monotonic clocks fails. */
   private final long clockOriginMillis;
 
+  private final ClusterClock clusterClock;
+
+  /** Timers that fell due in a suspension, and have some of their time still to run. */
+  private final List<Runnable> frozenTimers = new ArrayList<>();
+
+  /** The time that its clocks have missed, up to the last suspension's end. */
+  private long missedMillis;
+
+  private long suspendedAtMillis = AWAKE;
   private long wallOffsetMillis = 1_800_000_000_000L;
   private boolean alive = true;
   private boolean paused;
@@ -20,6 +32,7 @@ public final class SimProcess {
   public SimProcess(Simulation simulation) {
     this.simulation = simulation;
     this.clockOriginMillis = simulation.random().nextLong(1, 1L << 32);
+    clusterClock = new ClusterClock(this::monotonicMillis, wallMillis());
   }
 
   public Simulation simulation() {
@@ -48,8 +61,18 @@ public final class SimProcess {
     paused = true;
   }
 
+  /** Like a pause, but all its clocks and timers stand still, as when a hypervisor stops it. */
+  public void suspend() {
+    paused = true;
+    if (suspendedAtMillis == AWAKE) suspendedAtMillis = simulation.nowMillis();
+  }
+
   public void resume() {
+    missedMillis = simulation.nowMillis() - awakeMillis();
+    suspendedAtMillis = AWAKE;
     paused = false;
+    frozenTimers.forEach(Runnable::run);
+    frozenTimers.clear();
     loops.forEach(SimLoop::wake);
   }
 
@@ -65,11 +88,31 @@ public final class SimProcess {
     return alive && !paused;
   }
 
+  ClusterClock clusterClock() {
+    return clusterClock;
+  }
+
+  /** Runs the task after that long by the process's own clock. */
+  void afterOwnMillis(long delayMillis, Runnable task) {
+    long dueMillis = awakeMillis() + delayMillis;
+    simulation.afterMillis(delayMillis, () -> runWhenDue(dueMillis, task));
+  }
+
+  private void runWhenDue(long dueMillis, Runnable task) {
+    if (awakeMillis() >= dueMillis) task.run();
+    else if (suspendedAtMillis != AWAKE) frozenTimers.add(() -> runWhenDue(dueMillis, task));
+    else afterOwnMillis(dueMillis - awakeMillis(), task);
+  }
+
+  private long awakeMillis() {
+    return (suspendedAtMillis == AWAKE ? simulation.nowMillis() : suspendedAtMillis) - missedMillis;
+  }
+
   long monotonicMillis() {
-    return clockOriginMillis + simulation.nowMillis();
+    return clockOriginMillis + awakeMillis();
   }
 
   long wallMillis() {
-    return wallOffsetMillis + simulation.nowMillis();
+    return wallOffsetMillis + awakeMillis();
   }
 }

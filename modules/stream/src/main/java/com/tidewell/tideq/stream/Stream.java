@@ -2,6 +2,7 @@ package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.raft.Replica;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Stream {
   /** How long a dedup key is kept: five minutes, plus the time that a call can be under way. */
-  long DEDUP_WINDOW_MILLIS = 315_000;
+  long DEDUP_WINDOW_MILLIS = 300_000 + CallLimits.UNDER_WAY_MILLIS;
 
   /**
    * A 128-bit hash that is the same for every attempt at one write.

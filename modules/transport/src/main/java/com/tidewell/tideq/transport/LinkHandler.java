@@ -67,6 +67,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
         part(channel);
         return;
       }
+      loop.clusterClock().hear(contents.clock());
       int passedOn = 0;
       for (var parcel : contents.parcels()) {
         if (mesh.switchboard().deliver(loop, from, parcel.port(), parcel.message())) passedOn++;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultChannelPromise;
@@ -21,6 +22,9 @@ import java.util.random.RandomGenerator;
 /** A thread that takes turns: socket events, then tasks and timers, then end-of-turn work. */
 public final class NettyLoop implements Loop {
   private static final long ORIGIN_NANOS = System.nanoTime();
+
+  private static final ClusterClock CLUSTER_CLOCK =
+      new ClusterClock(NettyLoop::monotonicMillis, System.currentTimeMillis());
 
   /**
    * A turn takes on no new tasks after this long, or loops that feed it could keep it from ending.
@@ -80,7 +84,12 @@ public final class NettyLoop implements Loop {
 
   @Override
   public long nowMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN_NANOS);
+    return monotonicMillis();
+  }
+
+  @Override
+  public ClusterClock clusterClock() {
+    return CLUSTER_CLOCK;
   }
 
   @Override
@@ -138,6 +147,10 @@ public final class NettyLoop implements Loop {
 
   EventLoop events() {
     return events;
+  }
+
+  private static long monotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN_NANOS);
   }
 
   private Timer scheduleNanos(long delayNanos, Runnable task) {

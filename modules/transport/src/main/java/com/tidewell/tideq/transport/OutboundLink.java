@@ -124,7 +124,8 @@ final class OutboundLink {
       return;
     }
     usedLately = true;
-    var frame = Frames.frame(link.channel(), batch.finish(mesh.greeter().stamp()));
+    var content = batch.finish(mesh.greeter().stamp(), loop.clusterClock().reading());
+    var frame = Frames.frame(link.channel(), content);
     var _ = link.channel().writeAndFlush(frame, link.channel().voidPromise());
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.MalformedException;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ class WireFuzzTest {
     batch.add(300, out -> out.text("invoice 881"));
     var contents =
         List.of(
-            batch.finish(7),
+            batch.finish(7, new ClusterClock.Reading(1, 2, 0, 3)),
             new Hello(1, 2, 3, Bytes.utf8("greeting"), LinkKind.BULK).toBytes(),
             Bytes.EMPTY);
     return Stream.concat(
@@ -42,7 +43,8 @@ class WireFuzzTest {
       contents
           .parcels()
           .forEach(parcel -> batch.add(parcel.port(), out -> out.raw(parcel.message())));
-      assertThat(Batch.decode(batch.finish(contents.stamp()))).isEqualTo(contents);
+      assertThat(Batch.decode(batch.finish(contents.stamp(), contents.clock())))
+          .isEqualTo(contents);
     });
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
@@ -49,10 +50,12 @@ class WirePropertiesTest {
             .map(message -> new Batch.Parcel(port ^ message.length, Bytes.wrap(message)))
             .toList();
     var batch = new Batch();
+    var clock = new ClusterClock.Reading(stamp + 1, stamp + 2, stamp + 3, stamp + 4);
 
     for (int round = 0; round < 2; round++) {
       parcels.forEach(parcel -> batch.add(parcel.port(), out -> out.raw(parcel.message())));
-      assertThat(Batch.decode(batch.finish(stamp))).isEqualTo(new Batch.Contents(parcels, stamp));
+      assertThat(Batch.decode(batch.finish(stamp, clock)))
+          .isEqualTo(new Batch.Contents(parcels, stamp, clock));
     }
   }
 

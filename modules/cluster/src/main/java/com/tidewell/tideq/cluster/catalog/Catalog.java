@@ -304,7 +304,8 @@ public final class Catalog {
   }
 
   private void submit(Job<?> job, Question.Change write, LongConsumer next) {
-    if (job.isOver()) return;
+    // Whatever the write is based on came with the time, so it is checked only now.
+    if (!job.checkInTime()) return;
     contact.ask(
         write,
         ANSWER_MILLIS,
@@ -321,7 +322,10 @@ public final class Catalog {
           waiters.add(waiter);
           awaitRevision(List.of(waiter), outcome.revision());
         },
-        () -> submit(job, write, next));
+        () -> {
+          job.markInDoubt();
+          submit(job, write, next);
+        });
   }
 
   private void awaitRevision(List<Waiter> batch, long revision) {

@@ -87,20 +87,36 @@ final class QueueChanges {
                     settings,
                     now,
                     now);
-            begin(job, asOf, QueueEntry.Phase.CONFIGURING, queue, List.of(), _ -> again.run());
+            begin(
+                job,
+                asOf,
+                QueueEntry.Phase.CONFIGURING,
+                queue,
+                List.of(),
+                revision -> {
+                  // The caller gets the queue that it made, whatever has become of it since.
+                  if (revision == 0) again.run();
+                  else
+                    finish(job, queues.get(name), () -> link(job, QueueEntry.at(revision, queue)));
+                });
           });
     } else if (!current) {
       catalog.sync(job, again);
     } else if (entry == null) {
       job.refuse(Refusal.TOO_MANY_QUEUES);
     } else if (entry.phase() == QueueEntry.Phase.SETTLED) {
-      Gather.<QueueName, Boolean>all(
-          links.sourcesOf(name),
-          (source, done) -> redirect(job, source, () -> done.accept(true)),
-          _ -> job.succeed(entry.queue()));
+      link(job, entry.queue());
     } else {
       finish(job, entry, again);
     }
+  }
+
+  /** Ends a creation, once the queues that name this one for their dead letters point at it. */
+  private void link(Job<Queue> job, Queue queue) {
+    Gather.<QueueName, Boolean>all(
+        links.sourcesOf(QueueName.of(queue)),
+        (source, done) -> redirect(job, source, () -> done.accept(true)),
+        _ -> job.succeed(queue));
   }
 
   /** Creations that race each other can pass the quota, since no counter is contended for. */

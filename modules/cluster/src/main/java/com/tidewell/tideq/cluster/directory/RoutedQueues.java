@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Effects;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
@@ -13,7 +14,6 @@ import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** Turns the router's callbacks into the gateway's futures. */
 final class RoutedQueues implements Queues {
@@ -29,16 +29,16 @@ final class RoutedQueues implements Queues {
 
   @Override
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
-    return call(queue, part, call, 0, 0);
+    return call(queue, part, call, loop.clusterClock().nowMillis(), 0);
   }
 
   @Override
   public <R extends Reply> CompletableFuture<R> call(
-      Queue queue, Part part, Call<R> call, long ageMillis, long pinnedBytes) {
-    var pending = new Pending<R>(queue, part.shard(), pinnedBytes);
+      Queue queue, Part part, Call<R> call, long arrivedMillis, long pinnedBytes) {
+    var pending = new Pending<R>(queue, part.shard(), call, pinnedBytes);
     pending.id =
         router.call(
-            part, queue.version(), call, ageMillis, pinnedBytes, Job.PATIENCE_MILLIS, pending);
+            part, queue.version(), call, arrivedMillis, pinnedBytes, Job.PATIENCE_MILLIS, pending);
     return pending;
   }
 
@@ -48,13 +48,15 @@ final class RoutedQueues implements Queues {
   }
 
   private final class Pending<R extends Reply> extends CompletableFuture<R>
-      implements Consumer<Reply> {
+      implements Router.Listener {
     private final Queue queue;
     private final int shard;
+    private final Call<R> call;
     private final long pinnedBytes;
     private long id;
 
-    Pending(Queue queue, int shard, long pinnedBytes) {
+    Pending(Queue queue, int shard, Call<R> call, long pinnedBytes) {
+      this.call = call;
       this.pinnedBytes = pinnedBytes;
       this.queue = queue;
       this.shard = shard;
@@ -62,15 +64,25 @@ final class RoutedQueues implements Queues {
 
     @Override
     @SuppressWarnings("unchecked") // An engine answers each call with that call's own reply.
-    public void accept(Reply reply) {
+    public void answered(Reply reply, boolean repeated) {
       if (!(reply instanceof Reply.Refused(var refusal))) {
-        complete((R) reply);
-      } else if (refusal == Refusal.STALE_ROUTE) {
-        Job<R> job = Job.completing(loop, this, pinnedBytes);
-        routes.refresh(job, queue, () -> job.refuse(refusal));
-      } else {
-        completeExceptionally(new RefusedException(refusal));
+        complete((R) (repeated ? afterUnansweredAttempt(reply) : reply));
+        return;
       }
+      var refused = new RefusedException(refusal, repeated && Effects.mayWrite(call));
+      if (refusal == Refusal.STALE_ROUTE) {
+        Job<R> job = Job.completing(loop, this, pinnedBytes);
+        routes.refresh(job, queue, () -> job.fail(refused));
+      } else {
+        completeExceptionally(refused);
+      }
+    }
+
+    private Reply afterUnansweredAttempt(Reply reply) {
+      if (!(reply instanceof Reply.Verdicts(var verdicts))) return reply;
+      boolean deletes = call instanceof Call.Delete;
+      return new Reply.Verdicts(
+          verdicts.stream().map(verdict -> verdict.afterUnansweredAttempt(deletes)).toList());
     }
 
     @Override

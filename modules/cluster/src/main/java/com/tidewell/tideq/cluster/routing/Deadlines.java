@@ -3,23 +3,22 @@ package com.tidewell.tideq.cluster.routing;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
+import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.base.ClusterClock;
 
 /**
  * How long an attempt may take effect, in its shard's log time.
  *
- * <p>A dedup key is kept 15 s longer than promised, to cover calls under way. A deadline is counted
- * from a time that the shard has reported, never from an estimate, so it errs on the early side.
+ * <p>A deadline is counted from a time that the shard had reached before the call can have arrived:
+ * one that it has reported, less the most that the call's age can have been by then. That age is by
+ * the {@link ClusterClock}, which the report itself has brought up to date.
  */
 final class Deadlines {
-  static final long LIFE_MILLIS = 14_000;
-
-  /** A replica's own estimate of log time may step back a little. */
-  private static final long SLACK_MILLIS = 1_000;
 
   private Deadlines() {}
 
   static ShardTime of(ShardTime lastSeen, long ageMillis, Call<?> call) {
-    long left = LIFE_MILLIS + waitMillis(call) - ageMillis;
+    long left = CallLimits.LIFE_MILLIS + waitMillis(call) - ageMillis;
     return new ShardTime(lastSeen.streamMillis() + left, lastSeen.stateMillis() + left);
   }
 
@@ -29,7 +28,7 @@ final class Deadlines {
     long stream = request.deadline().streamMillis() - now.streamMillis();
     long state = request.deadline().stateMillis() - now.stateMillis();
     return Math.min(stream, state) >= 0
-        && Math.max(stream, state) <= LIFE_MILLIS + SLACK_MILLIS + waitMillis(request.call());
+        && Math.max(stream, state) <= CallLimits.UNDER_WAY_MILLIS + waitMillis(request.call());
   }
 
   static int waitMillis(Call<?> call) {

@@ -3,10 +3,12 @@ package com.tidewell.tideq.cluster.routing;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
-import com.tidewell.tideq.api.ShardTime;
-import java.util.function.Consumer;
+import com.tidewell.tideq.base.CallLimits;
 
-/** A call that a router holds until it is answered, cancelled or out of time. */
+/**
+ * A call that a router holds until it is answered, cancelled or out of time. Times are by the
+ * cluster clock.
+ */
 final class Held {
   private static final int OVERHEAD_BYTES = 512;
 
@@ -14,17 +16,20 @@ final class Held {
   final long subject;
   final long version;
   final Call<?> call;
-  final Consumer<Reply> done;
+  private final Router.Listener done;
   final long startMillis;
-  final long giveUpMillis;
+
+  /** It cannot have reached this node earlier. */
+  final long arrivedMillis;
+
   final int bytes;
 
   /** What its caller holds meanwhile. */
   final long pinnedBytes;
 
   private final int fullWaitMillis;
-  private final long arrivedMillis;
 
+  long giveUpMillis;
   int attempts;
 
   /** The node that has the latest attempt, or 0 if none is under way. */
@@ -47,9 +52,9 @@ final class Held {
       long subject,
       long version,
       Call<?> call,
-      Consumer<Reply> done,
+      Router.Listener done,
       long nowMillis,
-      long ageMillis,
+      long arrivedMillis,
       long pinnedBytes,
       long patienceMillis) {
     this.id = id;
@@ -59,10 +64,10 @@ final class Held {
     this.done = done;
     this.pinnedBytes = pinnedBytes;
     startMillis = nowMillis;
-    arrivedMillis = nowMillis - ageMillis;
+    this.arrivedMillis = arrivedMillis;
     fullWaitMillis = Deadlines.waitMillis(call);
     giveUpMillis =
-        Math.min(nowMillis + patienceMillis, arrivedMillis + Deadlines.LIFE_MILLIS)
+        Math.min(nowMillis + patienceMillis, arrivedMillis + CallLimits.LIFE_MILLIS)
             + fullWaitMillis;
     bytes = OVERHEAD_BYTES + payloadBytes(call);
   }
@@ -80,6 +85,10 @@ final class Held {
     return call instanceof Call.ChangeVisibility || call instanceof Call.Receive;
   }
 
+  void end(Reply reply) {
+    done.answered(reply, attempts > 1);
+  }
+
   boolean hasPayload() {
     return bytes > OVERHEAD_BYTES;
   }
@@ -94,7 +103,7 @@ final class Held {
   }
 
   /** A receive waits only for what is left, and asks for whatever an earlier attempt claimed. */
-  Request nextAttempt(ShardTime lastSeen, long nowMillis) {
+  Request nextAttempt(Lead lead, long nowMillis) {
     var attempt = call;
     int waitMillis = waitLeftMillis(nowMillis);
     if (call instanceof Call.Receive receive
@@ -109,8 +118,9 @@ final class Held {
     }
     attempts++;
     sentMillis = nowMillis;
-    long ageMillis = Math.max(0, nowMillis - arrivedMillis - fullWaitMillis);
-    return new Request(subject, version, Deadlines.of(lastSeen, ageMillis, attempt), attempt);
+    long waitedMillis = fullWaitMillis - waitMillis;
+    long ageMillis = Math.max(0, lead.heardMillis - arrivedMillis - waitedMillis);
+    return new Request(subject, version, Deadlines.of(lead.time, ageMillis, attempt), attempt);
   }
 
   private static int payloadBytes(Call<?> call) {

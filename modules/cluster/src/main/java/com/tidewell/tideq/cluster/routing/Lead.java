@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.routing;
 
 import com.tidewell.tideq.api.ShardTime;
+import com.tidewell.tideq.base.CallLimits;
 
 /** What one router believes about who leads one shard, and how to reach it. */
 final class Lead {
@@ -10,7 +11,7 @@ final class Lead {
   private static final long CLAIM_MILLIS = 2_000;
 
   /** An older time leaves too little of a deadline to be worth sending a call with. */
-  private static final long TIME_FRESH_MILLIS = 8_000;
+  private static final long TIME_FRESH_MILLIS = CallLimits.LIFE_MILLIS * 4 / 7;
 
   /** Longer than an election takes, so that a leader is relayed to only if it is alive. */
   private static final long RELAY_AFTER_MILLIS = 1_500;

@@ -4,6 +4,7 @@ import static com.tidewell.tideq.cluster.rpc.Lobby.STALL_MILLIS;
 
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class Route {
 
   private final int shard;
   private final Post post;
+  private final ClusterClock clock;
   private final Topology topology;
   private final Budget budget;
   private final Lines lines;
@@ -70,6 +72,7 @@ final class Route {
     this.lines = lines;
     this.shard = shard;
     this.post = post;
+    clock = post.loop().clusterClock();
     this.topology = topology;
     this.budget = budget;
     pinned = new Pinned(budget);
@@ -165,10 +168,6 @@ final class Route {
     return true;
   }
 
-  void giveUpAll() {
-    List.copyOf(calls.values()).forEach(call -> giveUp(call, UNAVAILABLE));
-  }
-
   /** When a stall begins, the newest calls make way until the rest fit. */
   private void watchForStall(long now) {
     boolean unanswered = unansweredMillis(now) > STALL_MILLIS;
@@ -197,7 +196,7 @@ final class Route {
       servedMillis = now;
       pinned.setRationed(false);
       release(call);
-      call.done.accept(answer.reply());
+      call.end(answer.reply());
     } else if (latest && call.attempts == 1 && !busy) {
       send(call, now);
     } else if (latest) {
@@ -225,7 +224,7 @@ final class Route {
 
   private void send(Held call, long now) {
     if (call.hasPayload() && lead.node != direct.node() && lines.mustWait(lead.firstHop())) {
-      lines.join(lead.firstHop(), call, () -> sendInTurn(call, post.loop().nowMillis()));
+      lines.join(lead.firstHop(), call, () -> sendInTurn(call, clock.nowMillis()));
       call.sentTo = 0;
       postpone(call, call.giveUpMillis);
     } else {
@@ -235,11 +234,12 @@ final class Route {
   }
 
   private void sendInTurn(Held call, long now) {
+    if (clock.isBeforeGap(call.arrivedMillis)) call.giveUpMillis = now;
     if (!lead.isUsable(now) || now >= call.giveUpMillis) {
       call.sentTo = 0;
       postpone(call, call.giveUpMillis);
     } else {
-      var request = call.nextAttempt(lead.time, now);
+      var request = call.nextAttempt(lead, now);
       call.sentTo = lead.node;
       call.epoch = lead.epoch;
       postpone(
@@ -258,7 +258,7 @@ final class Route {
     // An earlier callback may have cancelled it.
     if (!calls.containsKey(call.id)) return;
     cancel(call.id);
-    call.done.accept(refusal);
+    call.end(refusal);
   }
 
   private void release(Held call) {

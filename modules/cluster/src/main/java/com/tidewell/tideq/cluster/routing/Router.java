@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -18,6 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds one loop's calls until their shards have answered them. It belongs to that loop. */
 public final class Router {
+  /** Takes a call's reply. */
+  @FunctionalInterface
+  public interface Listener {
+    /**
+     * Runs once.
+     *
+     * @param repeated whether there was another attempt, of whose effect the reply may say nothing
+     */
+    void answered(Reply reply, boolean repeated);
+  }
+
   private static final long TICK_MILLIS = 50;
 
   /** The beat on which an idle loop wakes anyway, for its heartbeats. */
@@ -26,11 +38,9 @@ public final class Router {
   /** A silent leader is replaced a little later than this. */
   private static final long OUTAGE_MILLIS = 400;
 
-  /** After a longer pause, a held call may be older than its dedup key. */
-  private static final long PAUSE_MILLIS = 10_000;
-
   private final Post post;
   private final Loop loop;
+  private final ClusterClock clock;
   private final Topology topology;
   private final Budget budget;
   private final Lines lines;
@@ -50,6 +60,7 @@ public final class Router {
   public Router(Post post, Topology topology, long maxHeldBytes, long maxStalledBytes) {
     this.post = post;
     this.loop = post.loop();
+    clock = loop.clusterClock();
     this.topology = topology;
     budget = new Budget(maxHeldBytes, maxStalledBytes);
     lines = new Lines(post.peers());
@@ -59,7 +70,7 @@ public final class Router {
   public void start() {
     // So that an answer meant for an earlier run of this node, or another loop, matches nothing.
     lastId = loop.random().nextLong();
-    troubleMillis = loop.nowMillis();
+    troubleMillis = clock.nowMillis();
     post.start(this::receive);
     post.peers().onLinkLost(this::linkLost);
   }
@@ -73,23 +84,30 @@ public final class Router {
   @CanIgnoreReturnValue
   public long call(
       Part part, long version, Call<?> call, long patienceMillis, Consumer<Reply> done) {
-    return call(part, version, call, 0, 0, patienceMillis, done);
+    return call(
+        part,
+        version,
+        call,
+        clock.nowMillis(),
+        0,
+        patienceMillis,
+        (reply, _) -> done.accept(reply));
   }
 
-  /** For a client's call, which has spent time in this node and pins memory while it waits. */
+  /** For a client's call, which arrived at that time of the cluster clock, and pins memory. */
   @CanIgnoreReturnValue
   public long call(
       Part part,
       long version,
       Call<?> call,
-      long ageMillis,
+      long arrivedMillis,
       long pinnedBytes,
       long patienceMillis,
-      Consumer<Reply> done) {
-    long now = loop.nowMillis();
+      Listener done) {
+    long now = clock.nowMillis();
     var route = route(part.shard());
     long id = ++lastId;
-    dropAllIfPaused(now);
+    noticePause(now);
     lines.advance();
     var refusal =
         route.hold(
@@ -100,11 +118,11 @@ public final class Router {
                 call,
                 done,
                 now,
-                ageMillis,
+                arrivedMillis,
                 pinnedBytes,
                 patienceMillis));
     if (refusal != null) {
-      loop.atEndOfTurn(() -> done.accept(new Reply.Refused(refusal)));
+      loop.atEndOfTurn(() -> done.answered(new Reply.Refused(refusal), /* repeated= */ false));
     } else if (!route.ticking) {
       route.ticking = true;
       ticking.add(route);
@@ -120,12 +138,12 @@ public final class Router {
 
   /** Whether the shard has answered one of this loop's calls within that time. */
   public boolean hasServed(int shard, long withinMillis) {
-    return route(shard).hasServedSince(loop.nowMillis() - withinMillis);
+    return route(shard).hasServedSince(clock.nowMillis() - withinMillis);
   }
 
   /** How long ago this node started, was paused, lost a link or saw a shard stall. */
   public long millisSinceTrouble() {
-    return loop.nowMillis() - troubleMillis;
+    return clock.nowMillis() - troubleMillis;
   }
 
   /** The shard's leader as last heard, unless it is unknown or this node. */
@@ -151,13 +169,13 @@ public final class Router {
   }
 
   private void receive(FromShard message) {
-    long now = loop.nowMillis();
-    dropAllIfPaused(now);
+    long now = clock.nowMillis();
+    noticePause(now);
     route(message.beacon().shard()).receive(message, now);
   }
 
   private void linkLost(int node) {
-    long now = loop.nowMillis();
+    long now = clock.nowMillis();
     troubleMillis = now;
     for (var route : routes) {
       if (route != null) route.linkLost(node, now);
@@ -173,8 +191,8 @@ public final class Router {
   }
 
   private void tick() {
-    long now = loop.nowMillis();
-    dropAllIfPaused(now);
+    long now = clock.nowMillis();
+    noticePause(now);
     timerSet = false;
     var due = ticking;
     ticking = new ArrayList<>();
@@ -187,11 +205,7 @@ public final class Router {
     if (!ticking.isEmpty()) setTimer(now);
   }
 
-  private void dropAllIfPaused(long now) {
-    long awayMillis = timerSet ? now - tickedMillis : 0;
-    if (awayMillis > OUTAGE_MILLIS) troubleMillis = now;
-    if (awayMillis <= PAUSE_MILLIS) return;
-    tickedMillis = now;
-    List.copyOf(ticking).forEach(Route::giveUpAll);
+  private void noticePause(long now) {
+    if (timerSet && now - tickedMillis > OUTAGE_MILLIS) troubleMillis = now;
   }
 }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Loop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -14,12 +15,15 @@ import java.util.function.Consumer;
  */
 public final class Job<T> {
   /** How long a caller is held while no majority answers. */
-  public static final long PATIENCE_MILLIS = 10_000;
+  public static final long PATIENCE_MILLIS = CallLimits.PATIENCE_MILLIS;
 
   private final Loop loop;
   private final CompletableFuture<T> future;
   private final Loop.Timer timer;
+  private final long startMillis;
+  private final long patienceMillis;
   private Runnable epilogue = () -> {};
+  private volatile boolean inDoubt;
 
   /** What its caller holds until it is over. */
   final long pinnedBytes;
@@ -28,6 +32,8 @@ public final class Job<T> {
     this.pinnedBytes = pinnedBytes;
     this.future = future;
     this.loop = loop;
+    this.patienceMillis = patienceMillis;
+    startMillis = loop.clusterClock().nowMillis();
     timer =
         loop.schedule(
             patienceMillis,
@@ -80,6 +86,25 @@ public final class Job<T> {
     return future.isDone();
   }
 
+  /**
+   * Whether it may still write what it has prepared. Its timer stands still on a suspended machine,
+   * so this asks the cluster clock too, and ends a job that is late. Safe for any thread.
+   */
+  public boolean checkInTime() {
+    if (!loop.clusterClock().isOlderThan(startMillis, patienceMillis)) return !isOver();
+    resume(() -> refuse(Refusal.UNAVAILABLE));
+    return false;
+  }
+
+  /**
+   * Notes that a write may have been made though its answer never came. What the job finds after
+   * that may be its own doing, so it can no longer be refused, only unanswered. Safe for any
+   * thread.
+   */
+  public void markInDoubt() {
+    inDoubt = true;
+  }
+
   /** Sets what runs when the job ends, whichever way. */
   public void whenOver(Runnable task) {
     epilogue = task;
@@ -102,6 +127,7 @@ public final class Job<T> {
 
   public void fail(RuntimeException cause) {
     timer.cancel();
-    if (future.completeExceptionally(cause)) epilogue.run();
+    var told = inDoubt ? new RefusedException(Refusal.UNAVAILABLE) : cause;
+    if (future.completeExceptionally(told)) epilogue.run();
   }
 }

@@ -108,7 +108,7 @@ final class Batch<I, R> {
       try {
         step.run();
       } catch (SqsException e) {
-        failed.put(id, e);
+        failed.put(id, exchange.mayHaveActed() ? e.afterUnansweredAttempt() : e);
       }
     }
 

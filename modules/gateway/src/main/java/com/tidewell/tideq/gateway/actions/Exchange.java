@@ -14,9 +14,11 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WidePolls;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.message.Invocation;
+import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Pass;
@@ -44,6 +46,7 @@ public final class Exchange implements Queues {
   private final long account;
   private final Signature signature;
   private final long startMillis;
+  private final Attempts attempts = new Attempts();
   private @Nullable Invocation invocation;
   private @Nullable Queue called;
 
@@ -67,7 +70,9 @@ public final class Exchange implements Queues {
     return context;
   }
 
+  /** Throws if the request is too old to begin a job. */
   Directory directory() {
+    checkAge();
     return context.backend().directory().pinning(http.heldBytes());
   }
 
@@ -137,6 +142,34 @@ public final class Exchange implements Queues {
     return context.backend().loop().nowMillis() - startMillis;
   }
 
+  /** Throws if another attempt's effect may have been forgotten since the request arrived. */
+  public void checkAge() {
+    if (context
+        .backend()
+        .loop()
+        .clusterClock()
+        .isOlderThan(arrivedMillis(), CallLimits.LIFE_MILLIS))
+      throw SqsError.UNAVAILABLE.because(
+          "The call may have waited too long in this node. Try again.");
+  }
+
+  /** The wait that a receive has asked for does not count toward its age. */
+  private long arrivedMillis() {
+    long mostWaitMillis = action().equals("ReceiveMessage") ? 1000L * Limits.MAX_WAIT_SECONDS : 0;
+    return http.arrivedMillis()
+        + (mostWaitMillis == 0 ? 0 : Math.min(elapsedMillis(), mostWaitMillis));
+  }
+
+  Attempts attempts() {
+    return attempts;
+  }
+
+  /** Whether an attempt at this call, the client's or this node's, may have changed something. */
+  public boolean mayHaveActed() {
+    boolean onlyLooks = action().startsWith("Get") || action().startsWith("List");
+    return !onlyLooks && (attempts.areInDoubt() || invocation().isRetry());
+  }
+
   Invocation invocation() {
     if (invocation == null) {
       invocation =
@@ -185,8 +218,12 @@ public final class Exchange implements Queues {
     }
     pass.reachesShard();
     called = queue;
-    long ageMillis = call instanceof Call.Send ? elapsedMillis() : 0;
-    var reply = context.backend().queues().call(queue, part, call, ageMillis, http.heldBytes());
+
+    var queues = context.backend().queues();
+    var reply =
+        attempts.watch(
+            queue, call, queues.call(queue, part, call, arrivedMillis(), http.heldBytes()));
+
     if (!(call instanceof Call.Receive receive)) return reply;
     http.onAbandon(() -> reply.cancel(false));
     if (receive.waitMillis() == 0) return reply;

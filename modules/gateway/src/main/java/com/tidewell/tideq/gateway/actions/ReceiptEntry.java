@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Params;
@@ -15,7 +16,8 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.function.Function;
 
 /** A receipt that is presented to delete its message, or to change its visibility. */
-record ReceiptEntry<I>(long subject, I item) implements Entry<I, Reply.Verdicts> {
+record ReceiptEntry<I>(Exchange exchange, long subject, I item)
+    implements Entry<I, Reply.Verdicts> {
   static final EntryAction<Receipt, Reply.Verdicts> DELETE =
       EntryAction.ofOneCall(
           (exchange, params, _) -> read(exchange, params, receipt -> receipt), Call.Delete::new);
@@ -45,7 +47,7 @@ record ReceiptEntry<I>(long subject, I item) implements Entry<I, Reply.Verdicts>
       throw SqsError.INVALID_RECEIPT.because(
           "That is not a receipt handle. Give the whole ReceiptHandle from a receive, not the MessageId.");
     return new ReceiptEntry<>(
-        fields.number(), toItem.apply(new Receipt(fields.number(), fields.number())));
+        exchange, fields.number(), toItem.apply(new Receipt(fields.number(), fields.number())));
   }
 
   @Override
@@ -57,16 +59,26 @@ record ReceiptEntry<I>(long subject, I item) implements Entry<I, Reply.Verdicts>
 
   @Override
   public Result answer(Queue queue, Part part, Reply.Verdicts reply, int index) {
-    return switch (reply.verdicts().get(index)) {
-      case OK -> Result.NONE;
-      case STALE_RECEIPT ->
-          throw SqsError.INVALID_RECEIPT.because(
+    var verdict = reply.verdicts().get(index);
+    if (verdict == Reply.Verdict.OK) return Result.NONE;
+    if (exchange.mayHaveActed()) verdict = verdict.afterUnansweredAttempt(item instanceof Receipt);
+    throw explain(verdict).conclusively();
+  }
+
+  private static SqsException explain(Reply.Verdict verdict) {
+    return switch (verdict) {
+      case OK -> throw Invariant.broken("a success needs no explaining");
+      case UNKNOWN ->
+          SqsError.INVALID_RECEIPT
+              .because("The receipt handle is no longer valid.")
+              .afterUnansweredAttempt();
+      case STALE_RECEIPT, FORGOTTEN ->
+          SqsError.INVALID_RECEIPT.because(
               "The receipt handle is stale: the message has since been received again, moved, purged or has expired.");
-      case ALREADY_DELETED ->
-          throw Params.invalid("ReceiptHandle", "The message has been deleted.");
-      case LAPSED -> throw Params.invalid("ReceiptHandle", "The receipt handle has expired.");
+      case ALREADY_DELETED -> Params.invalid("ReceiptHandle", "The message has been deleted.");
+      case LAPSED -> Params.invalid("ReceiptHandle", "The receipt handle has expired.");
       case PAST_LIMIT ->
-          throw Params.invalid(
+          Params.invalid(
               "VisibilityTimeout",
               "A message cannot be hidden for more than 12 hours from its receive.");
     };

@@ -71,13 +71,16 @@ final class Routes {
                 .directory()
                 .queue(name.account(), name.name())
                 .thenCompose(queue -> runOnce(exchange, queue, step));
-    return outcome.exceptionallyCompose(failure ->
-        Refusals.is(failure, Refusal.STALE_ROUTE) && tries < MAX_TRIES
-            ? run(exchange, name, step, tries + 1)
-            : failedFuture(failure));
+    return outcome.exceptionallyCompose(failure -> {
+      exchange.attempts().stepFailed(failure);
+      return Refusals.is(failure, Refusal.STALE_ROUTE) && tries < MAX_TRIES
+          ? run(exchange, name, step, tries + 1)
+          : failedFuture(failure);
+    });
   }
 
   private static <T> CompletableFuture<T> runOnce(Exchange exchange, Queue queue, OnRoute<T> step) {
+    if (exchange.attempts().mayHaveReachedAnother(queue)) return failedFuture(QueueName.notFound());
     try {
       return step.run(queue);
     } catch (SqsException refusal) {

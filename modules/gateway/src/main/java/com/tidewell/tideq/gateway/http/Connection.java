@@ -288,6 +288,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (!current.append(in, start, count, maxBodyBytes)) {
       refuse(Trouble.OVERLOADED, afterRefusal);
     } else if (last) {
+      current.arrivedAt(connections.earliestArrivalMillis());
       enter(Phase.SERVING);
       if (phase == Phase.SERVING) service.serve(current);
     }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.http;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
@@ -8,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The client connections of one loop.
  *
- * <p>A request that waited in a socket while this process was paused may be older than the dedup
- * key of its own retry, and would then be stored twice. So after a long pause all connections are
- * closed unread, as are those that the kernel accepted meanwhile.
+ * <p>A request may have waited in a socket while this process was paused or its machine suspended,
+ * and be older than the dedup key of its own retry. So a request counts as having arrived when the
+ * sockets were last known to be empty. After a long pause all connections are closed unread too,
+ * since a sender's kernel may still be repeating what it could not deliver.
  */
 public final class Connections {
   private static final long SWEEP_MILLIS = 1_000;
-  private static final long MAX_PAUSE_MILLIS = 10_000;
 
   /** Time enough to drain the kernel's backlog of connections. */
   private static final long TURN_AWAY_MILLIS = 1_000;
@@ -32,6 +33,13 @@ public final class Connections {
   private final Evictions open = new Evictions();
 
   private long awakeMillis;
+
+  /** All that had arrived by then has been read. */
+  private long drainedMillis;
+
+  /** The next such time, once the loop has run for long enough after it. */
+  private long drainingMillis;
+
   private long nextMoveMillis;
   private @Nullable Runnable whenEmpty;
   private long turnAwayUntilMillis = Long.MIN_VALUE;
@@ -44,8 +52,10 @@ public final class Connections {
     this.budget = budget;
     this.service = service;
     encoder = new ResponseEncoder(loop);
-    awakeMillis = loop.nowMillis();
-    loop.onNextBeat(SWEEP_MILLIS, this::sweep);
+    awakeMillis = loop.clusterClock().nowMillis();
+    drainedMillis = awakeMillis;
+    drainingMillis = awakeMillis;
+    sweepLater();
     footprints.onShortage(() -> loop.execute(this::evict));
   }
 
@@ -77,16 +87,21 @@ public final class Connections {
     return whenEmpty != null;
   }
 
-  /** Reads the clock, and closes every connection if that shows a pause. */
+  /** Reads the cluster clock, and closes every connection if that shows a pause. */
   long nowMillis() {
-    long now = loop.nowMillis();
-    boolean paused = now - awakeMillis > MAX_PAUSE_MILLIS;
+    long now = loop.clusterClock().nowMillis();
+    boolean paused = now - awakeMillis > CallLimits.PATIENCE_MILLIS;
     awakeMillis = now;
     if (paused) {
       turnAwayUntilMillis = now + TURN_AWAY_MILLIS;
       open.all().forEach(Connection::close);
     }
     return now;
+  }
+
+  /** The earliest that a request which is read now can have arrived, by the cluster clock. */
+  long earliestArrivalMillis() {
+    return drainedMillis;
   }
 
   HeadParser parser() {
@@ -126,10 +141,17 @@ public final class Connections {
 
   private void sweep() {
     long now = nowMillis();
+    drainedMillis = drainingMillis;
+    drainingMillis = now;
     open.all().stream()
         .filter(connection -> connection.isOverdue(now))
         .toList()
         .forEach(Connection::expire);
-    loop.onNextBeat(SWEEP_MILLIS, this::sweep);
+    sweepLater();
+  }
+
+  /** A sweep that a pause has made late must not be followed at once by the next. */
+  private void sweepLater() {
+    loop.onBeatAfter(SWEEP_MILLIS * 3 / 4, SWEEP_MILLIS, this::sweep);
   }
 }

@@ -24,6 +24,7 @@ public final class HttpCall {
   private byte[] body = NO_BODY;
   private int size;
   private @Nullable String id;
+  private long arrivedMillis;
   private long heldBytes;
   private boolean abandoned;
   private @Nullable Runnable onAbandon;
@@ -71,6 +72,11 @@ public final class HttpCall {
   /** The array is this call's alone, so a parser may decode it in place. */
   public Bytes body() {
     return Bytes.wrap(body, 0, size);
+  }
+
+  /** The earliest that its last byte can have reached this machine, by the cluster clock. */
+  public long arrivedMillis() {
+    return arrivedMillis;
   }
 
   /** What the call counts as in the node's budget until it is answered. */
@@ -133,6 +139,10 @@ public final class HttpCall {
     in.getBytes(start, body, size, count);
     size += count;
     return true;
+  }
+
+  void arrivedAt(long millis) {
+    arrivedMillis = millis;
   }
 
   void abandon() {

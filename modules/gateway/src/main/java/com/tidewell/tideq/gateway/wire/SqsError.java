@@ -20,6 +20,8 @@ public enum SqsError {
   INVALID_ATTRIBUTE_VALUE(400, "InvalidAttributeValue"),
   OVER_LIMIT(403, "OverLimit"),
   THROTTLED(403, "RequestThrottled"),
+  /** For a retry, whose earlier attempts may have taken effect. */
+  THROTTLED_RETRY(503, "RequestThrottled"),
   RESOURCE_NOT_FOUND(404, "ResourceNotFoundException"),
   INVALID_ADDRESS(404, "InvalidAddress"),
   TENANT_EXISTS(400, "TenantExists"),

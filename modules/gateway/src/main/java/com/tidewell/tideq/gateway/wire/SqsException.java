@@ -8,6 +8,7 @@ public final class SqsException extends RuntimeException {
 
   private final SqsError error;
   private final String message;
+  private boolean conclusive;
 
   /** A message may quote the request, so it is cut short and made safe for XML. */
   SqsException(SqsError error, String message) {
@@ -19,6 +20,27 @@ public final class SqsException extends RuntimeException {
         .limit(MAX_MESSAGE_CHARACTERS)
         .forEach(c -> safe.appendCodePoint(Characters.isAllowed(c) ? c : '?'));
     this.message = safe.toString();
+  }
+
+  /** Says that it holds for every attempt at the call, and not for the last alone. */
+  public SqsException conclusively() {
+    conclusive = true;
+    return this;
+  }
+
+  /**
+   * What the client is told if an earlier attempt at its call may have taken effect. A refusal
+   * would say that none has.
+   */
+  public SqsException afterUnansweredAttempt() {
+    // These two say themselves that such a call has had its effect.
+    boolean owned = error == SqsError.PURGE_IN_PROGRESS || error == SqsError.QUEUE_DELETED_RECENTLY;
+    if (conclusive || owned || !error.isSendersFault()) return this;
+    // SDKs slow down by the code.
+    var told = error == SqsError.THROTTLED ? SqsError.THROTTLED_RETRY : SqsError.UNAVAILABLE;
+    return told.because(
+        "An earlier attempt may have taken effect. The last was refused with %s: %s"
+            .formatted(error.code(), message));
   }
 
   public SqsError error() {

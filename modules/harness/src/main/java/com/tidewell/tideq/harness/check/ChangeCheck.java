@@ -2,7 +2,6 @@ package com.tidewell.tideq.harness.check;
 
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
-import com.tidewell.tideq.harness.history.Outcome;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +70,7 @@ final class ChangeCheck {
   }
 
   private static void checkExistence(QueueHistory queue, Call call, List<Event.Recreation> all) {
-    if (call.outcome() == Outcome.ABSENT && all.stream().noneMatch(r -> mayMeetGap(call, r))) {
+    if (call.outcome().isAbsence() && all.stream().noneMatch(r -> mayMeetGap(call, r))) {
       queue.report(Promise.CHANGES_HOLD, () -> call + " did not find the queue");
     } else if (call.ok() && all.stream().anyMatch(r -> isWithinGap(call, r))) {
       queue.report(Promise.CHANGES_HOLD, () -> call + " was served by a deleted queue");

@@ -2,7 +2,6 @@ package com.tidewell.tideq.harness.check;
 
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
-import com.tidewell.tideq.harness.history.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -54,13 +53,14 @@ final class Claim {
   }
 
   /**
-   * When a delete with this receipt can first have taken effect. A delete that won is refused only
-   * if a purge has made the queue forget it.
+   * When a delete with this receipt can first have taken effect. A delete that won is left in doubt
+   * only if a purge has made the queue forget it.
    */
   long mayBeDeletedFrom(long mayBePurgedFrom) {
     long from = Call.NEVER;
     for (Call delete : deletes) {
-      if (delete.outcome() != Outcome.REFUSED || mayBePurgedFrom <= delete.endNanos()) {
+      boolean forgettable = mayBePurgedFrom <= delete.endNanos();
+      if (!delete.outcome().didNothing() && (!delete.outcome().isRefusal() || forgettable)) {
         from = Math.min(from, delete.startNanos());
       }
     }
@@ -87,11 +87,10 @@ final class Claim {
     long first = mayBeDeletedFrom(Call.NEVER);
     long lastTry = Long.MIN_VALUE;
     for (Call delete : deletes) {
-      lastTry =
-          delete.outcome() == Outcome.REFUSED ? lastTry : Math.max(lastTry, delete.startNanos());
+      lastTry = delete.outcome().isRefusal() ? lastTry : Math.max(lastTry, delete.startNanos());
     }
     for (Call delete : deletes) {
-      if (delete.outcome() == Outcome.REFUSED
+      if (delete.outcome().isRefusal()
           && delete.startNanos() > lastTry
           && delete.endNanos() - first < Timeouts.MEMORY_NANOS) {
         return deletedBy() == Call.NEVER;
@@ -115,7 +114,9 @@ final class Claim {
     long expiry = lastAccepted == Long.MIN_VALUE ? firstExpiry() : Call.NEVER;
     for (Event.ChangeVisibility change : changes) {
       Call call = change.call();
-      if (call.settledNanos() >= lastAccepted && (call.ok() || call.startNanos() <= beforeNanos)) {
+      if (!call.outcome().didNothing()
+          && call.settledNanos() >= lastAccepted
+          && (call.ok() || call.startNanos() <= beforeNanos)) {
         expiry = Math.min(expiry, expiryAfter(change));
       }
     }
@@ -126,16 +127,23 @@ final class Claim {
   long hiddenUntil() {
     long until = firstExpiry();
     for (Event.ChangeVisibility change : changes) {
-      until = Math.min(until, expiryAfter(change));
+      if (!change.call().outcome().didNothing()) {
+        until = Math.min(until, expiryAfter(change));
+      }
     }
     return until;
+  }
+
+  /** Whether a change that was refused would have ended the timeout by then, had it been made. */
+  boolean hasRefusedChangeEndingBy(long nanos) {
+    return changes.stream()
+        .anyMatch(change -> change.call().outcome().didNothing() && expiryAfter(change) <= nanos);
   }
 
   private long firstExpiry() {
     return Timeouts.earliestEnd(call().startNanos(), receive.visibilityMillis());
   }
 
-  /** A refused change counts too: see {@link Outcome#REFUSED}. */
   private static long expiryAfter(Event.ChangeVisibility change) {
     return Timeouts.earliestEnd(change.call().startNanos(), change.visibilityMillis());
   }

@@ -24,6 +24,7 @@ final class Message {
   private final List<Event.Read> reads = new ArrayList<>(0);
   private long id = Fingerprint.NONE;
   private boolean hasSeveralIds;
+  private boolean wasRefused;
   private long firstSeenByNanos = NEVER;
   private @Nullable Call lastSeen;
   private long mayBeMovedFrom = NEVER;
@@ -45,6 +46,11 @@ final class Message {
 
   boolean hasSeveralIds() {
     return hasSeveralIds;
+  }
+
+  /** Whether some attempt to send it was refused. */
+  boolean wasRefused() {
+    return wasRefused;
   }
 
   List<Event.Send> sends() {
@@ -73,7 +79,9 @@ final class Message {
   }
 
   void sent(Event.Send send) {
-    if (send.call().outcome() != Outcome.REFUSED) {
+    if (send.call().outcome().didNothing()) {
+      wasRefused = true;
+    } else {
       sends.add(send);
     }
   }

@@ -11,7 +11,8 @@ final class MessageCheck {
   static void check(QueueHistory queue, Message message) {
     Lifetime lifetime = message.lifetime();
     if (message.firstSeenByNanos() < lifetime.mayExistFrom()) {
-      queue.report(Promise.NOTHING_INVENTED, message, "seen before it was sent here");
+      var broken = message.wasRefused() ? Promise.REFUSAL_DID_NOTHING : Promise.NOTHING_INVENTED;
+      queue.report(broken, message, "seen before it was sent here");
       return;
     }
     if (message.hasSeveralIds()) {

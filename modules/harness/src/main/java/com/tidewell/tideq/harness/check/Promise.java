@@ -16,6 +16,8 @@ public enum Promise {
   STALE_RECEIPT_REFUSED,
   /** Any other receipt is accepted, and the delete that won can be repeated. */
   VALID_RECEIPT_ACCEPTED,
+  /** A call that is refused has done nothing, in any of its attempts. */
+  REFUSAL_DID_NOTHING,
   /** A message is not delivered again before its visibility timeout ends. */
   NO_EARLY_REDELIVERY,
   /** A message is not delivered before its delay ends. */

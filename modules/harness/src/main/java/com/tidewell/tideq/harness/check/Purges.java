@@ -2,7 +2,6 @@ package com.tidewell.tideq.harness.check;
 
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
-import com.tidewell.tideq.harness.history.Outcome;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -27,7 +26,7 @@ final class Purges {
   }
 
   private void add(Call call) {
-    if (call.outcome() != Outcome.REFUSED) {
+    if (!call.outcome().didNothing()) {
       startBySettled.merge(call.settledNanos(), call.startNanos(), Math::min);
     }
     if (call.ok()) {

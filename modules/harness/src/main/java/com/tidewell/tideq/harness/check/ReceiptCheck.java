@@ -2,7 +2,6 @@ package com.tidewell.tideq.harness.check;
 
 import com.tidewell.tideq.harness.history.Call;
 import com.tidewell.tideq.harness.history.Event;
-import com.tidewell.tideq.harness.history.Outcome;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,11 @@ final class ReceiptCheck {
         || nextEnd < claim.call().startNanos()) {
       report(Promise.ONE_RECEIPT, "two deliveries do not follow each other");
     } else if (nextEnd < claim.earliestExpiry(nextEnd)) {
-      report(Promise.NO_EARLY_REDELIVERY, "delivery " + next.receiveCount() + " came too soon");
+      var broken =
+          claim.hasRefusedChangeEndingBy(nextEnd)
+              ? Promise.REFUSAL_DID_NOTHING
+              : Promise.NO_EARLY_REDELIVERY;
+      report(broken, "delivery " + next.receiveCount() + " came too soon");
     }
     // In either order this is wrong. MessageCheck reports it if the delete was clearly first.
     if (claim.deletedBy() != Call.NEVER && claim.deletedBy() >= next.call().startNanos()) {
@@ -59,7 +62,7 @@ final class ReceiptCheck {
     if (delete.ok() && claim.mayBeDeletedFrom(Call.NEVER) > message.lifetime().purgedBy()) {
       report(Promise.STALE_RECEIPT_REFUSED, "deleted after its purge by " + delete);
     }
-    if (delete.outcome() != Outcome.REFUSED || mayBePurged(delete)) {
+    if (!delete.outcome().isRefusal() || mayBePurged(delete)) {
       return;
     }
     boolean remembered = delete.endNanos() - mayBeDeletedFrom() < Timeouts.MEMORY_NANOS;
@@ -74,10 +77,10 @@ final class ReceiptCheck {
     if (change.ok() && (superseded || message.lifetime().goneBy() < change.startNanos())) {
       report(Promise.STALE_RECEIPT_REFUSED, "accepted change " + change);
     }
-    if (change.outcome() != Outcome.REFUSED || mayBeDeletedFrom() <= change.endNanos()) {
+    if (!change.outcome().isRefusal() || mayBeDeletedFrom() <= change.endNanos()) {
       return;
     }
-    // A refused release may have ended the timeout itself, but a void receipt never works again.
+    // A release in doubt may have ended the timeout itself, but a void receipt never works again.
     if (claim.isAcceptedAfter(change.endNanos())
         || !(mayBePurged(change) || mayBeSuperseded(change))) {
       report(Promise.VALID_RECEIPT_ACCEPTED, "refused change " + change);

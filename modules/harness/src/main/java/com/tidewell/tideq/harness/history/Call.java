@@ -16,7 +16,7 @@ public record Call(int queue, int node, long startNanos, long endNanos, Outcome 
 
   /** The latest moment at which the call can take effect. */
   public long settledNanos() {
-    return outcome == Outcome.UNKNOWN || outcome == Outcome.ABSENT ? NEVER : endNanos;
+    return outcome == Outcome.UNKNOWN || outcome == Outcome.ABSENT_IN_DOUBT ? NEVER : endNanos;
   }
 
   /** This call and the earlier attempts since the one given, as one. */

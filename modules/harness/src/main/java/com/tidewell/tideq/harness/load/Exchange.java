@@ -12,7 +12,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -23,6 +25,8 @@ import tools.jackson.databind.node.MissingNode;
 final class Exchange {
   static final Set<String> NO_SUCH_QUEUE =
       Set.of("QueueDoesNotExist", "AWS.SimpleQueueService.NonExistentQueue");
+  private static final Pattern LAST_REFUSAL =
+      Pattern.compile("The last was refused with ([\\w.]+):");
   private static final Set<String> RECEIPT_ACTIONS =
       Set.of("DeleteMessage", "ChangeMessageVisibility");
   private static final Set<String> RECEIPT_REFUSALS =
@@ -67,6 +71,10 @@ final class Exchange {
     if (answer.isSuccess()) {
       return new Result(call.with(Outcome.OK), true, answer.json());
     }
+    Outcome doubt = doubt(action, answer.errorMessage());
+    if (doubt != null) {
+      return new Result(call.with(doubt), true, MissingNode.getInstance());
+    }
     // A 500 is retryable, but owns up to a bug.
     boolean passing = answer.isRetryable() && answer.status() != 500;
     Outcome outcome = passing ? Outcome.UNKNOWN : refusal(action, answer.errorCode(), answer);
@@ -98,7 +106,11 @@ final class Exchange {
     }
     for (JsonNode entry : batch.body().path("Failed")) {
       String code = entry.path("Code").asString();
-      if (entry.path("SenderFault").asBoolean() && !code.equals("RequestThrottled")) {
+      Outcome doubt = doubt(action, entry.path("Message").asString(""));
+      if (doubt != null) {
+        results.set(
+            entry.path("Id").asInt(), new Result(batch.call().with(doubt), true, unknown.body()));
+      } else if (entry.path("SenderFault").asBoolean() && !code.equals("RequestThrottled")) {
         Call refused = batch.call().with(refusal(action, code, entry.path("Message")));
         results.set(entry.path("Id").asInt(), new Result(refused, true, unknown.body()));
       }
@@ -106,12 +118,30 @@ final class Exchange {
     return List.copyOf(results);
   }
 
-  private Outcome refusal(String action, String code, Object details) {
+  /** A 503 that names a refusal shows as much of the present as that refusal would. */
+  private static @Nullable Outcome doubt(String action, String message) {
+    return lastRefusal(message)
+        .map(code -> judge(action, code, Outcome.REFUSED_IN_DOUBT, Outcome.ABSENT_IN_DOUBT))
+        .orElse(null);
+  }
+
+  /** The error that a repeated call's last attempt met, if the message of its 503 names one. */
+  static Optional<String> lastRefusal(String message) {
+    return LAST_REFUSAL.matcher(message).results().findFirst().map(named -> named.group(1));
+  }
+
+  private static @Nullable Outcome judge(
+      String action, String code, Outcome refused, Outcome absent) {
     if (RECEIPT_ACTIONS.contains(action) && RECEIPT_REFUSALS.contains(code)) {
-      return Outcome.REFUSED;
+      return refused;
     }
-    if (NO_SUCH_QUEUE.contains(code)) {
-      return Outcome.ABSENT;
+    return NO_SUCH_QUEUE.contains(code) ? absent : null;
+  }
+
+  private Outcome refusal(String action, String code, Object details) {
+    Outcome outcome = judge(action, code, Outcome.REFUSED, Outcome.ABSENT);
+    if (outcome != null) {
+      return outcome;
     }
     report.fail("%s was answered with %s: %s".formatted(action, code, details));
     return Outcome.UNKNOWN;

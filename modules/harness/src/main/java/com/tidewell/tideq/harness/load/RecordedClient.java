@@ -76,7 +76,7 @@ public final class RecordedClient {
     var invocation = Invocation.first();
     Result result = exchange.call(queue, node, "ReceiveMessage", request, invocation);
     Call call = result.call();
-    if (result.sent() && !call.ok()) {
+    if (result.sent() && call.outcome() == Outcome.UNKNOWN) {
       record(result, new Event.Receive(call, visibilitySeconds * 1000, List.of()));
       result = exchange.call(queue, wire.anyNode(), "ReceiveMessage", request, invocation.next());
       call = result.call().since(call);
@@ -128,6 +128,12 @@ public final class RecordedClient {
     long receipt = Fingerprint.of(message.receipt());
     record(
         result, new Event.ChangeVisibility(result.call(), message.key(), receipt, seconds * 1000));
+  }
+
+  /** Makes one attempt. */
+  public void tryToPurge(TestQueue queue, int node) {
+    Result result = exchange.call(queue, node, "PurgeQueue", Map.of(), Invocation.first());
+    record(result, new Event.Purge(result.call()));
   }
 
   /** Retries until it is acknowledged, as an unanswered purge would excuse any later loss. */

@@ -175,7 +175,8 @@ public final class Wire implements AutoCloseable {
                   request,
                   invocation.getAndUpdate(Invocation::next));
           return outcome instanceof Outcome.Answered answer
-                  && harmlessErrors.contains(answer.errorCode())
+                  && harmlessErrors.contains(
+                      Exchange.lastRefusal(answer.errorMessage()).orElse(answer.errorCode()))
               ? Optional.of(answer.json())
               : resultOf(action, outcome);
         });

@@ -3,6 +3,7 @@ package com.tidewell.tideq.harness.rig;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.harness.support.Report;
+import com.tidewell.tideq.harness.support.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeProcess {
   private static final int LOG_LINES_SHOWN = 60;
+  private static final int STOPPING_MILLIS = 200;
 
   private static final Pattern STOPPED_BY_DAMAGE =
       Pattern.compile("(?is)stops at once.*(corrupt|damage|checksum)");
@@ -27,6 +29,7 @@ public final class NodeProcess {
   private final Shim shim;
   private final Report report;
   private @Nullable Process process;
+  private @Nullable Long suspendedAtNanos;
   private volatile boolean mayMeetDamage;
 
   NodeProcess(int id, Path dir, Path shimLibrary, Report report) throws IOException {
@@ -105,7 +108,20 @@ public final class NodeProcess {
     signal("STOP");
   }
 
+  /** Like a pause, but its monotonic clocks stand still too, as on a suspended machine. */
+  public void suspend() throws IOException {
+    report.say("suspend node %d", id);
+    signal("STOP");
+    // The signal takes a moment to reach every thread, and no clock may run backwards.
+    Wait.millis(STOPPING_MILLIS);
+    suspendedAtNanos = System.nanoTime();
+  }
+
   public void resume() throws IOException {
+    if (suspendedAtNanos != null) {
+      shim.skip(System.nanoTime() - suspendedAtNanos);
+      suspendedAtNanos = null;
+    }
     report.say("resume node %d", id);
     signal("CONT");
   }

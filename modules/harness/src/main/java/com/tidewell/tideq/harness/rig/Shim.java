@@ -25,7 +25,7 @@ final class Shim {
     this.library = library;
     this.controlFile = controlFile;
     try (var channel = FileChannel.open(controlFile, CREATE, READ, WRITE)) {
-      control = channel.map(FileChannel.MapMode.READ_WRITE, 0, 2 * Long.BYTES);
+      control = channel.map(FileChannel.MapMode.READ_WRITE, 0, 3 * Long.BYTES);
     }
     control.order(ByteOrder.nativeOrder());
   }
@@ -46,6 +46,11 @@ final class Shim {
 
   void offsetClock(int seconds) {
     control.putLong(0, seconds);
+  }
+
+  /** Has the monotonic clocks leave that much more out. Call it while the node is stopped. */
+  void skip(long nanos) {
+    control.putLong(2 * Long.BYTES, control.getLong(2 * Long.BYTES) + nanos);
   }
 
   void delaySyncs(int millis) {

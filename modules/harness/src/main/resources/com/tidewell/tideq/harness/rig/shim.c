@@ -1,4 +1,4 @@
-// Preloaded into a node, to slow or stall its disk and to move its wall clock.
+// Preloaded into a node, to slow or stall its disk and to move its clocks.
 // The harness steers it through the file that TIDEQ_SHIM_CONTROL names.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -13,6 +13,7 @@
 struct control {
   int64_t clock_offset_seconds;
   int64_t sync_delay_millis; // negative: stalled
+  int64_t skipped_nanos;     // what the monotonic clocks leave out
 };
 
 static struct control no_faults;
@@ -59,18 +60,31 @@ ssize_t pwrite(int fd, const void *bytes, size_t count, off_t offset) {
   return pwrite64(fd, bytes, count, offset);
 }
 
+static void add_nanos(struct timespec *time, int64_t nanos) {
+  int64_t sum = time->tv_sec * 1000000000LL + time->tv_nsec + nanos;
+  *time = (struct timespec){sum / 1000000000LL, sum % 1000000000LL};
+}
+
 int clock_gettime(clockid_t clock, struct timespec *now) {
   REAL(clock_gettime);
-  int result = real(clock, now);
+  // A thread may be stopped in the middle of this, and must then read both again.
+  int64_t skipped;
+  int result;
+  do {
+    skipped = control->skipped_nanos;
+    result = real(clock, now);
+  } while (skipped != control->skipped_nanos);
+  if (result == 0 && (clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME)) add_nanos(now, -skipped);
   if (result == 0 && clock == CLOCK_REALTIME) now->tv_sec += control->clock_offset_seconds;
   return result;
 }
 
-// The kernel's clock has not moved, so move wall-clock deadlines back. A deadline is on the wall
+// The kernel's clock has not moved, so move deadlines back to it. A deadline is on the wall
 // clock if it is later than 2001: no machine has been up for that long.
 int pthread_cond_timedwait(pthread_cond_t *cond, pthread_mutex_t *mutex, const struct timespec *until) {
   struct timespec deadline = *until;
   int on_wall_clock = deadline.tv_sec > 1000000000;
   if (on_wall_clock) deadline.tv_sec -= control->clock_offset_seconds;
+  else add_nanos(&deadline, control->skipped_nanos);
   return pthread_cond_clockwait(cond, mutex, on_wall_clock ? CLOCK_REALTIME : CLOCK_MONOTONIC, &deadline);
 }

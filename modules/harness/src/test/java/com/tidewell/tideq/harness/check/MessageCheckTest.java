@@ -120,7 +120,7 @@ class MessageCheckTest {
   void refusedSendMayNotSurface() {
     story.send(refused(0, 1), 1).receive(ok(2, 3), 1, 1);
 
-    assertThat(story.broken()).containsOnly(Promise.NOTHING_INVENTED);
+    assertThat(story.broken()).containsOnly(Promise.REFUSAL_DID_NOTHING);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.harness.check;
 
+import static com.tidewell.tideq.harness.check.Story.inDoubt;
 import static com.tidewell.tideq.harness.check.Story.ok;
 import static com.tidewell.tideq.harness.check.Story.refused;
 import static com.tidewell.tideq.harness.check.Story.unknown;
@@ -68,8 +69,15 @@ class ReceiptCheckTest {
   }
 
   @Test
-  void releaseMayTakeEffectAndThenBeRefusedOnTheNodesOwnRetry() {
+  void refusedReleaseMayNotHaveTakenEffect() {
     story.change(refused(4, 9), 1, 1, 0).receive(ok(5, 6), 1, 2);
+
+    assertThat(story.broken()).contains(Promise.REFUSAL_DID_NOTHING);
+  }
+
+  @Test
+  void releaseMayTakeEffectAndThenBeLeftInDoubt() {
+    story.change(inDoubt(4, 9), 1, 1, 0).receive(ok(5, 6), 1, 2);
 
     assertThat(story.broken()).isEmpty();
   }
@@ -82,8 +90,8 @@ class ReceiptCheckTest {
   }
 
   @Test
-  void refusedReleaseDoesNotExcuseItselfIfTheReceiptStillWorks() {
-    story.change(refused(4, 5), 1, 1, 0).delete(ok(6, 7), 1, 1);
+  void releaseInDoubtDoesNotExcuseItselfIfTheReceiptStillWorks() {
+    story.change(inDoubt(4, 5), 1, 1, 0).delete(ok(6, 7), 1, 1);
 
     assertThat(story.broken()).containsOnly(Promise.VALID_RECEIPT_ACCEPTED);
   }
@@ -96,8 +104,15 @@ class ReceiptCheckTest {
   }
 
   @Test
-  void deleteMayWinAndThenBeRefusedAfterAPurge() {
+  void refusedDeleteMayNotHaveWon() {
     story.delete(refused(4, 11), 1, 1).count(ok(5, 6), 0, 0).purge(ok(8, 9));
+
+    assertThat(story.broken()).containsOnly(Promise.EXACT_COUNTS);
+  }
+
+  @Test
+  void deleteMayWinAndThenBeLeftInDoubtAfterAPurge() {
+    story.delete(inDoubt(4, 11), 1, 1).count(ok(5, 6), 0, 0).purge(ok(8, 9));
 
     assertThat(story.broken()).isEmpty();
   }

@@ -24,6 +24,10 @@ final class Story {
     return ok(start, end).with(Outcome.REFUSED);
   }
 
+  static Call inDoubt(double start, double end) {
+    return ok(start, end).with(Outcome.REFUSED_IN_DOUBT);
+  }
+
   static Call unknown(double start, double end) {
     return ok(start, end).with(Outcome.UNKNOWN);
   }

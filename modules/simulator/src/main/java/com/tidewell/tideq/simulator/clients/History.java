@@ -119,8 +119,12 @@ public final class History {
 
   private static Call judged(Job job, Answer<Reply.Verdicts> answer, int position) {
     var call = call(job.queue(), answer);
-    boolean refused = answer.ok() && answer.get().verdicts().get(position) != Reply.Verdict.OK;
-    return refused ? call.with(Outcome.REFUSED) : call;
+    if (!answer.ok()) return call;
+    return switch (answer.get().verdicts().get(position)) {
+      case OK -> call;
+      case UNKNOWN -> call.with(Outcome.REFUSED_IN_DOUBT);
+      default -> call.with(Outcome.REFUSED);
+    };
   }
 
   /** Even a refusal leaves the outcome unknown, since the node may have made earlier attempts. */

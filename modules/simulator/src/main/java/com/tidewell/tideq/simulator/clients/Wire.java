@@ -2,12 +2,14 @@ package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.simulator.world.Boot;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
@@ -29,9 +31,6 @@ final class Wire {
   static final long ACCOUNT = 7;
 
   private static final int PATIENCE_MILLIS = 20_000;
-
-  /** The gateway drops unread what has waited through a longer pause. */
-  private static final long MAX_UNREAD_NANOS = 10_000_000_000L;
 
   private static final int TRIES = 6;
   private static final int BACK_OFF_MILLIS = 50;
@@ -137,6 +136,24 @@ final class Wire {
         });
   }
 
+  /** All calls that are made for one request have its age. */
+  private static Backend forRequest(Backend backend, long arrivedMillis) {
+    var queues =
+        new Queues() {
+          @Override
+          public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
+            return backend.queues().call(queue, part, call, arrivedMillis, 0);
+          }
+        };
+    return new Backend(
+        backend.loop(),
+        queues,
+        backend.directory(),
+        backend.tenants(),
+        backend.admin(),
+        backend.activity());
+  }
+
   private static @Nullable Refusal refusalIn(@Nullable Throwable failure) {
     var cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof RefusedException refused ? refused.refusal() : null;
@@ -169,9 +186,7 @@ final class Wire {
       siblings.add(this);
       var backend = boot.node().backend(dice.between(0, world.shape.loops() - 1));
       long straggleMillis = flaky && dice.oneIn(40) ? dice.anyScale(2_000) : 0;
-      world.simulation.afterMillis(
-          straggleMillis,
-          () -> travel(() -> backend.loop().execute(() -> serve(backend, request))));
+      world.simulation.afterMillis(straggleMillis, () -> travel(() -> arrive(backend, request)));
       world.simulation.afterMillis(
           flaky && dice.oneIn(4) ? 100 + dice.anyScale(3_000) : PATIENCE_MILLIS, this::abandon);
     }
@@ -180,11 +195,21 @@ final class Wire {
       end(null, null);
     }
 
-    private void serve(Backend backend, Function<Backend, CompletableFuture<T>> request) {
-      if (world.nowNanos() - startNanos > MAX_UNREAD_NANOS) return;
+    /** Like the gateway, this has only the node's own clock to tell how long the request waits. */
+    private void arrive(Backend backend, Function<Backend, CompletableFuture<T>> request) {
+      long arrivedMillis = backend.loop().clusterClock().nowMillis();
+      backend.loop().execute(() -> serve(backend, arrivedMillis, request));
+    }
+
+    private void serve(
+        Backend backend, long arrivedMillis, Function<Backend, CompletableFuture<T>> request) {
+      if (backend.loop().clusterClock().isOlderThan(arrivedMillis, CallLimits.PATIENCE_MILLIS)) {
+        travel(this::abandon);
+        return;
+      }
       var _ =
           request
-              .apply(backend)
+              .apply(forRequest(backend, arrivedMillis))
               .whenComplete((value, failure) -> travel(() -> answered(value, failure)));
     }
 

@@ -61,6 +61,14 @@ final class Outages {
         dice.oneIn(5) ? dice.between(9_000, 16_000) : duration(), process::resume);
   }
 
+  /** Unlike in a pause, the victim's own clocks show nothing of it. */
+  void suspend(Machine victim) {
+    var process = victim.boot().process();
+    process.suspend();
+    world.simulation.afterMillis(
+        dice.oneIn(2) ? dice.between(9_000, 30_000) : duration(), process::resume);
+  }
+
   void stallDisk(Machine victim) {
     victim.disk().stall(duration());
   }

@@ -1,0 +1,150 @@
+package com.tidewell.tideq.base;
+
+import java.util.function.LongSupplier;
+
+/**
+ * A node's clock for the age of calls. Unlike the monotonic clock, it counts the time for which the
+ * machine was suspended. Safe for any thread.
+ *
+ * <p>A hypervisor can stop every clock of a machine, so only peers can tell. Each frame carries its
+ * sender's reading, and a node that is behind leaps forward before it looks at the frame. So news
+ * from after a suspension, such as a shard's time or the catalog's revision, never arrives without
+ * the time that has passed.
+ *
+ * <p>Readings compare only if they have the same origin. A node starts with its own, and takes any
+ * older one that it hears of. Where time may have passed that nobody can measure, there is a gap,
+ * and moments before it {@linkplain #isOlderThan count as too old}.
+ */
+public final class ClusterClock {
+  /**
+   * What a frame carries.
+   *
+   * @param origin the time of day at which the count's first node started. It only names the count.
+   * @param millis since that node first heard from another
+   * @param gapMillis the count at the last gap that concerns all nodes, or 0
+   * @param sendersMillis the sender's {@link #nowMillis}
+   */
+  public record Reading(long origin, long millis, long gapMillis, long sendersMillis)
+      implements Encodable {
+    public static final int BYTES = 4 * Long.BYTES;
+
+    @Override
+    public void encode(Encoder out) {
+      out.fixed64(origin).fixed64(millis).fixed64(gapMillis).fixed64(sendersMillis);
+    }
+
+    public static Reading decode(Decoder in) {
+      return new Reading(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+    }
+  }
+
+  /** Without it, rounding alone would have two nodes push each other ahead. */
+  private static final long TOLERANCE_MILLIS = CallLimits.SLACK_MILLIS / 10;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /**
+   * The shared count, by the monotonic clock.
+   *
+   * @param zeroMillis when it was 0, or {@code NEVER} while this node has heard from nobody
+   */
+  private record Count(long origin, long zeroMillis, long gapMillis) {
+    long at(long ownMillis) {
+      return zeroMillis == NEVER ? 0 : ownMillis - zeroMillis;
+    }
+  }
+
+  private final LongSupplier monotonicMillis;
+  private volatile Count count;
+
+  /** What the monotonic clock lacks: the time of day at the start, and what it has left out. */
+  private volatile long offsetMillis;
+
+  /** The last gap, by {@link #nowMillis}. */
+  private volatile long gapMillis = NEVER;
+
+  /** About when the last frame came, by the monotonic clock. */
+  private volatile long heardMillis;
+
+  public ClusterClock(LongSupplier monotonicMillis, long wallMillis) {
+    this.monotonicMillis = monotonicMillis;
+    count = new Count(wallMillis, NEVER, 0);
+    offsetMillis = wallMillis - monotonicMillis.getAsLong();
+    heardMillis = NEVER;
+  }
+
+  /** Starts at the time of day, but follows no jump of that, and never falls. */
+  public long nowMillis() {
+    return monotonicMillis.getAsLong() + offsetMillis;
+  }
+
+  /** Whether more than that may have passed since the moment, which {@link #nowMillis} gave. */
+  public boolean isOlderThan(long momentMillis, long limitMillis) {
+    return isBeforeGap(momentMillis) || nowMillis() - momentMillis > limitMillis;
+  }
+
+  public boolean isBeforeGap(long momentMillis) {
+    return momentMillis <= gapMillis;
+  }
+
+  /** Take it after the frame's messages were made. */
+  public Reading reading() {
+    var known = count;
+    long own = monotonicMillis.getAsLong();
+    return new Reading(known.origin, known.at(own), known.gapMillis, own + offsetMillis);
+  }
+
+  /** Call it before the frame's messages are delivered. */
+  public void hear(Reading peer) {
+    var known = count;
+    long own = monotonicMillis.getAsLong();
+    boolean isNoNews =
+        own - heardMillis < CallLimits.SLACK_MILLIS
+            && peer.origin == known.origin
+            && peer.millis <= known.at(own) + TOLERANCE_MILLIS
+            && peer.gapMillis <= known.gapMillis;
+    if (!isNoNews) learn(peer);
+  }
+
+  /** Other threads skip this once they see its count, so the count is published last. */
+  private synchronized void learn(Reading peer) {
+    long own = monotonicMillis.getAsLong();
+    var known = count.zeroMillis == NEVER ? new Count(count.origin, own, 0) : count;
+    var next = peer.origin == known.origin ? catchUp(known, peer, own) : merge(known, peer, own);
+    if (next.gapMillis > 0) markGap(Math.min(own, next.zeroMillis + next.gapMillis));
+    // Its peers may have been suspended while it ran on alone. Their count is then behind by as
+    // much, and would hide a suspension of its own.
+    if (heardMillis != NEVER && own - heardMillis > CallLimits.PATIENCE_MILLIS) markGap(own);
+    count = next;
+    heardMillis = own;
+  }
+
+  private Count catchUp(Count known, Reading peer, long own) {
+    long behindMillis = peer.millis - known.at(own);
+    long leapMillis = behindMillis > TOLERANCE_MILLIS ? behindMillis : 0;
+    offsetMillis += leapMillis;
+    return new Count(
+        known.origin, known.zeroMillis - leapMillis, Math.max(known.gapMillis, peer.gapMillis));
+  }
+
+  /**
+   * The nodes of one count may have run a shard while a node of the other was suspended. That is
+   * ruled out if their count has only just begun, or if the two still agree on the time of day.
+   */
+  private Count merge(Count known, Reading peer, long own) {
+    boolean differ = Math.abs(own + offsetMillis - peer.sendersMillis) > CallLimits.SLACK_MILLIS;
+    boolean mayHaveSlept = differ && peer.millis > CallLimits.SLACK_MILLIS;
+    if (known.origin < peer.origin) return mayHaveSlept ? withGap(known, own) : known;
+    if (mayHaveSlept) markGap(own);
+    var taken = new Count(peer.origin, own - peer.millis, peer.gapMillis);
+    return differ && known.at(own) > CallLimits.SLACK_MILLIS ? withGap(taken, own) : taken;
+  }
+
+  private static Count withGap(Count count, long own) {
+    return new Count(count.origin, count.zeroMillis, Math.max(1, count.at(own)));
+  }
+
+  private void markGap(long ownMillis) {
+    gapMillis = Math.max(gapMillis, ownMillis + offsetMillis);
+  }
+}

@@ -1,0 +1,139 @@
+package com.tidewell.tideq.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterClockTest {
+  private static final long SLEEP_MILLIS = 340_000;
+
+  private final List<Machine> machines = new ArrayList<>();
+  private long trueMillis = 1_800_000_000_000L;
+
+  private final class Machine {
+    long ownMillis = 77L * machines.size();
+    boolean suspended;
+    final ClusterClock clock;
+
+    Machine(long skewMillis) {
+      clock = new ClusterClock(() -> ownMillis, trueMillis + skewMillis);
+      machines.add(this);
+    }
+
+    boolean doubts(long momentMillis) {
+      return clock.isOlderThan(momentMillis, CallLimits.LIFE_MILLIS);
+    }
+  }
+
+  private final Machine gateway = new Machine(0);
+  private final Machine leader = new Machine(5);
+
+  @Test
+  void aSuspensionIsCountedFromThePeersFirstFrame() {
+    talk(5_000, gateway, leader);
+    long arrived = gateway.clock.nowMillis();
+    long leaders = leader.clock.nowMillis();
+
+    sleep(gateway, leader);
+    assertThat(gateway.clock.nowMillis()).isEqualTo(arrived);
+    gateway.clock.hear(leader.clock.reading());
+
+    assertThat(gateway.clock.nowMillis() - arrived).isEqualTo(SLEEP_MILLIS);
+    assertThat(leader.clock.nowMillis() - leaders).isEqualTo(SLEEP_MILLIS);
+  }
+
+  @Test
+  void aSleepersReturnCostsTheOthersNothing() {
+    var follower = new Machine(0);
+    talk(5_000, gateway, leader, follower);
+    sleep(gateway, leader, follower);
+    long arrived = leader.clock.nowMillis();
+
+    talk(1_000, gateway, leader, follower);
+
+    assertThat(leader.doubts(arrived)).isFalse();
+  }
+
+  @Test
+  void nodesThatRestartedMeanwhileCannotVouchForASleeper() {
+    talk(5_000, gateway, leader);
+    long arrived = gateway.clock.nowMillis();
+    var restarted = new Machine(0);
+    var restartedToo = new Machine(0);
+    sleep(gateway, restarted, restartedToo);
+
+    restarted.clock.hear(gateway.clock.reading());
+    gateway.clock.hear(restarted.clock.reading());
+
+    assertThat(gateway.doubts(arrived)).isTrue();
+    talk(1_000, gateway, restarted, restartedToo);
+    assertThat(gateway.doubts(gateway.clock.nowMillis())).isFalse();
+  }
+
+  @Test
+  void aLeadGainedWhileThePeersSleptHidesNoSuspension() {
+    var follower = new Machine(0);
+    talk(5_000, gateway, leader, follower);
+    leader.suspended = true;
+    follower.suspended = true;
+    talk(2 * SLEEP_MILLIS);
+    long arrived = gateway.clock.nowMillis();
+    leader.suspended = false;
+    follower.suspended = false;
+    sleep(gateway, leader, follower);
+
+    leader.clock.hear(gateway.clock.reading());
+    gateway.clock.hear(leader.clock.reading());
+
+    assertThat(gateway.doubts(arrived)).isTrue();
+  }
+
+  @Test
+  void aNodeThatSleptBeforeItMetAnyoneDoubtsItsPast() {
+    talk(5_000, gateway, leader);
+    var newcomer = new Machine(0);
+    long arrived = newcomer.clock.nowMillis();
+    sleep(newcomer, gateway, leader);
+
+    newcomer.clock.hear(leader.clock.reading());
+
+    assertThat(newcomer.doubts(arrived)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 600_000})
+  void aRestartCostsTheOthersNothing(long skewMillis) {
+    talk(5_000, gateway, leader);
+    var restarted = new Machine(skewMillis);
+    talk(3_000, gateway, leader);
+    long arrived = gateway.clock.nowMillis();
+
+    talk(1_000, restarted, gateway, leader);
+
+    assertThat(gateway.clock.nowMillis() - arrived).isEqualTo(1_000);
+    assertThat(gateway.doubts(arrived)).isFalse();
+  }
+
+  /** The others talk among themselves meanwhile. */
+  private void sleep(Machine sleeper, Machine... others) {
+    sleeper.suspended = true;
+    talk(SLEEP_MILLIS, others);
+    sleeper.suspended = false;
+  }
+
+  private void talk(long millis, Machine... inTouch) {
+    for (long left = millis; left > 0; left -= 100) {
+      trueMillis += 100;
+      for (var machine : machines) machine.ownMillis += machine.suspended ? 0 : 100;
+      for (var from : inTouch) {
+        for (var to : inTouch) {
+          if (!from.equals(to)) to.clock.hear(from.clock.reading());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Effects;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.RefusedException;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Whether this node's own attempts at one request may have taken effect though it failed. */
+final class Attempts {
+  /** The route of the latest call that writes, or of the first that is in doubt. */
+  private @Nullable Queue route;
+
+  private boolean partDone;
+  private boolean inDoubt;
+
+  boolean areInDoubt() {
+    return inDoubt;
+  }
+
+  /** Takes every call. One part of a wide queue can fail while another succeeds. */
+  <R> CompletableFuture<R> watch(Queue queue, Call<?> call, CompletableFuture<R> reply) {
+    if (!Effects.mayWrite(call)) return reply;
+    if (!inDoubt) route = queue;
+    if (queue.parts().size() == 1 || call instanceof Call.Receive) return reply;
+    return reply.whenComplete((_, failure) -> {
+      if (failure == null) partDone = true;
+      else inDoubt |= leavesDoubt(failure);
+    });
+  }
+
+  /** The request's step has failed under one route, and may run again under another. */
+  void stepFailed(Throwable failure) {
+    inDoubt |= partDone || leavesDoubt(failure);
+  }
+
+  /** Whether the call may have reached a queue that had this one's name before. */
+  boolean mayHaveReachedAnother(Queue queue) {
+    return inDoubt && route != null && Collections.disjoint(route.parts(), queue.parts());
+  }
+
+  private static boolean leavesDoubt(Throwable failure) {
+    return Refusals.unwrap(failure) instanceof RefusedException refused && refused.isInDoubt();
+  }
+}
