@@ -1,19 +1,57 @@
 package com.tidewell.tideq.base;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
-/** Reads what {@link Encoder} wrote. Anything else throws {@link MalformedException}. */
+/**
+ * Reads what {@link Encoder} wrote. Anything else throws {@link MalformedException}.
+ *
+ * <p>It can be pointed at <i>borrowed</i> bytes, which their owner overwrites once the call that
+ * was given them returns. Every {@link Bytes} that it gives out is then a copy, and so safe to
+ * keep. The data path reads in place instead, through {@link #view} and {@link #take}.
+ */
 public final class Decoder {
-  private final byte[] array;
-  private final int end;
+  private byte[] array;
+  private int end;
   private int position;
+  private boolean borrowed;
+
+  /** An empty one, to be pointed at one borrowed message after another. */
+  public Decoder() {
+    this(Bytes.EMPTY);
+  }
 
   public Decoder(Bytes bytes) {
     array = bytes.array();
     position = bytes.offset();
     end = position + bytes.length();
+  }
+
+  @CanIgnoreReturnValue
+  public Decoder borrow(byte[] source, int offset, int length) {
+    position = Objects.checkFromIndexSize(offset, length, source.length);
+    end = offset + length;
+    borrowed = true;
+    array = source;
+    return this;
+  }
+
+  /** Points at what the encoder holds now. */
+  @CanIgnoreReturnValue
+  public Decoder borrow(Encoder source) {
+    return borrow(source.array(), 0, source.size());
+  }
+
+  /** Moves past the next bytes, and points the other decoder at them. */
+  @CanIgnoreReturnValue
+  public Decoder view(int count, Decoder into) {
+    return into.borrow(array, take(count), count);
   }
 
   public int u8() {
@@ -54,13 +92,16 @@ public final class Decoder {
     return (value >>> 1) ^ -(value & 1);
   }
 
-  /** A slice of the input, not a copy. */
+  /** A slice of the input, or a copy if that is borrowed. */
   public Bytes bytes() {
     return raw(smallNumber());
   }
 
   public Bytes raw(int count) {
-    return Bytes.wrap(array, take(count), count);
+    int start = take(count);
+    return borrowed
+        ? Bytes.wrap(Arrays.copyOfRange(array, start, start + count))
+        : Bytes.wrap(array, start, count);
   }
 
   public void skip(int count) {
@@ -72,7 +113,8 @@ public final class Decoder {
   }
 
   public String text() {
-    return bytes().asUtf8();
+    int length = smallNumber();
+    return new String(array, take(length), length, UTF_8);
   }
 
   public <E extends Enum<E>> E choice(E[] constants) {
@@ -94,7 +136,19 @@ public final class Decoder {
     return end - position;
   }
 
-  private int take(int count) {
+  /** For reading only, and not to be kept. */
+  public byte[] array() {
+    return array;
+  }
+
+  /** Where the next byte is in {@link #array}. */
+  public int position() {
+    return position;
+  }
+
+  /** Moves past the next bytes, and returns where they start in {@link #array}. */
+  @CanIgnoreReturnValue
+  public int take(int count) {
     require(count);
     position += count;
     return position - count;

@@ -5,7 +5,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the binary form used in logs, pages and peer messages. {@link Decoder} reads it. */
 public final class Encoder {
@@ -17,11 +19,21 @@ public final class Encoder {
   /** Room left after a large field, so that the small ones behind it cause no second copy. */
   private static final int SLACK_BYTES = 64;
 
+  private static final byte[] NONE = {};
+
+  private final @Nullable ArrayPool pool;
   private byte[] array;
   private int size;
 
   public Encoder(int expectedBytes) {
+    pool = null;
     array = new byte[expectedBytes];
+  }
+
+  /** One that takes its memory from the pool as it grows, and gives it back on {@link #release}. */
+  public Encoder(ArrayPool pool) {
+    this.pool = pool;
+    array = NONE;
   }
 
   public Encoder u8(int value) {
@@ -70,9 +82,18 @@ public final class Encoder {
   }
 
   public Encoder raw(Bytes value) {
-    reserve(value.length());
-    System.arraycopy(value.array(), value.offset(), array, size, value.length());
-    size += value.length();
+    return raw(value.array(), value.offset(), value.length());
+  }
+
+  /** Copies the next bytes of the input, and moves it past them. */
+  public Encoder raw(Decoder in, int count) {
+    return raw(in.array(), in.take(count), count);
+  }
+
+  public Encoder raw(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, array, size, length);
+    size += length;
     return this;
   }
 
@@ -112,16 +133,52 @@ public final class Encoder {
 
   /** What has been written, without a copy. It stays valid until {@link #clear()}. */
   public Bytes toBytes() {
+    Invariant.check(pool == null, "a pooled array would outlive its encoder's use of it");
     return Bytes.wrap(array, 0, size);
+  }
+
+  /** For reading or filling in place. Any further write may replace it. */
+  public byte[] array() {
+    return array;
+  }
+
+  /** Adds that many bytes, of any content, and returns where they start in {@link #array}. */
+  public int extend(int count) {
+    reserve(count);
+    size += count;
+    return size - count;
+  }
+
+  /** Drops all but the first bytes. */
+  public void truncate(int count) {
+    size = Objects.checkIndex(count, size + 1);
   }
 
   public void clear() {
     size = 0;
   }
 
-  private void reserve(int count) {
-    if (count > array.length - size) {
-      array = Arrays.copyOf(array, Math.max(2 * array.length, size + count + SLACK_BYTES));
+  /** Clears it, and lets go of its memory. */
+  public void release() {
+    if (pool != null && array.length > 0) pool.giveBack(array);
+    array = NONE;
+    size = 0;
+  }
+
+  /** Makes room for that many more bytes at once. */
+  public void reserve(int count) {
+    if (count > array.length - size) grow(count);
+  }
+
+  private void grow(int count) {
+    int capacity = Math.max(2 * array.length, size + count + SLACK_BYTES);
+    if (pool == null) {
+      array = Arrays.copyOf(array, capacity);
+      return;
     }
+    byte[] larger = pool.take(capacity);
+    System.arraycopy(array, 0, larger, 0, size);
+    if (array.length > 0) pool.giveBack(array);
+    array = larger;
   }
 }
