@@ -100,6 +100,7 @@ final class Management {
   }
 
   private void changeRedrives(Exchange exchange, UnaryOperator<Profile> change) {
+    exchange.markWritten();
     stores.updateProfile(exchange.subject(), change, exchange.ifSure(() -> listRedrives(exchange)));
   }
 

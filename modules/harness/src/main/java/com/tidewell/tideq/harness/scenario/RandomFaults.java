@@ -38,6 +38,9 @@ final class RandomFaults {
   /** The node that is being emptied, or 0. */
   private int draining;
 
+  /** Suspensions and pauses take turns. */
+  private int stops;
+
   private RandomFaults(Run run) throws IOException {
     this.run = run;
     random = run.random();
@@ -56,7 +59,7 @@ final class RandomFaults {
     List<Fault> faults =
         List.of(
             node -> lose(node, node::kill, node::start),
-            node -> lose(node, node::pause, node::resume),
+            node -> lose(node, stops++ % 2 == 0 ? node::suspend : node::pause, node::resume),
             node -> lose(node, node::stallDisk, node::mendDisk),
             node -> cutOff(node, () -> network.isolate(node.id())),
             node -> cutOff(node, () -> network.mute(node.id())),

@@ -21,6 +21,7 @@ public enum Scenario {
   ISOLATED_LEADER(Failovers::isolatedLeader),
   RESTARTED_FOLLOWER(StaleReads::restartedFollower),
   PAUSED_LEADER(StaleReads::pausedLeader),
+  SUSPENDED_LEADER(Suspensions::suspendedLeader),
   CONTENDED_RECEIVE(Leases::contendedReceive),
   EXPIRY_RACE(Leases::expiryRace),
   DEEP_PURGE(Backlogs::deepPurge),
