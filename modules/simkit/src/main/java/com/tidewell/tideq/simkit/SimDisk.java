@@ -1,8 +1,10 @@
 package com.tidewell.tideq.simkit;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ public final class SimDisk {
       this.pages = pages;
     }
   }
+
+  /** A byte of a file. */
+  public record Place(String file, int position) {}
 
   /** Unwinds the call during which its process died. Only a test's own calls ever see it. */
   public static final class Crashed extends Error {}
@@ -133,6 +138,17 @@ public final class SimDisk {
   /** The length of the stretch of a file that has ever been written. */
   public int usedBytes(String file) {
     return directory.get(file).usedBytes();
+  }
+
+  /** Where those bytes first stand in each of the files at or below a top-level name. */
+  public List<Place> find(String name, Bytes wanted) {
+    var places = new ArrayList<Place>();
+    for (var file : files(name)) {
+      var content = directory.get(file).read(0, usedBytes(file)).toArray();
+      int position = com.google.common.primitives.Bytes.indexOf(content, wanted.toArray());
+      if (position >= 0) places.add(new Place(file, position));
+    }
+    return places;
   }
 
   public void wipe() {

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.harness.check.Checker;
 import com.tidewell.tideq.simulator.checks.Audit;
+import com.tidewell.tideq.simulator.checks.CopyAudit;
 import com.tidewell.tideq.simulator.checks.RaftWatch;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.clients.Workload;
@@ -59,6 +60,7 @@ final class Run {
     storm();
     if (dice.oneIn(10)) outliveTheWindows();
     workload.rest();
+    new CopyAudit(world).demandAllCopies();
     if (dice.oneIn(3)) serveWithoutOneNode();
     phase("all calls must succeed");
     workload.demandService(0, 1_000);

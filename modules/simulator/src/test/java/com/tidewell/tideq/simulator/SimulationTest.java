@@ -29,6 +29,8 @@ class SimulationTest {
         .as("the rare paths that the seeds must reach")
         .containsKeys(
             "bytes evacuated",
+            "bodies silently damaged",
+            "copies of bodies read",
             "cold reads",
             "crashes during recovery",
             "losses of data",

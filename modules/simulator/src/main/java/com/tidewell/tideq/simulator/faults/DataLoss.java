@@ -21,11 +21,12 @@ final class DataLoss {
   private final World world;
   private final Dice dice;
   private final Partitions partitions;
+  private final BitRot bitRot;
   private final Runnable mendAll;
   private final Map<Integer, SimDisk.Image> backups = new HashMap<>();
-  private boolean mayHideDamage;
 
-  DataLoss(World world, Partitions partitions, Runnable mendAll) {
+  DataLoss(World world, Partitions partitions, Operator operator, Runnable mendAll) {
+    bitRot = new BitRot(world, operator);
     this.world = world;
     this.partitions = partitions;
     this.mendAll = mendAll;
@@ -45,7 +46,11 @@ final class DataLoss {
   }
 
   void damage(Machine victim) {
-    strike(victim, true, _ -> damageFile(victim.disk()));
+    strike(victim, true, _ -> damageFile(victim));
+  }
+
+  void rotAndDrain() {
+    if (becomesSound()) bitRot.strike();
   }
 
   /** Stops every node and starts it from a copy of its directory. */
@@ -87,8 +92,10 @@ final class DataLoss {
 
   private boolean becomesSound() {
     mendAll.run();
-    return world.comesTrue(SOUND_WITHIN_MILLIS, () -> world.isSound() && world.isRepaired())
-        && (!mayHideDamage || world.groups().stream().allMatch(this::becomesLevel));
+    return world.comesTrue(
+            SOUND_WITHIN_MILLIS, () -> world.isSound() && bitRot.isMended() && world.isRepaired())
+        && (world.machines().stream().noneMatch(Machine::mayHideDamage)
+            || world.groups().stream().allMatch(this::becomesLevel));
   }
 
   /** A damaged copy that nobody has read yet is a lost one, so the other two must exist. */
@@ -96,11 +103,12 @@ final class DataLoss {
     return world.comesTrue(SOUND_WITHIN_MILLIS, () -> world.isLevel(group));
   }
 
-  private void damageFile(SimDisk disk) {
+  private void damageFile(Machine victim) {
+    var disk = victim.disk();
     var file = dice.anyOf(disk.files(dice.oneIn(10) ? "identity" : "log"));
     int position = dice.random().nextInt(Math.max(1, disk.usedBytes(file)));
     int kind = dice.between(0, 6);
-    mayHideDamage = true;
+    victim.hideDamage();
     world.trace.say("fault", "damage of kind %d to %s at %d", kind, file, position);
     switch (kind) {
       case 0 -> disk.truncate(file, position);

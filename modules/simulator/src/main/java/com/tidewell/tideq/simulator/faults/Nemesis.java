@@ -27,8 +27,8 @@ public final class Nemesis {
     dice = world.dice;
     outages = new Outages(world);
     partitions = new Partitions(world, history);
-    var loss = new DataLoss(world, partitions, this::mendAll);
     var operator = new Operator(world);
+    var loss = new DataLoss(world, partitions, operator, this::mendAll);
     var all =
         List.of(
             new Fault("kill", outages::kill),
@@ -56,6 +56,7 @@ public final class Nemesis {
             new Fault("restored backup", loss::restoreBackup),
             new Fault("rolled-back disk", loss::rollBack),
             new Fault("damaged file", loss::damage),
+            new Fault("bit rot and drains", _ -> loss.rotAndDrain()),
             new Fault("moved cluster", _ -> loss.moveCluster()));
     for (int kinds = dice.between(2, 14); kinds > 0; kinds--) faults.add(dice.anyOf(all));
   }

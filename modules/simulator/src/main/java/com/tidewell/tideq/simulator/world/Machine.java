@@ -15,6 +15,7 @@ public final class Machine {
   private final SimDisk disk;
   private final List<Boot> boots = new ArrayList<>();
   private boolean tampered;
+  private boolean mayHideDamage;
 
   Machine(int id, World world) {
     this.id = id;
@@ -48,6 +49,16 @@ public final class Machine {
     kill();
     tampered = true;
     return disk;
+  }
+
+  /** Takes note of damage to the disk that the node need not notice. */
+  public void hideDamage() {
+    tampered = true;
+    mayHideDamage = true;
+  }
+
+  public boolean mayHideDamage() {
+    return mayHideDamage;
   }
 
   /** Starts the node unless it is alive. An armed crash may end it again during its recovery. */
