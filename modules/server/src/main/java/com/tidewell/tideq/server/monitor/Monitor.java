@@ -64,7 +64,12 @@ public final class Monitor implements Pages {
     var metrics =
         Suppliers.memoize(() ->
             new NodeMetrics(
-                node.backend(0).admin(), shardCount, storage, node.dedupBudget(), traffic));
+                node.backend(0).admin(),
+                shardCount,
+                storage,
+                node.dedupBudget(),
+                node.queueMemory(),
+                traffic));
     nodeText =
         Suppliers.memoizeWithExpiration(
             () -> metrics.get().render(shards.get(), catalog()), Duration.ofSeconds(1));

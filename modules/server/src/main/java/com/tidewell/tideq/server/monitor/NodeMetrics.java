@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.gateway.Traffic;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.queue.Census;
+import com.tidewell.tideq.queue.QueueMemory;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageStats;
@@ -30,12 +31,19 @@ final class NodeMetrics {
   private final int shardCount;
   private final NodeStorage storage;
   private final DedupBudget dedup;
+  private final QueueMemory queueMemory;
   private final List<Traffic> traffic;
   private final PrometheusRegistry jvm = new PrometheusRegistry();
 
   NodeMetrics(
-      Admin admin, int shardCount, NodeStorage storage, DedupBudget dedup, List<Traffic> traffic) {
+      Admin admin,
+      int shardCount,
+      NodeStorage storage,
+      DedupBudget dedup,
+      QueueMemory queueMemory,
+      List<Traffic> traffic) {
     this.dedup = dedup;
+    this.queueMemory = queueMemory;
     this.admin = admin;
     this.shardCount = shardCount;
     this.storage = storage;
@@ -57,6 +65,14 @@ final class NodeMetrics {
     disk(out, storage.stats());
     out.gauge("tideq_dedup_used_bytes", "Memory that dedup keys take.", dedup.usedBytes());
     out.gauge("tideq_dedup_limit_bytes", "Near this much, sends are refused.", dedup.limitBytes());
+    out.gauge(
+        "tideq_engine_used_bytes",
+        "Memory that leases, delays, FIFO groups and long polls take.",
+        queueMemory.usedBytes());
+    out.gauge(
+        "tideq_engine_limit_bytes",
+        "What tenants share for those. One may take 78% of it.",
+        queueMemory.limitBytes());
     jvm.scrape().forEach(out::add);
     return out.toText();
   }
