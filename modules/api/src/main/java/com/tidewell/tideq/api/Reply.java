@@ -35,7 +35,20 @@ public sealed interface Reply extends Encodable {
     }
   }
 
-  record Messages(List<Message> messages) implements Reply {}
+  /**
+   * Messages, or the room that they need.
+   *
+   * @param neededBytes if not 0, the call's {@link Allowance} was too small, and it did nothing
+   */
+  record Messages(List<Message> messages, int neededBytes) implements Reply {
+    public Messages(List<Message> messages) {
+      this(messages, 0);
+    }
+
+    public static Messages needing(int bytes) {
+      return new Messages(List.of(), bytes);
+    }
+  }
 
   /** A verdict for each receipt, in order. */
   record Verdicts(List<Verdict> verdicts) implements Reply {}

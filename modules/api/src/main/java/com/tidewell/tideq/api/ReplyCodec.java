@@ -29,7 +29,8 @@ final class ReplyCodec {
       case Reply.Done _ -> out.choice(Kind.DONE);
       case Reply.Sent sent -> out.choice(Kind.SENT).list(sent.sequences(), Encoder::number);
       case Reply.Found found -> out.choice(Kind.FOUND).list(found.sequences(), Encoder::signed);
-      case Reply.Messages messages -> out.choice(Kind.MESSAGES).list(messages.messages());
+      case Reply.Messages messages ->
+          out.choice(Kind.MESSAGES).list(messages.messages()).number(messages.neededBytes());
       case Reply.Verdicts all -> out.choice(Kind.VERDICTS).list(all.verdicts(), Encoder::choice);
       case Reply.Counts counts -> {
         out.choice(Kind.COUNTS).number(counts.visible()).number(counts.inFlight());
@@ -51,7 +52,7 @@ final class ReplyCodec {
       case DONE -> new Reply.Done();
       case SENT -> new Reply.Sent(in.list(Decoder::number));
       case FOUND -> new Reply.Found(in.list(Decoder::signed));
-      case MESSAGES -> new Reply.Messages(in.list(Message::decode));
+      case MESSAGES -> new Reply.Messages(in.list(Message::decode), in.smallNumber());
       case VERDICTS -> new Reply.Verdicts(in.list(each -> each.choice(VERDICTS)));
       case COUNTS ->
           new Reply.Counts(in.number(), in.number(), in.number(), in.number(), in.number());

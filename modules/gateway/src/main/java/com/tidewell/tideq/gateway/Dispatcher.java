@@ -133,7 +133,7 @@ final class Dispatcher implements HttpService {
     /** Checks the signature first, so that naming a tenant's key gets nobody into its line. */
     void arrive(Caller caller) {
       signatures.verify(call, signature, caller.secret());
-      call.markSigned();
+      call.markSigned(caller.account());
       gate.arrive(caller, this);
     }
 

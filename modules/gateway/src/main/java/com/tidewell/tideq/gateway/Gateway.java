@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.auth.Credentials;
+import com.tidewell.tideq.gateway.http.AnswerBudget;
 import com.tidewell.tideq.gateway.http.ConnectionBudget;
 import com.tidewell.tideq.gateway.http.Connections;
 import com.tidewell.tideq.gateway.http.MemoryBudget;
@@ -22,6 +23,7 @@ public final class Gateway {
   private final GatewaySettings settings;
   private final MemoryBudget budget;
   private final ConnectionBudget footprints;
+  private final AnswerBudget answers;
   private final Usage usage;
   private final Pages pages;
   private final Consumer<Traffic> watcher;
@@ -34,6 +36,7 @@ public final class Gateway {
     this.settings = settings;
     budget = new MemoryBudget(settings.maxHeldBytes());
     footprints = new ConnectionBudget(2 * settings.maxHeldBytes(), settings.maxConnections());
+    answers = new AnswerBudget(settings.maxHeldBytes());
     // The budget counts a body twice, so calls that wait can take half of it.
     usage = new Usage(settings.maxHeldBytes() / 4);
   }
@@ -79,7 +82,11 @@ public final class Gateway {
           var traffic = new Traffic();
           watcher.accept(traffic);
           return new Connections(
-              loop, budget, footprints, new Dispatcher(settings, backend, usage, pages, traffic));
+              loop,
+              budget,
+              footprints,
+              answers,
+              new Dispatcher(settings, backend, usage, pages, traffic));
         });
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterSecret the same on every node, for ever: IDs, receipts and dedup keys depend on it
  * @param publicUrl what queue URLs start with; if null, the host that each request names
  * @param maxHeldBytes the most memory, over all loops, that unanswered calls may hold. Open
- *     connections may take twice as much again.
+ *     connections may take twice as much again, and answers one and a half times.
  * @param maxConnections as many as the limit on open files allows
  */
 public record GatewaySettings(

@@ -1,8 +1,10 @@
 package com.tidewell.tideq.queue;
 
 import com.google.common.collect.Lists;
+import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages of one reply. It reserves them, reads their bodies, claims them and answers, in that
- * order, so that no message is hidden whose body could not be had.
+ * order, so that no message is hidden whose body could not be had, or for which the caller has no
+ * room.
  */
 final class Delivery {
   /** No message is added past this size, so a reply stays far below a peer message's limit. */
@@ -38,6 +41,9 @@ final class Delivery {
   private boolean replay;
   private long bodyBytes;
 
+  /** What the candidates count as in an allowance, until their bodies show more. */
+  private int storedBytes;
+
   private record Claim(Candidate candidate, Bytes body, Leased lease) {}
 
   Delivery(Shard shard, Exchange exchange, Call.Receive call, QueueView view, Runnable startOver) {
@@ -47,6 +53,7 @@ final class Delivery {
     this.call = call;
     this.view = view;
     this.startOver = startOver;
+    shard.offers().end(call.attempt());
   }
 
   boolean isEmpty() {
@@ -58,7 +65,11 @@ final class Delivery {
   }
 
   boolean mayAdd(Candidate candidate) {
+    int moreBytes = Allowance.bytesFor(candidate.entry().bodyBytes());
+    boolean fits =
+        !call.allowance().takesFewer() || storedBytes + moreBytes <= call.allowance().bytes();
     return bodyBytes < REPLY_BYTES
+        && (fits || isEmpty())
         && view.order().mayFollow(candidate.sequence(), candidate.tag(), sequences);
   }
 
@@ -67,6 +78,7 @@ final class Delivery {
     candidates.add(candidate);
     sequences.add(candidate.sequence());
     bodyBytes += candidate.entry().bodyBytes();
+    storedBytes += Allowance.bytesFor(candidate.entry().bodyBytes());
   }
 
   /** Its timeout starts again, and it keeps its receipt. */
@@ -81,31 +93,60 @@ final class Delivery {
   }
 
   void claim() {
-    if (!shard.bodyBytes().hasRoom(view.subject(), bodyBytes)) {
+    if (storedBytes > call.allowance().bytes()) {
+      askForRoom(storedBytes);
+    } else if (!shard.bodyBytes().hasRoom(view.subject(), bodyBytes)) {
       unreserve();
       exchange.refuse(Refusal.OVERLOADED);
-      return;
+    } else {
+      shard.bodyBytes().take(view.subject(), bodyBytes);
+      stores.readBodies(
+          view.subject(),
+          Lists.transform(candidates, Candidate::entry),
+          bodies -> claimWhatFits(stillWanted() ? readable(bodies) : List.of()));
     }
-    shard.bodyBytes().take(view.subject(), bodyBytes);
-    stores.readBodies(
-        view.subject(),
-        Lists.transform(candidates, Candidate::entry),
-        bodies -> {
-          var claims = stillWanted() ? readable(bodies) : List.<Claim>of();
-          var outcomes = new Gather<WriteOutcome>(claims.size(), all -> finish(claims, all));
-          long deadlineMillis = exchange.request().deadline().stateMillis();
-          for (int i = 0; i < claims.size(); i++) {
-            var claim = claims.get(i);
-            var candidate = claim.candidate;
-            stores.put(
-                view.subject(),
-                candidate.sequence(),
-                candidate.seen(),
-                claim.lease,
-                deadlineMillis,
-                outcomes.slot(i));
-          }
-        });
+  }
+
+  private void claimWhatFits(List<Claim> claims) {
+    var allowance = call.allowance();
+    int neededBytes = 0;
+    int fitting = 0;
+    for (var claim : claims) {
+      neededBytes +=
+          Payloads.allowanceFor(Envelope.open(claim.candidate.tag(), claim.body).payload());
+      if (neededBytes <= allowance.bytes()) fitting++;
+      else if (allowance.takesFewer()) break;
+    }
+    if (fitting == claims.size()) {
+      write(claims);
+    } else if (fitting > 0 && allowance.takesFewer()) {
+      write(claims.subList(0, fitting));
+    } else {
+      shard.bodyBytes().giveBack(view.subject(), bodyBytes);
+      askForRoom(neededBytes);
+    }
+  }
+
+  private void askForRoom(int neededBytes) {
+    if (call.waitMillis() > 0 && !replay) shard.offers().hold(call.attempt(), this::unreserve);
+    else unreserve();
+    exchange.answer(Reply.Messages.needing(neededBytes));
+  }
+
+  private void write(List<Claim> claims) {
+    var outcomes = new Gather<WriteOutcome>(claims.size(), all -> finish(claims, all));
+    long deadlineMillis = exchange.request().deadline().stateMillis();
+    for (int i = 0; i < claims.size(); i++) {
+      var claim = claims.get(i);
+      var candidate = claim.candidate;
+      stores.put(
+          view.subject(),
+          candidate.sequence(),
+          candidate.seen(),
+          claim.lease,
+          deadlineMillis,
+          outcomes.slot(i));
+    }
   }
 
   private void unreserve() {

@@ -227,7 +227,7 @@ class ViewTest {
       queue.start(
           queue.receiveCall(random.nextInt(1, 11), seconds, random.nextInt(100)),
           reply -> {
-            var messages = reply instanceof Reply.Messages(var some) ? some : List.<Message>of();
+            var messages = reply instanceof Reply.Messages(var some, _) ? some : List.<Message>of();
             queue.start(use(messages.stream().map(TestQueue::receipt).toList()), next);
           });
     }

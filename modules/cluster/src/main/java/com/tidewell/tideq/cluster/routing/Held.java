@@ -108,13 +108,7 @@ final class Held {
     int waitMillis = waitLeftMillis(nowMillis);
     if (call instanceof Call.Receive receive
         && (attempts > 0 || waitMillis != receive.waitMillis())) {
-      attempt =
-          new Call.Receive(
-              receive.max(),
-              receive.visibilitySeconds(),
-              waitMillis,
-              receive.attempt(),
-              attempts > 0 || receive.replay());
+      attempt = receive.again(waitMillis, attempts > 0);
     }
     attempts++;
     sentMillis = nowMillis;

@@ -58,6 +58,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Connections connections;
   private final Channel channel;
   private final MemoryBudget budget;
+  private final AnswerCharge answer;
   private final HttpService service;
   private final Runnable moveAway;
   private final boolean encrypted;
@@ -96,6 +97,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.budget = budget;
     this.service = service;
+    answer = new AnswerCharge(connections.answers());
     encrypted = channel.pipeline().get(SslHandler.class) != null;
     signed = channel.hasAttr(SIGNED);
   }
@@ -129,7 +131,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void respond(Response response) {
     keepAlive &= !connections.isWindingDown();
-    var buffer = connections.encoder().encode(channel.alloc(), response, keepAlive, answerHasBody);
+    var buffer =
+        connections
+            .encoder()
+            .encode(channel.alloc(), response, keepAlive, answerHasBody, answer.bufferBytes());
     call = null;
     write(buffer, keepAlive ? Phase.IDLE : Phase.CLOSED);
     connections.considerMoving(this);
@@ -154,6 +159,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (open.incrementAndGet() <= max) return;
     uncount();
     keepAlive = false;
+  }
+
+  AnswerCharge answer() {
+    return answer;
   }
 
   boolean isEncrypted() {
@@ -303,25 +312,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     var response = service.refusal(head, trouble);
     write(
-        connections.encoder().encode(channel.alloc(), response, next != Phase.CLOSED, true), next);
+        connections.encoder().encode(channel.alloc(), response, next != Phase.CLOSED, true, 0),
+        next);
   }
 
   private void write(ByteBuf buffer, Phase next) {
-    int bytes = buffer.readableBytes();
+    int bytes = buffer.capacity();
     var written = channel.writeAndFlush(buffer);
     if (written.isDone()) {
       afterWrite(written, next);
     } else {
       enter(Phase.WRITING);
-      budget.hold(bytes);
-      written.addListener(_ -> {
-        budget.release(bytes);
-        afterWrite(written, next);
-      });
+      boolean kept = answer.tryKeep(bytes);
+      written.addListener(_ -> afterWrite(written, next));
+      if (!kept) close();
     }
   }
 
   private void afterWrite(ChannelFuture written, Phase next) {
+    answer.release();
     if (!written.isSuccess() || next == Phase.CLOSED) {
       close();
     } else {

@@ -26,6 +26,7 @@ public final class Connections {
   private final Loop loop;
   private final ConnectionBudget footprints;
   private final MemoryBudget budget;
+  private final AnswerBudget answers;
   private final HttpService service;
   private final ResponseEncoder encoder;
   private final HeadParser parser = new HeadParser();
@@ -46,7 +47,12 @@ public final class Connections {
 
   /** The first budget is for calls, and the second for the connections themselves. */
   public Connections(
-      Loop loop, MemoryBudget budget, ConnectionBudget footprints, HttpService service) {
+      Loop loop,
+      MemoryBudget budget,
+      ConnectionBudget footprints,
+      AnswerBudget answers,
+      HttpService service) {
+    this.answers = answers;
     this.footprints = footprints;
     this.loop = loop;
     this.budget = budget;
@@ -102,6 +108,10 @@ public final class Connections {
   /** The earliest that a request which is read now can have arrived, by the cluster clock. */
   long earliestArrivalMillis() {
     return drainedMillis;
+  }
+
+  AnswerBudget answers() {
+    return answers;
   }
 
   HeadParser parser() {

@@ -84,6 +84,11 @@ public final class HttpCall {
     return heldBytes;
   }
 
+  /** What its answer counts as in the node's budget, until the client has read it. */
+  public AnswerCharge answer() {
+    return connection.answer();
+  }
+
   /** Whether the connection has closed, so that nobody will read the answer. */
   public boolean isAbandoned() {
     return abandoned;
@@ -100,7 +105,8 @@ public final class HttpCall {
   }
 
   /** Its signature is good, so its connection is no longer among the first to give way. */
-  public void markSigned() {
+  public void markSigned(long account) {
+    answer().chargeTo(account);
     if (!abandoned) connection.markSigned();
   }
 
@@ -122,7 +128,8 @@ public final class HttpCall {
 
   public void respond(Response response) {
     release();
-    if (!abandoned) connection.respond(response);
+    if (abandoned) answer().release();
+    else connection.respond(response);
   }
 
   /**

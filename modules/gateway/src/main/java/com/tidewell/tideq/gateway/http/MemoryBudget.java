@@ -2,7 +2,7 @@ package com.tidewell.tideq.gateway.http;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory that a node's unanswered calls hold, or its connections. Safe for any thread. */
+/** The memory that a node's unanswered calls hold. Safe for any thread. */
 public final class MemoryBudget {
   private static final int SMALL_BYTES = 4 << 10;
 
@@ -19,11 +19,6 @@ public final class MemoryBudget {
     if (heldBytes.addAndGet(bytes) <= limit) return true;
     release(bytes);
     return false;
-  }
-
-  /** For memory that is already in use, such as an answer that its client is slow to read. */
-  void hold(long bytes) {
-    heldBytes.addAndGet(bytes);
   }
 
   void release(long bytes) {

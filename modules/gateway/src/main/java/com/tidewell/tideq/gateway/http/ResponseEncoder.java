@@ -26,8 +26,12 @@ final class ResponseEncoder {
   }
 
   ByteBuf encode(
-      ByteBufAllocator allocator, Response response, boolean keepAlive, boolean withBody) {
-    var out = allocator.ioBuffer(FIRST_BYTES).writerIndex(HEAD_ROOM_BYTES);
+      ByteBufAllocator allocator,
+      Response response,
+      boolean keepAlive,
+      boolean withBody,
+      int expectedBytes) {
+    var out = allocator.ioBuffer(FIRST_BYTES + expectedBytes).writerIndex(HEAD_ROOM_BYTES);
     try {
       response.body().accept(out);
       byte[] head = head(response, out.writerIndex() - HEAD_ROOM_BYTES, keepAlive);

@@ -3,6 +3,8 @@ package com.tidewell.tideq.gateway.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.api.Allowance;
+import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.MalformedException;
 import java.util.List;
@@ -37,6 +39,18 @@ class PayloadTest {
 
     assertThatThrownBy(() -> Payload.decode(stored.slice(0, stored.length() - 3)))
         .isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void aShardCanTellHowLargeACompressedPayloadBecomes() {
+    var attributes = List.of(new Attribute("route", "String", Bytes.utf8("north".repeat(100))));
+    var stored =
+        new Payload(
+                Bytes.wrap(new byte[16]), 1L << 40, 42, "group", "id", "trace", attributes, EVENTS)
+            .encode();
+
+    assertThat(Payloads.allowanceFor(stored) - Allowance.bytesFor(EVENTS.length()))
+        .isBetween(500, 600);
   }
 
   private static Payload carrying(Bytes body) {

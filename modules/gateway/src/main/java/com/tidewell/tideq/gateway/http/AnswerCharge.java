@@ -1,0 +1,83 @@
+package com.tidewell.tideq.gateway.http;
+
+/**
+ * What one connection's current answer has taken of the {@link AnswerBudget}. A connection carries
+ * one call at a time, so this is reused.
+ */
+public final class AnswerCharge {
+  private static final int NOT_ASKED = -1;
+
+  private final AnswerBudget budget;
+  private long account = AnswerBudget.NOBODY;
+  private int promisedBytes = NOT_ASKED;
+  private long reservedBytes;
+  private long unreadBytes;
+  private int bufferBytes;
+
+  AnswerCharge(AnswerBudget budget) {
+    this.budget = budget;
+  }
+
+  public long largestReservationBytes() {
+    return budget.largestReservationBytes();
+  }
+
+  /** How many bytes of messages the call may fetch without a reservation. */
+  public int promisedBytes() {
+    if (promisedBytes == NOT_ASKED) promisedBytes = budget.promise(account);
+    return promisedBytes;
+  }
+
+  /** Gives back some of what is reserved. */
+  public void unreserve(long bytes) {
+    long freed = Math.min(bytes, reservedBytes);
+    if (freed > 0) budget.changeReservation(account, -freed);
+    reservedBytes -= freed;
+  }
+
+  /** A buffer that grew step by step would be copied at each, and could end twice too large. */
+  public void expectBuffer(int bytes) {
+    bufferBytes = bytes;
+  }
+
+  int bufferBytes() {
+    return bufferBytes;
+  }
+
+  long account() {
+    return account;
+  }
+
+  void chargeTo(long signer) {
+    account = signer;
+  }
+
+  boolean tryReserve(long bytes) {
+    if (!budget.tryReserve(account, bytes)) return false;
+    reservedBytes += bytes;
+    return true;
+  }
+
+  /** For a buffer that the socket has not taken. A reserved answer is always kept. */
+  boolean tryKeep(long bytes) {
+    if (reservedBytes > 0) {
+      budget.changeReservation(account, bytes - reservedBytes);
+      reservedBytes = bytes;
+    } else if (budget.tryKeepUnread(account, bytes)) {
+      unreadBytes = bytes;
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void release() {
+    if (promisedBytes > 0) budget.endPromise(promisedBytes);
+    if (unreadBytes > 0) budget.changeUnread(account, -unreadBytes);
+    unreserve(reservedBytes);
+    account = AnswerBudget.NOBODY;
+    promisedBytes = NOT_ASKED;
+    unreadBytes = 0;
+    bufferBytes = 0;
+  }
+}
