@@ -12,7 +12,7 @@ public interface Engine {
   /** How an engine reaches other shards, to move messages there. */
   @FunctionalInterface
   interface Courier {
-    /** How long a call is tried. By its target's log time, it takes no effect later than that. */
+    /** How long a call is tried. By its target's log time, no move arrives later than that. */
     long LIFE_MILLIS = 3_000;
 
     /** Calls under no route's version. The reply is never a {@code Retry}. */

@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file that only holds room. The reserve is a mere figure, which other programs on the device do
- * not heed. When they have taken the rest, this file is deleted, and the node goes on in its place.
+ * not heed. When they have taken the rest, this file shrinks, and the node goes on in its place.
  * Safe for any thread.
  */
 final class Ballast {
@@ -28,12 +28,19 @@ final class Ballast {
     bytes = Segments.size(disk, NAME);
   }
 
-  /** Gives the file up if the device is all but full. Returns what is free, the file included. */
+  synchronized long bytes() {
+    return bytes;
+  }
+
+  /**
+   * Gives up half of the file if the device is all but full, and returns what is free then. The
+   * other half is for when the program that fills the device takes the first too before it fails.
+   */
   synchronized long releaseIfNeeded() {
     long freeBytes = disk.freeBytes();
-    if (bytes == 0 || freeBytes >= settings.ballastBytes()) return freeBytes + bytes;
-    LOG.warn("The device is full, so the node gives up its ballast of {} bytes", bytes);
-    release();
+    if (bytes == 0 || freeBytes >= settings.workingBytes()) return freeBytes;
+    shrinkTo(Math.max(0, bytes - settings.ballastBytes() / 2));
+    LOG.warn("The device is full, so the node's ballast is cut to {} bytes", bytes);
     return disk.freeBytes();
   }
 
@@ -43,17 +50,26 @@ final class Ballast {
     if (bytes >= wanted || disk.freeBytes() < Math.max(4 * wanted, settings.reserveBytes() / 2))
       return;
     // Zeros would take no room on a file system that compresses.
-    var noise = new byte[(int) Math.min(WRITE_BYTES, wanted)];
+    var noise = new byte[(int) Math.min(WRITE_BYTES, wanted / 2)];
     new SplittableRandom(0).nextBytes(noise);
     try (var file = disk.openToWrite(NAME, false)) {
       for (; bytes < wanted; bytes += noise.length) file.write(bytes, ByteBuffer.wrap(noise));
     } catch (NoSpaceException _) {
-      release();
+      shrinkTo(0);
     }
   }
 
-  private void release() {
-    disk.delete(NAME);
-    bytes = 0;
+  private void shrinkTo(long left) {
+    bytes = left;
+    if (left == 0) {
+      disk.delete(NAME);
+      return;
+    }
+    try (var file = disk.openToWrite(NAME, false)) {
+      file.resize(left);
+    } catch (NoSpaceException _) {
+      // A file system that copies on write can need room for that.
+      shrinkTo(0);
+    }
   }
 }

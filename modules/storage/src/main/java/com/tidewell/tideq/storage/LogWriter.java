@@ -75,7 +75,7 @@ final class LogWriter {
   private void beginSegment(LogBuffer.Batch first) {
     closeFile();
     // Room is left for the checkpoint without which no segment could be freed.
-    if (segments.spareBytes() == 0) room.require(3L * settings.smallSegmentBytes());
+    if (segments.spareBytes() == 0) room.require(settings.workingBytes());
     fileBytes = Math.max(first.segmentBytes(), first.paddedBytes());
     file = segments.begin(Addresses.segment(first.start()), fileBytes);
     fileSegment = Addresses.segment(first.start());

@@ -131,7 +131,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     housekeeper.execute(() ->
         setAside.discardWhile(() -> {
           room.measure();
-          return room.isShort();
+          return room.isNearlyShort();
         }));
   }
 
@@ -147,6 +147,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
         segments.spareBytes(),
         room.pagesBytes(),
         roomBytes(),
+        room.isShort(),
         room.isFull(),
         checkpointer.number(),
         shared.coldReads().reads(),

@@ -49,7 +49,7 @@ final class Room {
     long writtenBytes = buffer.syncedBytes();
     pagesBytes = database.sizeBytes();
     logBytes = segments.usedBytes(buffer.syncedAddress());
-    long deviceBytes = ballast.releaseIfNeeded();
+    long deviceBytes = ballast.releaseIfNeeded() + ballast.bytes();
     long allowed = settings.maxDiskBytes() - logBytes - pagesBytes - setAside.bytes();
     limitBytes = writtenBytes + Math.min(allowed, deviceBytes + segments.spareBytes());
     // Only whole segments are freed, so the log must fit into what is left several times over.
@@ -69,7 +69,15 @@ final class Room {
 
   /** Whether to give up comforts, so as not to get full. */
   boolean isShort() {
-    return unreservedBytes() < Math.max(settings.reserveBytes() / 2, logBytes / SHORT_DIVISOR);
+    return unreservedBytes() < comfortBytes();
+  }
+
+  boolean isNearlyShort() {
+    return unreservedBytes() < comfortBytes() * 5 / 4;
+  }
+
+  private long comfortBytes() {
+    return Math.max(settings.reserveBytes() / 2, logBytes / SHORT_DIVISOR);
   }
 
   boolean isFull() {

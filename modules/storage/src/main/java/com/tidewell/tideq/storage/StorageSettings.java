@@ -130,6 +130,11 @@ public record StorageSettings(
     return (int) Math.max(ballastBytes() / 8 / blockBytes, 1) * blockBytes;
   }
 
+  /** What the log needs to go on: two small segments, and a checkpoint that can free the first. */
+  long workingBytes() {
+    return 3L * smallSegmentBytes();
+  }
+
   /** How often room is measured, and checkpoints and evacuation are considered. */
   long tickMillis() {
     return checkpointMillis / 5;

@@ -7,6 +7,7 @@ package com.tidewell.tideq.storage;
  * @param logBytes the size of the segments in use
  * @param liveBytes the part of them that the last checkpoint retains
  * @param roomBytes what may still be stored, the reserve included
+ * @param shortOfRoom whether it is near enough to full that large tenants may be refused
  * @param failedReads cold reads of records that were damaged or freed
  * @param evacuatedBytes the survivors that groups were asked to copy
  * @param damagedSegments those known to be bad or missing whose survivors are not yet safe
@@ -23,6 +24,7 @@ public record StorageStats(
     long spareBytes,
     long pagesBytes,
     long roomBytes,
+    boolean shortOfRoom,
     boolean full,
     long checkpoints,
     long coldReads,

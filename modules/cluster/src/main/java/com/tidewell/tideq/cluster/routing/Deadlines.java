@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.ClusterClock;
+import com.tidewell.tideq.queue.Engine;
 
 /**
  * How long an attempt may take effect, in its shard's log time.
@@ -18,7 +19,8 @@ final class Deadlines {
   private Deadlines() {}
 
   static ShardTime of(ShardTime lastSeen, long ageMillis, Call<?> call) {
-    long left = CallLimits.LIFE_MILLIS + waitMillis(call) - ageMillis;
+    long life = call instanceof Call.Admit ? Engine.Courier.LIFE_MILLIS : CallLimits.LIFE_MILLIS;
+    long left = life + waitMillis(call) - ageMillis;
     return new ShardTime(lastSeen.streamMillis() + left, lastSeen.stateMillis() + left);
   }
 

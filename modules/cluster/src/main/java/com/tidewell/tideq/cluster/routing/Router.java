@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Topology;
-import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,7 +155,8 @@ public final class Router {
 
   /** How this loop's engines reach other shards. */
   public Engine.Courier courier() {
-    return (part, call, done) -> call(part, Request.ANY_VERSION, call, Job.PATIENCE_MILLIS, done);
+    return (part, call, done) ->
+        call(part, Request.ANY_VERSION, call, Engine.Courier.LIFE_MILLIS, done);
   }
 
   private Route route(int shard) {

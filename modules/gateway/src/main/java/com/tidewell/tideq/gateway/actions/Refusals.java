@@ -42,7 +42,8 @@ public final class Refusals {
                   + " Delete some, or have the nodes' memoryMb raised.");
       case DISK_FULL ->
           SqsError.UNAVAILABLE.because(
-              "The queue's shard is out of disk space. Receives and deletes still work.");
+              "The queue's shard is short of disk space, and refuses first the tenants that hold the most."
+                  + " Receives, deletes and purges still work.");
       case DEDUP_WINDOW_FULL ->
           SqsError.UNAVAILABLE.because(
               "The queue's shard has taken as many sends in 5 minutes as its memory allows."

@@ -16,6 +16,8 @@ final class Diagnosis {
   private static final long NOTABLE_LAG_ENTRIES = 1_000;
 
   private static final int NAMES_SHOWN = 8;
+  private static final String MAKE_ROOM =
+      "Drain or purge the deepest queues, or add room. Never delete files under data/.";
 
   /** The worst that can be said of a shard. The most urgent comes first. */
   enum Condition {
@@ -93,10 +95,16 @@ final class Diagnosis {
                 nodesThat(node -> !node.path("up").asBoolean()),
                 "Read the end of the node's log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
             problem(
-                "Disk full, so sends are refused",
+                "Disk full",
                 "node",
-                nodesThat(node -> node.at("/vitals/diskFull").asInt(0) != 0),
-                "Drain or purge the deepest queues, or add room. Never delete files under data/."),
+                nodesThat(node -> has(node, "diskFull")),
+                "Its replicas fall behind, and a shard refuses sends unless two others have room. "
+                    + MAKE_ROOM),
+            problem(
+                "Disk nearly full",
+                "node",
+                nodesThat(node -> has(node, "diskShort") && !has(node, "diskFull")),
+                "The tenants that hold the most may be refused. " + MAKE_ROOM),
             problem(
                 "One more failure would stop",
                 "shard",
@@ -156,6 +164,10 @@ final class Diagnosis {
 
   private static long lostBodies(JsonNode replica) {
     return replica.path("lostBodies").asLong(0);
+  }
+
+  private static boolean has(JsonNode node, String vital) {
+    return node.path("vitals").path(vital).asInt(0) != 0;
   }
 
   private List<String> nodesThat(Predicate<JsonNode> test) {

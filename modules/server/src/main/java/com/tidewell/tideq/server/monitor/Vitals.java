@@ -18,6 +18,7 @@ final class Vitals {
     var disk = storage.stats();
     vitals.put("diskUsedBytes", disk.logBytes() + disk.pagesBytes());
     vitals.put("diskRoomBytes", disk.roomBytes());
+    vitals.put("diskShort", disk.shortOfRoom() ? 1L : 0L);
     vitals.put("diskFull", disk.full() ? 1L : 0L);
     vitals.put("receives", Arrays.stream(Traffic.buckets(traffic, Traffic.Kind.RECEIVE)).sum());
     vitals.put("deletes", Arrays.stream(Traffic.buckets(traffic, Traffic.Kind.DELETE)).sum());

@@ -65,11 +65,21 @@ class DiagnosisTest {
 
   @Test
   void aFullDiskNamesItsNode() {
-    status.withObject("/nodes/1/vitals").put("diskFull", 1);
+    status.withObject("/nodes/1/vitals").put("diskFull", 1).put("diskShort", 1);
 
     assertThat(new Diagnosis(status).problems())
         .singleElement()
         .asString()
-        .startsWith("Disk full, so sends are refused: node 2.");
+        .startsWith("Disk full: node 2.");
+  }
+
+  @Test
+  void aNearlyFullDiskSaysWhoMayBeRefused() {
+    status.withObject("/nodes/1/vitals").put("diskShort", 1);
+
+    assertThat(new Diagnosis(status).problems())
+        .singleElement()
+        .asString()
+        .startsWith("Disk nearly full: node 2. The tenants that hold the most");
   }
 }
