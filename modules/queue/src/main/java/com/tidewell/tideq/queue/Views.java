@@ -78,12 +78,14 @@ final class Views implements Stream.Listener, StateStore.Listener {
     return view.equals(loaded.get(view.subject()));
   }
 
-  /**
-   * Forgets a deleted queue that has left nothing, and returns whether it did. The view and its
-   * spaces are loaded again if they are ever needed.
-   */
+  /** Forgets a deleted queue that has left nothing, and returns whether it did. */
   boolean forgetIfGone(QueueView view) {
-    if (!view.profile().dropped()
+    return view.profile().dropped() && forgetIfEmpty(view);
+  }
+
+  /** The view and its spaces are loaded again if they are ever needed. */
+  private boolean forgetIfEmpty(QueueView view) {
+    if (view.profile().activeRedrive() != null
         || stores.entryAfter(view.subject(), 0) != null
         || stores.recordAfter(view.subject(), 0) != SequenceSet.NONE) {
       return false;
@@ -214,7 +216,9 @@ final class Views implements Stream.Listener, StateStore.Listener {
     for (int i = 0; i < LOADS_PER_TURN && !unloaded.isEmpty() && !steps.isSpent(); i++) {
       long subject = unloaded.dequeueLong();
       var view = loaded.containsKey(subject) ? null : beginLoading(subject, steps);
-      if (view != null) forgetIfGone(view);
+      // Views are half of an empty queue's cost, and a node may start on more queues than its
+      // budget.
+      if (view != null) forgetIfEmpty(view);
     }
     loading = false;
     loadLater();

@@ -43,6 +43,10 @@ public record NodeConfig(
   private static final int MIN_MEMORY_MB = 256;
   private static final int DEFAULT_MEMORY_MB = 4096;
   private static final int MAX_DEFAULT_THREADS = 8;
+
+  /** A node's report on all its replicas must fit in one message. */
+  private static final int MAX_SHARDS = 32_768;
+
   private static final double LOOPS_PER_CORE = 0.7;
 
   /** bin/tideq sizes a small node's heap from the same two figures. */
@@ -73,6 +77,7 @@ public record NodeConfig(
   public NodeConfig {
     UserException.require(id > 0, "id must be given, and be 1 or more");
     UserException.require(shards > 0, "shards must be given, and be 1 or more");
+    UserException.require(shards <= MAX_SHARDS, "shards must be " + MAX_SHARDS + " or fewer");
     UserException.require(founders != null && !founders.isEmpty(), "founders must be given");
     UserException.require(
         secret != null && secret.matches("[A-Za-z0-9+/]{43}="),

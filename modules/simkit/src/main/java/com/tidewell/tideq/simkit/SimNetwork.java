@@ -2,12 +2,15 @@ package com.tidewell.tideq.simkit;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Greeter;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Peers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /** A network that delays, loses, duplicates and reorders, and can be cut in either direction. */
 public final class SimNetwork {
@@ -41,6 +44,7 @@ public final class SimNetwork {
   private final Map<Link, long[]> lastArrivalMicros = new HashMap<>();
 
   private Weather weather = Weather.FAIR;
+  private IntUnaryOperator maxMessageBytes = _ -> Peers.MAX_MESSAGE_BYTES;
 
   public SimNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -52,6 +56,11 @@ public final class SimNetwork {
     hosts.put(node, host);
     process.onDeath(() -> hosts.values().forEach(other -> reportLost(node, other)));
     return host;
+  }
+
+  /** By port. A larger message stops its sender, as on a real link. */
+  public void limitMessages(IntUnaryOperator maxBytes) {
+    maxMessageBytes = maxBytes;
   }
 
   public void setWeather(Weather weather) {
@@ -91,6 +100,14 @@ public final class SimNetwork {
   }
 
   void carry(SimHost from, int node, boolean urgent, List<Parcel> parcels) {
+    for (var parcel : parcels) {
+      int bytes = parcel.message.length();
+      Invariant.check(
+          bytes <= maxMessageBytes.applyAsInt(parcel.port),
+          "a message is too large for its link: %d bytes for port %d",
+          bytes,
+          parcel.port);
+    }
     var to = hosts.get(node);
     var link = new Link(from.node(), node);
     if (to == from) {

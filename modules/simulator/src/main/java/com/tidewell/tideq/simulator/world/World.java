@@ -32,6 +32,7 @@ public final class World {
     trace = new Trace(simulation, traceReader);
     shape = Shape.draw(seed, dice);
     network = new SimNetwork(simulation);
+    network.limitMessages(port -> LinkLimits.bytes(shape, port));
   }
 
   public void found() {
