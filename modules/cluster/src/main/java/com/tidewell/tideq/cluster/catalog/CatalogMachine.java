@@ -57,6 +57,10 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   /** No later write gets a revision below this, so a restored catalog repeats no subject. */
   private long epochStart;
 
+  long usedBytes(Allowance allowance) {
+    return ledger.usedBytes(allowance);
+  }
+
   long losses() {
     return losses;
   }

@@ -52,6 +52,10 @@ final class CatalogServer {
     return replica;
   }
 
+  long usedBytes(Allowance allowance) {
+    return machine.usedBytes(allowance);
+  }
+
   long revision() {
     return machine.revision();
   }

@@ -63,6 +63,10 @@ final class Ledger {
       byOwner.remove(charge.owner);
   }
 
+  long usedBytes(Allowance allowance) {
+    return total.bytes(allowance);
+  }
+
   boolean hasRoomFor(Charge growth, Allowance allowance) {
     long held = growth.plus(byOwner.getOrDefault(growth.owner, Charge.none(0))).bytes(allowance);
     long used = growth.plus(total).bytes(allowance);
