@@ -9,6 +9,7 @@ import com.tidewell.tideq.simulator.checks.RaftWatch;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.faults.Nemesis;
+import com.tidewell.tideq.simulator.faults.TightDisks;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.World;
 
@@ -66,6 +67,8 @@ final class Run {
     workload.demandService(0, 1_000);
     // Before the drain, which would free a damaged segment whether or not repair works.
     world.demand("known damage is repaired", PATIENCE_MILLIS, world::isRepaired);
+    if (dice.oneIn(4)) serveWithOneFullDisk();
+    if (dice.oneIn(4)) refillATightDisk();
     phase("drain");
     workload.drain();
     checkHistory();
@@ -107,6 +110,21 @@ final class Run {
     phase("a majority must serve");
     recover();
     workload.demandService(nemesis.loseOneNode(), 2_000);
+    recover();
+  }
+
+  private void serveWithOneFullDisk() {
+    phase("a majority with room must serve");
+    new TightDisks(world).fillOne();
+    workload.demandService(0, 2_000);
+    recover();
+  }
+
+  private void refillATightDisk() {
+    phase("a damaged node must refill");
+    new CopyAudit(world).demandAllCopies();
+    new TightDisks(world).damageOne();
+    world.demand("the refill fits", PATIENCE_MILLIS, world::isSound);
     recover();
   }
 
