@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.AccessKey;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Quotas;
+import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
@@ -133,6 +135,68 @@ class KeysAndQuotasTest {
     node.shards.held.getFirst().complete(new Reply.Messages(List.of()));
 
     assertThat(socket.read().code()).isEqualTo("InvalidClientTokenId");
+  }
+
+  @Test
+  void aWaitingPollIsWithdrawnWhenItsKeyIsRevoked() {
+    assertPollEnds(() -> node.tenants.revokeKey(TENANT.id()).join(), "InvalidClientTokenId");
+  }
+
+  @Test
+  void aWaitingPollIsWithdrawnWhenItsTenantIsSuspended() {
+    assertPollEnds(
+        () -> node.tenants.change(TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED)),
+        "AccessDenied");
+  }
+
+  @Test
+  void aWaitingPollIsWithdrawnWhenItsRotatedKeyExpires() {
+    assertPollEnds(
+        () -> {
+          node.tenants.expire(TENANT, node.loop.wallMillis() / 1000 + 3);
+          node.loop.runFor(1_500);
+          assertThat(node.shards.held.getFirst()).isNotDone();
+          node.loop.runFor(1_500);
+        },
+        "InvalidClientTokenId");
+  }
+
+  private void assertPollEnds(Runnable shutOut, String code) {
+    node.shards.holding = true;
+    var socket = node.connect().write(node.request("ReceiveMessage", POLL));
+    node.loop.runFor(500);
+
+    shutOut.run();
+    node.loop.runFor(200);
+
+    assertThat(node.shards.held.getFirst()).isCancelled();
+    assertThat(socket.read().code()).contains(code);
+  }
+
+  @Test
+  void whatAPollClaimsJustAsItsKeyIsRevokedIsHandedBack() {
+    call(TENANT, "SendMessage", SEND);
+    var claimed = node.shards.stored().getFirst();
+    node.shards.holding = true;
+    var socket = node.connect().write(node.request("ReceiveMessage", POLL));
+
+    node.tenants.revokeKey(TENANT.id()).join();
+    node.shards.held.getFirst().complete(new Reply.Messages(List.of(claimed)));
+
+    assertThat(socket.read().code()).isEqualTo("InvalidClientTokenId");
+    assertThat(node.shards.callsOf(Call.ChangeVisibility.class))
+        .flatExtracting(Call.ChangeVisibility::changes)
+        .containsExactly(new Call.Change(new Receipt(claimed.sequence(), claimed.claim()), 0));
+  }
+
+  @Test
+  void aNodeThatMissedARevocationLetsTheKeyChangeNothingInTheCatalog() {
+    node.tenants.onCatchingUp = () -> node.tenants.revokeKey(TENANT.id()).join();
+
+    assertThat(call(TENANT, "DeleteQueue", POLL).code()).isEqualTo("InvalidClientTokenId");
+
+    node.tenants.put(TENANT, Scope.ALL);
+    assertThat(call(TENANT, "SendMessage", SEND).code()).isEmpty();
   }
 
   @Test

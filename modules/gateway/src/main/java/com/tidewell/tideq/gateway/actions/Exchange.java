@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
@@ -134,6 +135,11 @@ public final class Exchange implements Queues {
     pass.checkStanding();
   }
 
+  /** Goes on once this node's copy of the catalog is current, and the key still works in it. */
+  CompletableFuture<?> confirmStanding() {
+    return context.backend().tenants().awaitCurrent(http.heldBytes()).thenRun(pass::checkStanding);
+  }
+
   long wallSeconds() {
     return context.backend().loop().wallMillis() / 1000;
   }
@@ -228,10 +234,32 @@ public final class Exchange implements Queues {
     http.onAbandon(() -> reply.cancel(false));
     if (receive.waitMillis() == 0) return reply;
     pass.parks();
-    return reply.thenApply(messages -> {
-      pass.checkStanding();
-      return messages;
+    return whileKeyWorks(reply)
+        .thenApply(answer -> {
+          if (!pass.isInGoodStanding()) handBack(queue, part, (Reply.Messages) answer);
+          pass.checkStanding();
+          return answer;
+        });
+  }
+
+  /** Ends the wait, with the key's own error, if the key stops working. */
+  private <T> CompletableFuture<T> whileKeyWorks(CompletableFuture<T> wait) {
+    if (wait.isDone()) return wait;
+    pass.onLosingStanding(() -> wait.cancel(false));
+    return wait.exceptionallyCompose(failure -> {
+      if (wait.isCancelled()) pass.checkStanding();
+      return failedFuture(failure);
     });
+  }
+
+  /** For messages that were claimed just as their key stopped working. */
+  private void handBack(Queue queue, Part part, Reply.Messages claimed) {
+    var changes =
+        claimed.messages().stream()
+            .map(message -> new Call.Change(new Receipt(message.sequence(), message.claim()), 0))
+            .toList();
+    if (changes.isEmpty()) return;
+    var _ = context.backend().queues().call(queue, part, new Call.ChangeVisibility(changes));
   }
 
   /**
@@ -253,7 +281,7 @@ public final class Exchange implements Queues {
     if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
     var turn = context.widePolls().await(queue, waitMillis);
     http.onAbandon(() -> turn.cancel(false));
-    return turn;
+    return whileKeyWorks(turn);
   }
 
   /** Gives an answer that was made from the route alone, once a quorum has confirmed the route. */

@@ -44,6 +44,22 @@ final class Guards {
   /** Admin actions that must work on a node that has never heard from the catalog. */
   private static final Set<String> DIAGNOSING = Set.of("Status", "NodeInfo");
 
+  /** Admin actions that must work while the catalog has no majority. */
+  private static final Set<String> WITHOUT_CATALOG =
+      Set.of("ListNodes", "CanStopNode", "VerifyShard", "BackUpCatalog", "AcceptLoss");
+
+  /** A tenant's actions that the catalog answers. No shard gets to check their keys. */
+  private static final Set<String> ON_CATALOG =
+      Set.of(
+          "CreateQueue",
+          "DeleteQueue",
+          "ListQueues",
+          "SetQueueAttributes",
+          "TagQueue",
+          "UntagQueue",
+          "AddPermission",
+          "RemovePermission");
+
   private Guards() {}
 
   /** An action that is listed nowhere here needs the right to manage. */
@@ -51,7 +67,8 @@ final class Guards {
     return Map.copyOf(
         Maps.transformEntries(
             actions,
-            (name, action) -> {
+            (name, plain) -> {
+              var action = ON_CATALOG.contains(name) ? withCurrentKey(plain) : plain;
               if (LOOKING.contains(name)) return action;
               if (SENDING.contains(name)) return needing(Scope.Right.SEND, action);
               if (RECEIVING.contains(name)) return needing(Scope.Right.RECEIVE, action);
@@ -66,8 +83,14 @@ final class Guards {
             actions,
             (name, action) -> {
               if (DIAGNOSING.contains(name)) return action;
-              return withCopy(READING.contains(name) ? action : Audit.of(action));
+              var checked = WITHOUT_CATALOG.contains(name) ? action : withCurrentKey(action);
+              return withCopy(READING.contains(name) ? checked : Audit.of(checked));
             }));
+  }
+
+  /** A node that has missed a revocation learns of it on the way to the catalog. */
+  private static Action withCurrentKey(Action action) {
+    return exchange -> exchange.confirmStanding().thenCompose(_ -> action.run(exchange));
   }
 
   /** A wiped node takes the founding key for good, until it learns of the keys that replaced it. */
