@@ -74,14 +74,14 @@ public sealed interface Call<R extends Reply> {
   record ListMessages(long afterSequence, int max) implements Call<Reply.Listing> {}
 
   /** Reads a message without claiming it. The reply is empty if it is gone. */
-  record Get(long sequence, Allowance allowance) implements Fetch {
-    public Get(long sequence) {
-      this(sequence, Allowance.ANY);
+  record Get(long serial, Allowance allowance) implements Fetch {
+    public Get(long serial) {
+      this(serial, Allowance.ANY);
     }
 
     @Override
     public Get within(Allowance other) {
-      return new Get(sequence, other);
+      return new Get(serial, other);
     }
   }
 

@@ -46,7 +46,7 @@ final class CallCodec {
       case Call.Count _ -> out.choice(Kind.COUNT);
       case Call.ListMessages list ->
           out.choice(Kind.LIST_MESSAGES).number(list.afterSequence()).number(list.max());
-      case Call.Get get -> out.choice(Kind.GET).number(get.sequence()).value(get.allowance());
+      case Call.Get get -> out.choice(Kind.GET).number(get.serial()).value(get.allowance());
       case Call.FindDeadLetter find ->
           out.choice(Kind.FIND_DEAD_LETTER)
               .number(find.idSubject())

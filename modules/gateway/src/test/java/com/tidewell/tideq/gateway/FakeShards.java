@@ -53,6 +53,10 @@ final class FakeShards implements Queues {
     return Set.copyOf(stored.keySet());
   }
 
+  List<Message> stored() {
+    return stored.values().stream().flatMap(List::stream).toList();
+  }
+
   int deliveredFrom(Part part) {
     return delivered.getOrDefault(part, 0);
   }
@@ -111,7 +115,7 @@ final class FakeShards implements Queues {
           new Reply.Found(List.of(part.equals(claimedAt) ? 1 : Reply.Found.NOTHING));
       case Call.Get get ->
           new Reply.Messages(
-              messages.stream().filter(each -> each.sequence() == get.sequence()).toList());
+              messages.stream().filter(each -> each.serial() == get.serial()).toList());
       case Call.ListMessages list -> {
         var page =
             messages.stream()

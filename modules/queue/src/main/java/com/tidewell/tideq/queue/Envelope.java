@@ -36,10 +36,10 @@ record Envelope(
   }
 
   /** A dead letter keeps the ID that it had. */
-  Envelope deadLettered(Part source, long sequence, History history) {
+  Envelope deadLettered(Part source, long serial, History history) {
     var past =
         origin == null
-            ? new Message.Origin(source.subject(), sequence, source)
+            ? new Message.Origin(source.subject(), serial, source)
             : new Message.Origin(origin.idSubject(), origin.idSequence(), source);
     return new Envelope(past, firstReceive(history), redrivenWallMillis, payload);
   }

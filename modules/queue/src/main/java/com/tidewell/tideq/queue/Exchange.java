@@ -45,7 +45,7 @@ final class Exchange {
   void answer(Reply reply) {
     var listener = done;
     abandon();
-    if (listener != null) listener.accept(reply);
+    if (listener != null) listener.accept(SerialNumbers.addTo(reply, stores.stream(), subject()));
   }
 
   void abandon() {

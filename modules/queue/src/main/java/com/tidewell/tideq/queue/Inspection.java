@@ -67,7 +67,7 @@ final class Inspection {
     confirmed(
         exchange,
         view -> {
-          long sequence = call.sequence();
+          long sequence = stores.stream().sequenceOf(view.subject(), call.serial());
           boolean sent = sequence >= 1 && sequence <= view.lastSequence();
           var entry = sent ? stores.entry(view.subject(), sequence) : null;
           read(exchange, view, entry, found -> exchange.answer(new Reply.Messages(found)));

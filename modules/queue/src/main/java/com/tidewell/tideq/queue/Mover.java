@@ -205,7 +205,10 @@ final class Mover {
     var next =
         move.state.redrive()
             ? envelope.redriven(stores.loop().wallMillis())
-            : envelope.deadLettered(new Part(shard, lane.subject), entry.sequence(), history);
+            : envelope.deadLettered(
+                new Part(shard, lane.subject),
+                stores.stream().serial(lane.subject, entry.sequence()),
+                history);
     var origin = next.origin();
     long tag =
         origin == null

@@ -155,6 +155,17 @@ public final class ReplicatedStream implements Stream {
   }
 
   @Override
+  public long serial(long subject, long sequence) {
+    return context.index().subject(subject).serials.of(sequence);
+  }
+
+  @Override
+  public long sequenceOf(long subject, long serial) {
+    var row = context.index().subject(subject);
+    return row.serials.sequenceOf(serial, row.last);
+  }
+
+  @Override
   public long releasedThrough(long subject) {
     return context.index().subject(subject).floor;
   }

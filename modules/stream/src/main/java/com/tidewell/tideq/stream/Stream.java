@@ -100,6 +100,16 @@ public interface Stream {
   /** The last sequence number, or 0. */
   long last(long subject);
 
+  /**
+   * What a message is called outside the cluster. Serial numbers rise within a subject, and skip
+   * ahead in each epoch, so a stream that is restored from a backup gives none out twice. This
+   * replica must have applied the message, which is unreleased or has its key in the window.
+   */
+  long serial(long subject, long sequence);
+
+  /** The sequence number of the message with that serial number, or 0 if there was none. */
+  long sequenceOf(long subject, long serial);
+
   /** The highest sequence number up to which all are released, or 0. */
   long releasedThrough(long subject);
 
