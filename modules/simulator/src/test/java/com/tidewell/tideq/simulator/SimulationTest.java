@@ -50,6 +50,12 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldBesideATenantThatHoardsLeases() {
+    assertThat(passing(Workload.FIRST_HOARDING_SEED, 50).tally())
+        .containsKey("refused MEMORY_SHARE_SPENT");
+  }
+
+  @Test
   void promisesHoldWhileLeadsAndReplicasFollowTheLoad() {
     var decisions = new ListAppender<ILoggingEvent>();
     decisions.start();

@@ -19,6 +19,9 @@ public final class Workload {
   /** Lower seeds have no wide queue, so that those which once failed replay as they did. */
   public static final long FIRST_WIDE_SEED = 1_000_000;
 
+  /** The million seeds from this one on may have a second tenant, which hoards leases. */
+  public static final long FIRST_HOARDING_SEED = 8_000_000;
+
   private final World world;
   private final Dice dice;
   private final History history;
@@ -34,6 +37,7 @@ public final class Workload {
 
   private final int busyGapMicros;
   private @Nullable Redrives redrives;
+  private @Nullable LeaseHoarder leaseHoarder;
   private @Nullable CatalogFiller catalogFiller;
   private final Map<TestQueue, Widening> widenings = new HashMap<>();
   private int gapMicros;
@@ -80,6 +84,12 @@ public final class Workload {
     weigh(dice.between(2, 12), senders::resend);
     weigh(dice.between(2, 12), workers::useOldReceipt);
     weigh(dice.between(0, 2), tenant::passThrough);
+    if (world.simulation.seed() / 1_000_000 == FIRST_HOARDING_SEED / 1_000_000
+        && LeaseHoarder.fits(world)) {
+      leaseHoarder = new LeaseHoarder(client);
+      leaseHoarder.takeAllItCan();
+      weigh(dice.between(2, 10), leaseHoarder::act);
+    }
   }
 
   /** Calls come in bursts, over connections that fail. */
@@ -141,6 +151,7 @@ public final class Workload {
           });
       history.add(new Event.Drained(queue.id()));
     }
+    if (leaseHoarder != null) leaseHoarder.leave();
     awaitAnswers();
   }
 
