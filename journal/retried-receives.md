@@ -26,5 +26,5 @@ remembers the last 1,024 receives that clients retried, and refuses their first 
 - **A write as the fence, instead of `drain`.** A FIFO receive with `ReceiveRequestAttemptId` always counts as a retry, so idle polls would write.
 
 ## What remains
-A claim stays hidden for its timeout if the client gives up, sends no invocation ID, or loses the reply after reading it. A retry in a
+A claim stays hidden for its timeout if the client gives up, sends no [unique invocation ID](implicit-dedup-keys.md), or loses the reply after reading it. A retry in a
 wide queue needs every part's shard.

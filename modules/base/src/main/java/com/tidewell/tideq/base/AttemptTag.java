@@ -20,7 +20,7 @@ public final class AttemptTag {
   public static final int ANONYMOUS_LOCK_OUT_SECONDS = 60;
 
   /** A dedup window, which covers an SDK's last retry. */
-  public static final int LOCK_OUT_SECONDS = 315;
+  public static final int LOCK_OUT_SECONDS = 300 + (int) (CallLimits.UNDER_WAY_MILLIS / 1000);
 
   private static final int MAX_NUMBER = 127;
   private static final int REQUEST_BITS = 56;

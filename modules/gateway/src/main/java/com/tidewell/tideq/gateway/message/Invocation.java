@@ -24,6 +24,7 @@ public record Invocation(
           "tideq-client",
           "aws-sdk-java/2.",
           "Botocore",
+          "botocore/",
           "aws-cli/",
           "aws-sdk-js/3.",
           "aws-sdk-go-v2/",

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.settings;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
@@ -17,7 +18,7 @@ public final class QueueAttributes {
   private static final String ALL = "All";
 
   /** A dedup window, and the half hour by which the clocks of two serving nodes can differ. */
-  private static final long OTHER_SCOPE_SECONDS = 315 + 1_800;
+  private static final long OTHER_SCOPE_SECONDS = AttemptTag.LOCK_OUT_SECONDS + 1_800L;
 
   private static final Map<String, ToLongFunction<Reply.Counts>> COUNTS =
       Map.of(
