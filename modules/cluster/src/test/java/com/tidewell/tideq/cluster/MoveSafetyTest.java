@@ -3,12 +3,116 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.founder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.Bytes;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A move must leave a shard no weaker at any moment than it was before. */
 class MoveSafetyTest {
+  private static final int SHARD = 0;
+  private static final String VICTIM = "the order that must not be lost";
+
+  @Test
+  void aBodyDamagedOnTheLeaderOutlivesTheReplacementOfEveryNode() {
+    var shard = new Shard();
+    int leader = shard.cluster.leader(SHARD);
+    shard.damage(leader);
+
+    for (int old : List.of(leader, leader % 3 + 1, (leader + 1) % 3 + 1)) {
+      shard.beginReplacing(old);
+      shard.awaitMoveOff(old);
+      assertThat(shard.goodCopies()).hasSize(3);
+    }
+
+    assertThat(shard.cluster.drain(6, shard.queue)).contains(VICTIM);
+  }
+
+  @Test
+  void unnoticedDamageOnAReplicaThatStaysIsMendedBeforeAGoodOneLeaves() {
+    var shard = new Shard();
+    int leader = shard.cluster.leader(SHARD);
+    int leaving = leader % 3 + 1;
+    shard.damage(leaving % 3 + 1);
+
+    shard.beginReplacing(leaving);
+    shard.awaitMoveOff(leaving);
+
+    assertThat(shard.goodCopies()).hasSize(3);
+  }
+
+  @Test
+  void theLastGoodCopyStaysUntilItIsPassedOnAndTheGapsAreShown() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    int good = cluster.leader(SHARD) % 3 + 1;
+    int damaged = good % 3 + 1;
+    List.of(damaged, damaged % 3 + 1).forEach(shard::damage);
+    cluster.setBodyTraffic(good, SHARD, false);
+
+    shard.beginReplacing(good);
+    cluster.simulation.runFor(120_000);
+
+    assertThat(shard.goodCopies()).containsExactly(good);
+    assertThat(shard.replicas())
+        .hasSize(4)
+        .allMatch(each ->
+            each.missingBodies() == (each.node() == good ? 0 : 1) && each.lostBodies() == 0);
+    assertThat(shard.obstaclesToStop(good)).isNotEmpty();
+    assertThat(shard.verify().equal()).containsExactly(good);
+
+    cluster.setBodyTraffic(good, SHARD, true);
+    shard.awaitMoveOff(good);
+    assertThat(shard.goodCopies()).hasSize(3);
+  }
+
+  @Test
+  void aBodyWithNoCopyLeftIsShownAndHoldsUpNoMove() {
+    var shard = new Shard();
+    List.of(1, 2, 3).forEach(shard::damage);
+
+    shard.beginReplacing(1);
+    shard.awaitMoveOff(1);
+
+    // Each says so only once its own copy of the catalog shows that node 1 is gone.
+    shard.cluster.eventually(
+        10_000, () -> shard.replicas().stream().allMatch(each -> each.lostBodies() == 1));
+    assertThat(shard.verify().different()).containsExactly(2, 3, 4);
+    assertThat(shard.obstaclesToStop(2)).isEmpty();
+  }
+
+  @Test
+  void aDeadNodeIsReplacedThoughItMayHaveTheLastCopy() {
+    var shard = new Shard();
+    List.of(1, 2).forEach(shard::damage);
+    shard.cluster.join(1, 4, "");
+
+    shard.cluster.kill(3);
+
+    shard.awaitMoveOff(3);
+    assertThat(shard.replicas()).hasSize(3).allMatch(each -> each.missingBodies() == 1);
+  }
+
+  @Test
+  void verifyFindsAndMendsDamageThatTheCacheHides() {
+    var shard = new Shard(0);
+    shard.damage(2);
+
+    var stream = shard.verify();
+
+    assertThat(stream.bodies())
+        .containsExactly(
+            new Admin.BodyCheck(1, 1, 0, 0, 0),
+            new Admin.BodyCheck(2, 1, 1, 0, 0),
+            new Admin.BodyCheck(3, 1, 0, 0, 0));
+    assertThat(stream.equal()).containsExactly(1, 2, 3);
+    assertThat(shard.goodCopies()).hasSize(3);
+  }
+
   @ParameterizedTest
   @CsvSource({"0,0", "0,1", "0,50", "1,0", "1,1", "1,50", "2,0", "2,1", "2,50"})
   void aZoneIsLostJustAsAReplicaMovesWithinIt(int group, long delayMillis) {
@@ -32,5 +136,69 @@ class MoveSafetyTest {
     return cluster.leaders(group).stream()
         .flatMap(leader -> cluster.node(leader).replicas().get(group).status().members().stream())
         .anyMatch(member -> member.node() == node && member.voter());
+  }
+
+  /** One shard on nodes 1 to 3, whose oldest message is the victim. */
+  private static final class Shard {
+    final TestCluster cluster = new TestCluster(52, 3, 1);
+    final Queue queue = cluster.create(1, "orders");
+    private int newest = 3;
+
+    /** With enough behind the victim to push it out of every cache. */
+    Shard() {
+      this(100);
+    }
+
+    Shard(int laterMessages) {
+      cluster.send(1, queue, VICTIM);
+      for (int i = 0; i < laterMessages; i++) cluster.send(1, queue, "x".repeat(2_000));
+      // Past a checkpoint, and past the first scrub, after which the next is an hour away.
+      cluster.simulation.runFor(40_000);
+    }
+
+    void damage(int node) {
+      var disk = cluster.disk(node);
+      var places = disk.find("log", Bytes.utf8(VICTIM));
+      assertThat(places).isNotEmpty();
+      places.forEach(place -> disk.flipBit(place.file(), place.position()));
+    }
+
+    void beginReplacing(int old) {
+      cluster.join(old, ++newest, "");
+      cluster.on(old, node -> node.admin().setDraining(old, true));
+    }
+
+    void awaitMoveOff(int old) {
+      cluster.eventually(
+          60_000,
+          () ->
+              cluster.hosts(SHARD).size() == 3
+                  && !cluster.hosts(SHARD).contains(old)
+                  && status().joining() == 0
+                  && status().leaving() == 0);
+    }
+
+    /** The running replicas that have the victim's bytes on their disks. */
+    List<Integer> goodCopies() {
+      return cluster.hosts(SHARD).stream()
+          .filter(node -> !cluster.disk(node).find("log", Bytes.utf8(VICTIM)).isEmpty())
+          .toList();
+    }
+
+    List<ClusterStatus.ReplicaStatus> replicas() {
+      return status().stream().replicas();
+    }
+
+    List<String> obstaclesToStop(int id) {
+      return cluster.on(2, node -> node.admin().obstaclesToStop(id));
+    }
+
+    Admin.Comparison verify() {
+      return cluster.on(2, node -> node.admin().verify(SHARD)).getLast();
+    }
+
+    private ClusterStatus.ShardStatus status() {
+      return cluster.status(2).shards().getFirst();
+    }
   }
 }

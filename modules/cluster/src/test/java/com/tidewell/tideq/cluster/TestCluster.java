@@ -171,6 +171,13 @@ final class TestCluster {
     starved.add(List.of(id, Ports.raft(group)));
   }
 
+  /** Whether that node hears requests for the shard's bodies, and answers to its own. */
+  void setBodyTraffic(int id, int shard, boolean passes) {
+    var key = List.of(id, Ports.bodies(Groups.stream(shard)));
+    if (passes) starved.remove(key);
+    else starved.add(key);
+  }
+
   private TappedPeers.Tap tap(Machine machine, int id) {
     return new TappedPeers.Tap() {
       @Override

@@ -19,9 +19,6 @@ final class Followers {
   /** Null unless it is joint, which is too brief to be worth a fast count. */
   private @Nullable Membership joint;
 
-  private final ToLongFunction<Progress> roomIfActive =
-      follower -> isActive(follower) ? follower.roomBytes : 0;
-
   Followers(Group group) {
     this.group = group;
   }
@@ -95,7 +92,7 @@ final class Followers {
   /** Without a majority nothing commits, and the disks are not to be blamed for that. */
   long roomOfMajority() {
     long own = group.storage.roomBytes();
-    long room = reachedByMajority(own, roomIfActive);
+    long room = reachedByMajority(own, follower -> isActive(follower) ? follower.roomBytes : 0);
     return room > 0 || majority(this::isSound) ? room : own;
   }
 

@@ -9,6 +9,7 @@ class CodecTest {
   void anyBytesAreReadBackOrRefusedAsMalformed() {
     Garbage.assertReadBackOrRefused(Report::decode);
     Garbage.assertReadBackOrRefused(Orders.Compared::decode);
+    Garbage.assertReadBackOrRefused(Orders.Bodies::decode);
     Garbage.assertReadBackOrRefused(Placement::decode);
   }
 }
