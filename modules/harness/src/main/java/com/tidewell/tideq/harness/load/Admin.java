@@ -19,6 +19,9 @@ public final class Admin {
   /** The owner of some test queues. */
   public record Tenant(String name, String accountId, Credentials key) {}
 
+  /** What one replica found when it read its bodies, and what it still lacked afterwards. */
+  public record BodyCheck(int node, long read, long bad, long missing) {}
+
   private final Wire wire;
   private final Credentials key;
 
@@ -68,6 +71,16 @@ public final class Admin {
           () ->
               !wire.call(wire.anyNode(), key, Actions.admin(action), request, null).isRetryable());
     }
+  }
+
+  public List<BodyCheck> verifyBodies(int shard) {
+    var request = Map.of("shard", Integer.toString(shard));
+    return Wait.toGet("the shard's verdict", () -> call(wire.anyNode(), "VerifyShard", request))
+        .path("groups")
+        .valueStream()
+        .flatMap(group -> group.path("bodies").valueStream())
+        .map(check -> JSON.treeToValue(check, BodyCheck.class))
+        .toList();
   }
 
   public int shardOf(TestQueue queue) {

@@ -10,9 +10,13 @@ public record Status(List<Node> nodes, Group catalog, List<Shard> shards) {
 
   public record Node(int id, boolean up) {}
 
-  public record Shard(int shard, Group stream, Group state) {}
+  public record Shard(int shard, Group stream, Group state, int joining, int leaving) {
+    public boolean isSettledWithout(int node) {
+      return joining == 0 && leaving == 0 && !stream.members().contains(node);
+    }
+  }
 
-  public record Replica(int node, long lag, boolean suspect) {}
+  public record Replica(int node, long lag, boolean suspect, long missingBodies) {}
 
   /** The leader is 0 if there is none. */
   public record Group(int leader, long term, List<Replica> replicas) {
@@ -21,7 +25,9 @@ public record Status(List<Node> nodes, Group catalog, List<Shard> shards) {
     }
 
     boolean isWhole() {
-      return leader != 0 && replicas.stream().allMatch(r -> !r.suspect() && r.lag() <= CURRENT_LAG);
+      return leader != 0
+          && replicas.stream()
+              .allMatch(r -> !r.suspect() && r.missingBodies() == 0 && r.lag() <= CURRENT_LAG);
     }
   }
 

@@ -28,6 +28,7 @@ public enum Scenario {
   LISTING_CHURN(Backlogs::listingChurn),
   STALLED_DISKS(BadDisks::stalledDisks),
   DAMAGED_FILES(BadDisks::damagedFiles),
+  DAMAGED_MOVES(DamagedMoves::run),
   WIPED_VOTER(BadDisks::wipedVoter),
   KILLS_DURING_CLEANUP(Backlogs::killsDuringCleanup),
   STUCK_MESSAGES(Backlogs::stuckMessages),
