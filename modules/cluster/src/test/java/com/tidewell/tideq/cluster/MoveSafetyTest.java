@@ -78,9 +78,7 @@ class MoveSafetyTest {
     shard.beginReplacing(1);
     shard.awaitMoveOff(1);
 
-    // Each says so only once its own copy of the catalog shows that node 1 is gone.
-    shard.cluster.eventually(
-        10_000, () -> shard.replicas().stream().allMatch(each -> each.lostBodies() == 1));
+    assertThat(shard.replicas()).hasSize(3).allMatch(each -> each.lostBodies() == 1);
     assertThat(shard.verify().different()).containsExactly(2, 3, 4);
     assertThat(shard.obstaclesToStop(2)).isEmpty();
   }

@@ -38,7 +38,7 @@ final class Mender {
   private long durableOpened;
   private long durableFilled;
 
-  /** The nodes that lacked all that the last pass left, which holds until another gap is found. */
+  /** The nodes that have lacked all that a pass left, which holds until another gap is found. */
   private List<Integer> lackingNodes = List.of();
 
   private long lackingAsOfOpened;
@@ -215,6 +215,8 @@ final class Mender {
 
     private void end() {
       passing = false;
+      // One that has said so and then fallen silent has not found the bodies meanwhile.
+      if (lacking != null && lackingAsOfOpened == openedBefore) lacking.addAll(lackingNodes);
       lackingNodes = lacking == null ? List.of() : List.copyOf(lacking);
       lackingAsOfOpened = openedBefore;
       logLoss(example);
