@@ -21,6 +21,9 @@ public record Allowance(int bytes, boolean takesFewer) implements Encodable {
   /** For a message's IDs, digests and markup. */
   private static final int OVERHEAD_BYTES = 1 << 10;
 
+  /** Enough for any one message, with all that is stored beside its body and attributes. */
+  public static final int MOST_FOR_ONE = (1 << 20) + SMALL_BYTES;
+
   /** What a message with a payload of that size counts as. */
   public static int bytesFor(int payloadBytes) {
     return payloadBytes + OVERHEAD_BYTES;

@@ -2,10 +2,12 @@ package com.tidewell.tideq.gateway;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
@@ -96,14 +98,28 @@ final class FakeShards implements Queues {
     return call(queue, part, call);
   }
 
+  private static Reply.Messages fitted(Allowance allowance, List<Message> picked) {
+    int neededBytes = 0;
+    int fitting = 0;
+    for (var message : picked) {
+      neededBytes += Payloads.allowanceFor(message.payload());
+      if (neededBytes <= allowance.bytes()) fitting++;
+    }
+    return fitting == picked.size() || (fitting > 0 && allowance.takesFewer())
+        ? new Reply.Messages(List.copyOf(picked.subList(0, fitting)))
+        : Reply.Messages.needing(neededBytes);
+  }
+
   private Reply answer(Part part, Call<?> call, List<Message> messages) {
     return switch (call) {
       case Call.Send send ->
           new Reply.Sent(send.messages().stream().map(each -> store(messages, each)).toList());
       case Call.Receive receive -> {
         int from = delivered.getOrDefault(part, 0);
-        delivered.put(part, Math.min(messages.size(), from + receive.max()));
-        yield new Reply.Messages(List.copyOf(messages.subList(from, delivered.get(part))));
+        int to = Math.min(messages.size(), from + receive.max());
+        var reply = fitted(receive.allowance(), messages.subList(from, to));
+        delivered.put(part, from + reply.messages().size());
+        yield reply;
       }
       case Call.FindSends find ->
           new Reply.Found(
@@ -114,7 +130,8 @@ final class FakeShards implements Queues {
       case Call.FindClaim _ ->
           new Reply.Found(List.of(part.equals(claimedAt) ? 1 : Reply.Found.NOTHING));
       case Call.Get get ->
-          new Reply.Messages(
+          fitted(
+              get.allowance(),
               messages.stream().filter(each -> each.serial() == get.serial()).toList());
       case Call.ListMessages list -> {
         var page =

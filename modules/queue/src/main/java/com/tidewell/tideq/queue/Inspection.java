@@ -1,7 +1,9 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
@@ -70,7 +72,12 @@ final class Inspection {
           long sequence = stores.stream().sequenceOf(view.subject(), call.serial());
           boolean sent = sequence >= 1 && sequence <= view.lastSequence();
           var entry = sent ? stores.entry(view.subject(), sequence) : null;
-          read(exchange, view, entry, found -> exchange.answer(new Reply.Messages(found)));
+          read(
+              exchange,
+              call.allowance(),
+              view,
+              entry,
+              found -> exchange.answer(new Reply.Messages(found)));
         });
   }
 
@@ -107,6 +114,7 @@ final class Inspection {
     }
     read(
         exchange,
+        call.allowance(),
         view,
         stores.entry(view.subject(), reached[0]),
         found -> {
@@ -124,6 +132,7 @@ final class Inspection {
   /** Gives the message, or nothing if it is gone. */
   private void read(
       Exchange exchange,
+      Allowance allowance,
       QueueView view,
       Stores.@Nullable Entry entry,
       Consumer<List<Message>> done) {
@@ -132,6 +141,7 @@ final class Inspection {
       done.accept(List.of());
       return;
     }
+    if (!fits(exchange, allowance, Allowance.bytesFor(entry.bodyBytes()))) return;
     var record = state(view, entry.sequence());
     long claim = record instanceof Leased lease ? lease.claim() : 0;
     var history = history(record, entry.tag());
@@ -140,8 +150,16 @@ final class Inspection {
         List.of(entry),
         bodies -> {
           var envelope = Envelope.open(entry.tag(), bodies.getFirst());
-          done.accept(List.of(envelope.toMessage(entry.sequence(), state, claim, history)));
+          if (fits(exchange, allowance, Payloads.allowanceFor(envelope.payload())))
+            done.accept(List.of(envelope.toMessage(entry.sequence(), state, claim, history)));
         });
+  }
+
+  /** Ends the call if not. */
+  private static boolean fits(Exchange exchange, Allowance allowance, int neededBytes) {
+    if (neededBytes <= allowance.bytes()) return true;
+    exchange.answer(Reply.Messages.needing(neededBytes));
+    return false;
   }
 
   /** Ends the call if the shard has no room for them, or one is not to be had. */

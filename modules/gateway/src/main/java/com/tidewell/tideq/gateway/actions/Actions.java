@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.Permission;
 import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -9,6 +10,9 @@ import java.util.function.Function;
 
 /** The operations, by name. */
 public final class Actions {
+  /** A full page of the longest URLs. */
+  private static final int PAGE_BYTES = 512 * Limits.MAX_PAGE_SIZE;
+
   private static final Map<String, Action> SQS =
       Guards.forTenants(
           Map.ofEntries(
@@ -26,19 +30,20 @@ public final class Actions {
                   "ChangeMessageVisibilityBatch",
                   Permission.CHANGE_VISIBILITY,
                   ReceiptEntry.CHANGE::batch),
-              onQueue("ListMessages", Permission.RECEIVE, Peeking::list),
+              listing(onQueue("ListMessages", Permission.RECEIVE, Peeking::list)),
               onQueue("GetMessage", Permission.RECEIVE, Peeking::get),
               onQueue("PurgeQueue", Permission.PURGE, QueueActions::purge),
               onQueue(
                   "GetQueueAttributes", Permission.GET_ATTRIBUTES, SettingsActions::getAttributes),
-              onQueue(
-                  "ListDeadLetterSourceQueues",
-                  Permission.LIST_SOURCES,
-                  QueueListings::deadLetterSources),
+              listing(
+                  onQueue(
+                      "ListDeadLetterSourceQueues",
+                      Permission.LIST_SOURCES,
+                      QueueListings::deadLetterSources)),
               named("CreateQueue", QueueActions::create),
               named("GetQueueUrl", QueueActions::getUrl),
               named("DeleteQueue", QueueActions::delete),
-              named("ListQueues", QueueListings::queues),
+              listing(named("ListQueues", QueueListings::queues)),
               named("SetQueueAttributes", SettingsActions::setAttributes),
               named("TagQueue", SettingsActions::tag),
               named("UntagQueue", SettingsActions::untag),
@@ -100,6 +105,12 @@ public final class Actions {
 
   private static Map.Entry<String, Action> named(String name, Action action) {
     return Map.entry(name, action);
+  }
+
+  private static Map.Entry<String, Action> listing(Map.Entry<String, Action> action) {
+    return named(
+        action.getKey(),
+        exchange -> exchange.reserve(PAGE_BYTES).thenCompose(_ -> action.getValue().run(exchange)));
   }
 
   private static Map.Entry<String, Action> onQueue(

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.auth.Crypto;
+import com.tidewell.tideq.gateway.http.AnswerLine;
 import com.tidewell.tideq.gateway.message.DedupKeys;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
@@ -23,6 +24,7 @@ public record Context(
     Vault vault,
     Admins admins,
     WidePolls widePolls,
+    AnswerLine answerLine,
     MessageDigest md5,
     MessageDigest sha256) {
   public static Context of(Backend backend, Bytes clusterSecret, @Nullable String publicUrl) {
@@ -35,6 +37,7 @@ public record Context(
         new Vault(clusterSecret),
         new Admins(backend.tenants().adminKeys(), clusterSecret),
         new WidePolls(backend.loop(), backend.queues()),
+        new AnswerLine(backend.loop()),
         Crypto.md5(),
         Crypto.sha256());
   }

@@ -17,6 +17,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.gateway.auth.Signature;
+import com.tidewell.tideq.gateway.http.AnswerCharge;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.settings.Limits;
@@ -25,6 +26,7 @@ import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Pass;
 import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -213,14 +215,47 @@ public final class Exchange implements Queues {
     return (http.isEncrypted() ? "https://" : "http://") + host;
   }
 
-  /** Starts nothing for a client that has gone: it may have retried long ago. */
+  Protocol protocol() {
+    return Protocol.of(http.headers());
+  }
+
+  AnswerCharge answerCharge() {
+    return http.answer();
+  }
+
+  /** Goes on once the node has that much more room for the answer. */
+  CompletableFuture<?> reserve(long bytes) {
+    var reserved = context.answerLine().reserve(http, bytes);
+    if (!reserved.isDone()) pass.parks();
+    return reserved.thenAccept(hasRoom -> {
+      if (!hasRoom) {
+        throw SqsError.UNAVAILABLE.because(
+            "The tenant has its share of the node's memory in answers that are not yet read. Try again shortly.");
+      }
+      pass.checkStanding();
+    });
+  }
+
   @Override
+  @SuppressWarnings("unchecked") // A fetch's reply is its messages.
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
+    return call instanceof Call.Fetch fetch
+        ? (CompletableFuture<R>) Fetching.run(this, queue, part, fetch)
+        : ask(queue, part, call);
+  }
+
+  /** Starts nothing for a client that has gone: it may have retried long ago. */
+  <R extends Reply> CompletableFuture<R> ask(Queue queue, Part part, Call<R> call) {
     if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
     if (call instanceof Call.Send && pass.isFull(queue.account())) {
       return failedFuture(
           SqsError.OVER_LIMIT.because(
               "The queue's owner has reached its quota of stored bytes. Receives and deletes still work."));
+    }
+    if (call instanceof Call.Receive poll && poll.waitMillis() > 0 && !http.tryPark()) {
+      return failedFuture(
+          SqsError.UNAVAILABLE.because(
+              "The tenant has its share of the node's memory in long polls. Try again shortly."));
     }
     pass.reachesShard();
     called = queue;

@@ -31,7 +31,7 @@ public final class AnswerBudget {
 
   public AnswerBudget(long bytes) {
     limitBytes = Math.max(bytes, LEAST_BYTES);
-    reserved = new Shares(limitBytes);
+    reserved = new Shares(limitBytes * 5 / 8);
     unread = new Shares(limitBytes / 2);
   }
 
@@ -52,8 +52,11 @@ public final class AnswerBudget {
     promisedBytes.addAndGet(-bytes);
   }
 
+  /** One tenant gets up to half. The last three eighths are for those that hold nothing yet. */
   synchronized boolean tryReserve(long account, long bytes) {
-    if (!reserved.admits(account, bytes)) return false;
+    boolean fitsAsFirst =
+        reserved.heldBy(account) == 0 && reserved.usedBytes() + bytes <= limitBytes;
+    if (!fitsAsFirst && !reserved.admits(account, bytes)) return false;
     reserved.add(account, bytes);
     return true;
   }

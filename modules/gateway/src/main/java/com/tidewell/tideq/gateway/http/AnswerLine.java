@@ -28,12 +28,13 @@ public final class AnswerLine {
     this.loop = loop;
   }
 
-  /** Gives false if no room came in time, or the client has gone. */
+  /** Gives false if the call may not wait, no room came in time, or the client has gone. */
   public CompletableFuture<Boolean> reserve(HttpCall call, long bytes) {
     long account = call.answer().account();
     var line = byAccount.get(account);
     if ((line == null || line.isEmpty()) && call.answer().tryReserve(bytes))
       return completedFuture(true);
+    if (!call.tryPark()) return completedFuture(false);
     if (byAccount.isEmpty()) loop.schedule(LOOK_MILLIS, this::look);
     var waiting = new Waiting(call, bytes, loop.nowMillis(), new CompletableFuture<>());
     byAccount.computeIfAbsent(account, _ -> new ArrayDeque<>()).add(waiting);

@@ -26,6 +26,7 @@ public final class HttpCall {
   private @Nullable String id;
   private long arrivedMillis;
   private long heldBytes;
+  private long parkedBytes;
   private boolean abandoned;
   private @Nullable Runnable onAbandon;
 
@@ -119,6 +120,14 @@ public final class HttpCall {
     if (!abandoned) connection.countIn(open, max);
   }
 
+  /** Whether its tenant may have one more call that waits for seconds. Safe to repeat. */
+  public boolean tryPark() {
+    if (parkedBytes > 0 || !budget.isScarce()) return true;
+    if (!budget.tryPark(answer().account(), heldBytes)) return false;
+    parkedBytes = heldBytes;
+    return true;
+  }
+
   /** Gives the memory back early, for a call that is going to be refused. */
   public void discardBody() {
     body = NO_BODY;
@@ -160,5 +169,7 @@ public final class HttpCall {
   void release() {
     budget.release(heldBytes);
     heldBytes = 0;
+    if (parkedBytes > 0) budget.unpark(answer().account(), parkedBytes);
+    parkedBytes = 0;
   }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.http;
 
+import com.tidewell.tideq.base.Shares;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that a node's unanswered calls hold. Safe for any thread. */
@@ -9,8 +10,12 @@ public final class MemoryBudget {
   private final long maxBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
+  /** What long polls hold, and calls that wait for room for their answers. */
+  private final Shares parked;
+
   public MemoryBudget(long maxBytes) {
     this.maxBytes = maxBytes;
+    parked = new Shares(maxBytes / 2);
   }
 
   /** The last eighth is kept for small calls, so that receives and deletes outlast sends. */
@@ -19,6 +24,21 @@ public final class MemoryBudget {
     if (heldBytes.addAndGet(bytes) <= limit) return true;
     release(bytes);
     return false;
+  }
+
+  /** Until then calls park uncounted, so parked calls never hold over three quarters. */
+  boolean isScarce() {
+    return heldBytes.get() > maxBytes / 4;
+  }
+
+  synchronized boolean tryPark(long account, long bytes) {
+    if (!parked.admits(account, bytes)) return false;
+    parked.add(account, bytes);
+    return true;
+  }
+
+  synchronized void unpark(long account, long bytes) {
+    parked.add(account, -bytes);
   }
 
   void release(long bytes) {

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.gateway.message;
 
+import static com.tidewell.tideq.api.Payloads.COMPRESSED;
+import static com.tidewell.tideq.api.Payloads.MD5_BYTES;
+
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -24,11 +27,6 @@ public record Payload(
     Bytes body) {
   /** The first byte says which form the body has. */
   private static final int PLAIN = 1;
-
-  /** The body's length, and then an LZ4 block. */
-  private static final int COMPRESSED = 2;
-
-  private static final int MD5_BYTES = 16;
 
   /** Enough for the fixed fields and the encoder's own reserve, so that the body is copied once. */
   private static final int FIXED_BYTES = 64;

@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBuf;
 
 /** How a request is read and its answer written. */
 public enum Protocol {
-  JSON("application/x-amz-json-1.0") {
+  JSON("application/x-amz-json-1.0", 2) {
     @Override
     public ApiRequest parse(HttpCall call) {
       String target = call.headers().get(TARGET, "");
@@ -34,7 +34,7 @@ public enum Protocol {
     }
   },
 
-  QUERY("text/xml; charset=utf-8") {
+  QUERY("text/xml; charset=utf-8", 5) {
     @Override
     public ApiRequest parse(HttpCall call) {
       var params = QueryReader.read(call.query(), call.body());
@@ -76,13 +76,20 @@ public enum Protocol {
   private static final String RETRY_HEADERS = "Retry-After: 1\r\nx-amz-retry-after: 1000\r\n";
 
   private final String contentType;
+  private final int mostBytesPerByte;
 
-  Protocol(String contentType) {
+  Protocol(String contentType, int mostBytesPerByte) {
+    this.mostBytesPerByte = mostBytesPerByte;
     this.contentType = contentType;
   }
 
   public static Protocol of(RequestHead headers) {
     return headers.contains(TARGET) ? JSON : QUERY;
+  }
+
+  /** The longest escape of a byte that a message may hold. */
+  public int mostBytesPerByte() {
+    return mostBytesPerByte;
   }
 
   /** Overwrites the call's body, so its signature must have been checked already. */

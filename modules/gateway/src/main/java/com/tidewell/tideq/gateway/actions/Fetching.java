@@ -1,0 +1,92 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.tidewell.tideq.api.Allowance;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Payloads;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.gateway.http.AnswerCharge;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Fetches messages from one part, within the node's memory for answers. It asks with the small
+ * allowance that any call is promised. If the shard has more, it reserves room and asks again.
+ */
+final class Fetching {
+  /** A shard first gives the stored size. Most bodies that are compressed need this much more. */
+  private static final int HEADROOM = 2;
+
+  private final Exchange exchange;
+  private final Queue queue;
+  private final Part part;
+  private final Call.Fetch call;
+  private final AnswerCharge charge;
+  private final long waitEndMillis;
+
+  private Fetching(Exchange exchange, Queue queue, Part part, Call.Fetch call, long waitEndMillis) {
+    this.exchange = exchange;
+    this.queue = queue;
+    this.part = part;
+    this.call = call;
+    this.waitEndMillis = waitEndMillis;
+    charge = exchange.answerCharge();
+  }
+
+  static CompletableFuture<Reply.Messages> run(
+      Exchange exchange, Queue queue, Part part, Call.Fetch call) {
+    int waitMillis = call instanceof Call.Receive receive ? receive.waitMillis() : 0;
+    long waitEndMillis = waitMillis == 0 ? 0 : exchange.elapsedMillis() + waitMillis;
+    var promised = new Allowance(exchange.answerCharge().promisedBytes(), false);
+    return exchange
+        .ask(queue, part, call.within(promised))
+        .thenCompose(reply ->
+            reply.neededBytes() == 0
+                ? completedFuture(reply)
+                : new Fetching(exchange, queue, part, call, waitEndMillis)
+                    .askWithRoom(reply.neededBytes(), true));
+  }
+
+  /** Past the first time it takes what fits, since each pick may find other messages. */
+  private CompletableFuture<Reply.Messages> askWithRoom(int neededBytes, boolean first) {
+    // The messages as they come, and again as they are written.
+    int copies = 1 + exchange.protocol().mostBytesPerByte();
+    long largest = charge.largestReservationBytes() / copies;
+    long wanted = first ? (long) HEADROOM * neededBytes : neededBytes;
+    int bytes =
+        Math.clamp(
+            Math.min(wanted, largest),
+            Math.min(neededBytes, Allowance.MOST_FOR_ONE),
+            Integer.MAX_VALUE - 1);
+    var allowance = new Allowance(bytes, !first || wanted >= largest);
+    long reserved = (long) bytes * copies;
+    return exchange
+        .reserve(reserved)
+        .thenCompose(_ ->
+            exchange
+                // Room is too scarce to wait with.
+                .ask(queue, part, waiting(Math.min(1, waitEndMillis)).within(allowance))
+                .whenComplete((reply, _) ->
+                    charge.unreserve(reserved - (reply == null ? 0 : copies * bytesOf(reply)))))
+        .thenCompose(this::conclude);
+  }
+
+  private CompletableFuture<Reply.Messages> conclude(Reply.Messages reply) {
+    if (reply.neededBytes() > 0) return askWithRoom(reply.neededBytes(), false);
+    long waitLeftMillis = waitEndMillis - exchange.elapsedMillis();
+    if (reply.messages().isEmpty() && waitLeftMillis > 0)
+      return run(exchange, queue, part, waiting(waitLeftMillis));
+    charge.expectBuffer(exchange.protocol().mostBytesPerByte() * bytesOf(reply));
+    return completedFuture(reply);
+  }
+
+  private Call.Fetch waiting(long millis) {
+    return call instanceof Call.Receive receive ? receive.again((int) millis, false) : call;
+  }
+
+  private static int bytesOf(Reply.Messages reply) {
+    return reply.messages().stream().mapToInt(each -> Payloads.allowanceFor(each.payload())).sum();
+  }
+}
