@@ -181,6 +181,10 @@ public final class Node {
     control.shareVitals(source);
   }
 
+  public Catalog.Usage catalogUsage() {
+    return catalog.usage();
+  }
+
   public DedupBudget dedupBudget() {
     return sizes.stream().dedupBudget();
   }

@@ -85,6 +85,8 @@ class CatalogBudgetTest {
     cluster.awaitReady();
 
     assertThat(made).hasSizeBetween(140, 170);
+    cluster.eventually(
+        10_000, () -> cluster.node(2).catalogUsage().usedBytes() > BUDGET_BYTES * 3 / 4);
     assertThat(cluster.refusal(create(1, "more", wide))).isEqualTo(Refusal.CATALOG_FULL);
     assertThat(cluster.create(1, "neighbour").name()).isEqualTo("neighbour");
   }

@@ -9,13 +9,33 @@ import java.util.List;
 
 /** What a node hears back from the catalog. */
 sealed interface Answer extends Encodable {
-  /**
-   * A quorum has confirmed the revision. {@code written} is true if it is that of the asker's
-   * write, and {@code overBudget} if that write is refused, with every copy of it.
-   */
-  record Confirmed(long revision, boolean written, boolean overBudget) implements Answer {
+  /** What became of the asker's write. */
+  enum Outcome {
+    WRITTEN,
+    /** This copy of it did nothing, but an earlier one may be what has changed its keys. */
+    NOT_WRITTEN,
+    /** No copy of it takes effect, since its owner has been refused meanwhile. Make it anew. */
+    FENCED,
+    /** No copy of it takes effect. */
+    OVER_BUDGET
+  }
+
+  /** A quorum has confirmed the revision, which is that of the asker's write if it was written. */
+  record Confirmed(long revision, Outcome outcome) implements Answer {
     Confirmed(long revision, boolean written) {
-      this(revision, written, false);
+      this(revision, written ? Outcome.WRITTEN : Outcome.NOT_WRITTEN);
+    }
+
+    boolean written() {
+      return outcome == Outcome.WRITTEN;
+    }
+
+    boolean overBudget() {
+      return outcome == Outcome.OVER_BUDGET;
+    }
+
+    boolean neverTakesEffect() {
+      return outcome == Outcome.FENCED || overBudget();
     }
   }
 
@@ -40,8 +60,7 @@ sealed interface Answer extends Encodable {
   @Override
   default void encode(Encoder out) {
     switch (this) {
-      case Confirmed confirmed ->
-          out.u8(1).number(confirmed.revision).bool(confirmed.written).bool(confirmed.overBudget);
+      case Confirmed confirmed -> out.u8(1).number(confirmed.revision).choice(confirmed.outcome);
       case Changes changes -> {
         out.u8(2).number(changes.since).number(changes.reloadAt).number(changes.through);
         out.bool(changes.complete).list(changes.entries);
@@ -52,7 +71,7 @@ sealed interface Answer extends Encodable {
 
   static Answer decode(Decoder in) {
     return switch (in.u8()) {
-      case 1 -> new Confirmed(in.number(), in.bool(), in.bool());
+      case 1 -> new Confirmed(in.number(), in.choice(Outcome.values()));
       case 2 ->
           new Changes(in.number(), in.number(), in.number(), in.bool(), in.list(Entry::decode));
       case 3 -> new Elsewhere(in.list(Member::decode), in.number());

@@ -41,6 +41,9 @@ public final class Catalog {
     }
   }
 
+  /** How full the budget is. Only a node with a replica of the catalog knows what is used. */
+  public record Usage(long usedBytes, long limitBytes) {}
+
   private final Loop home;
   private final Tables tables = new Tables();
   private final Topology topology;
@@ -59,10 +62,12 @@ public final class Catalog {
   private @Nullable CatalogServer server;
   private boolean barrierOpen;
   private boolean statingBudget;
+  private volatile Usage usage;
   private long wantedRevision;
 
   public Catalog(Loop home, Peers peers, List<Member> founders, int shards, CatalogSizes sizes) {
     this.sizes = sizes;
+    usage = new Usage(0, sizes.budgetBytes());
     this.home = home;
     lobby = new Lobby(home, sizes.stalledBytes());
     topology = new Topology(founders, shards, tables);
@@ -114,6 +119,7 @@ public final class Catalog {
             () -> {
               wake();
               stateBudget();
+              measure();
               if (copy().wholeRevision() > 0) borrowing.caughtUp();
             });
     gossip = new Gossip(self, home, exchange, topology, copy(), borrowing);
@@ -126,6 +132,11 @@ public final class Catalog {
 
   public Tables tables() {
     return tables;
+  }
+
+  /** A few seconds old. Safe for any thread. */
+  public Usage usage() {
+    return usage;
   }
 
   public Topology topology() {
@@ -269,6 +280,11 @@ public final class Catalog {
     }
   }
 
+  private void measure() {
+    var allowance = budget.allowance();
+    usage = new Usage(server == null ? 0 : server.usedBytes(allowance), allowance.limitBytes());
+  }
+
   private void stateBudget() {
     var statement = statingBudget || !isInTouch() ? null : budget.statement();
     if (statement == null) return;
@@ -304,6 +320,10 @@ public final class Catalog {
   }
 
   private void submit(Job<?> job, Question.Change write, LongConsumer next) {
+    submit(job, write, next, /* repeated= */ false);
+  }
+
+  private void submit(Job<?> job, Question.Change write, LongConsumer next, boolean repeated) {
     // Whatever the write is based on came with the time, so it is checked only now.
     if (!job.checkInTime()) return;
     contact.ask(
@@ -311,6 +331,7 @@ public final class Catalog {
         ANSWER_MILLIS,
         answer -> {
           var outcome = (Answer.Confirmed) answer;
+          if (repeated && !outcome.neverTakesEffect()) job.markInDoubt();
           var waiter =
               new Waiter(
                   job,
@@ -322,10 +343,7 @@ public final class Catalog {
           waiters.add(waiter);
           awaitRevision(List.of(waiter), outcome.revision());
         },
-        () -> {
-          job.markInDoubt();
-          submit(job, write, next);
-        });
+        () -> submit(job, write, next, /* repeated= */ true));
   }
 
   private void awaitRevision(List<Waiter> batch, long revision) {

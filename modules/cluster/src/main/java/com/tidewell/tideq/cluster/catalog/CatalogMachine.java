@@ -125,9 +125,9 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
       boolean fenced = changedAt(fence) > write.asOf();
       if (!ledger.hasRoomFor(growth, write.allowance())) {
         if (!fenced) commit(List.of(new Edit(fence, Bytes.EMPTY)));
-        return new Answer.Confirmed(revision, false, true);
+        return new Answer.Confirmed(revision, Answer.Outcome.OVER_BUDGET);
       }
-      if (fenced) return outcome(false);
+      if (fenced) return new Answer.Confirmed(revision, Answer.Outcome.FENCED);
     }
     commit(write.edits());
     return outcome(true);

@@ -46,7 +46,7 @@ public final class Refusals {
                   + " Receives, deletes and purges still work.");
       case DEDUP_WINDOW_FULL ->
           SqsError.UNAVAILABLE.because(
-              "The queue's shard has taken as many sends in 5 minutes as its memory allows."
+              "The queue's owner has made as many sends in 5 minutes as its share of memory allows."
                   + " Receives and deletes still work.");
       case OVERLOADED ->
           SqsError.UNAVAILABLE.because("The queue's shard is overloaded. Try again shortly.");

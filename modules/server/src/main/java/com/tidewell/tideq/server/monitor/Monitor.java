@@ -69,6 +69,7 @@ public final class Monitor implements Pages {
                 storage,
                 node.dedupBudget(),
                 node.queueMemory(),
+                node::catalogUsage,
                 traffic));
     nodeText =
         Suppliers.memoizeWithExpiration(

@@ -2,6 +2,7 @@ package com.tidewell.tideq.server.monitor;
 
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.gateway.Traffic;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.queue.Census;
@@ -20,6 +21,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -32,6 +34,7 @@ final class NodeMetrics {
   private final NodeStorage storage;
   private final DedupBudget dedup;
   private final QueueMemory queueMemory;
+  private final Supplier<Catalog.Usage> catalogUsage;
   private final List<Traffic> traffic;
   private final PrometheusRegistry jvm = new PrometheusRegistry();
 
@@ -41,8 +44,10 @@ final class NodeMetrics {
       NodeStorage storage,
       DedupBudget dedup,
       QueueMemory queueMemory,
+      Supplier<Catalog.Usage> catalogUsage,
       List<Traffic> traffic) {
     this.dedup = dedup;
+    this.catalogUsage = catalogUsage;
     this.queueMemory = queueMemory;
     this.admin = admin;
     this.shardCount = shardCount;
@@ -64,7 +69,10 @@ final class NodeMetrics {
     queues(out, shards);
     disk(out, storage.stats());
     out.gauge("tideq_dedup_used_bytes", "Memory that dedup keys take.", dedup.usedBytes());
-    out.gauge("tideq_dedup_limit_bytes", "Near this much, sends are refused.", dedup.limitBytes());
+    out.gauge(
+        "tideq_dedup_limit_bytes",
+        "What tenants share for those. One may take 78% of it.",
+        dedup.limitBytes());
     out.gauge(
         "tideq_engine_used_bytes",
         "Memory that leases, delays, FIFO groups and long polls take.",
@@ -73,6 +81,15 @@ final class NodeMetrics {
         "tideq_engine_limit_bytes",
         "What tenants share for those. One may take 78% of it.",
         queueMemory.limitBytes());
+    var usage = catalogUsage.get();
+    out.gauge(
+        "tideq_catalog_used_bytes",
+        "What queues, tenants and keys are charged. 0 on a node without a replica of the catalog.",
+        usage.usedBytes());
+    out.gauge(
+        "tideq_catalog_limit_bytes",
+        "The smallest node's budget for those. One tenant may take 78% of it.",
+        usage.limitBytes());
     jvm.scrape().forEach(out::add);
     return out.toText();
   }
