@@ -94,6 +94,20 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} does not finish its writes"
           runbook: docs/operations.md#tideqdiskstalls
+      - alert: TideqBodiesAreMissing
+        expr: tideq_bodies_missing > tideq_bodies_lost
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks message bodies of shard {{ $labels.shard }}"
+          runbook: docs/operations.md#tideqbodiesaremissing
+      - alert: TideqBodiesAreLost
+        expr: max by (shard) (tideq_bodies_lost) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No replica has the bodies of {{ $value }} messages of shard {{ $labels.shard }}"
+          runbook: docs/operations.md#tideqbodiesarelost
       - alert: TideqLogIsDamaged
         expr: tideq_log_damaged_segments > 0
         for: 10m

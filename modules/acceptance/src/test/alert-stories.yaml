@@ -25,6 +25,8 @@ tests:
       - {series: 'tideq_disk_full', values: 0x60}
       - {series: 'tideq_log_stall_seconds', values: 0.01x60}
       - {series: 'tideq_log_damaged_segments', values: 0x60}
+      - {series: 'tideq_bodies_missing', values: 0x39 5 0x20}
+      - {series: 'tideq_bodies_lost', values: 0x60}
       - {series: 'tideq_queue_lapsed_leases_total{tenant="acme", queue="jobs"}', values: _x30 9000x30}
       - {series: 'tideq_queue_refused_receipts_total{tenant="acme", queue="jobs"}', values: _x30 9000x30}
       - {series: 'tideq_queue_nearing_retention_messages{tenant="acme", queue="jobs"}', values: 0x60}
@@ -94,6 +96,10 @@ tests:
       - {series: 'tideq_disk_full', values: 1x60}
       - {series: 'tideq_log_stall_seconds', values: 3x60}
       - {series: 'tideq_log_damaged_segments', values: 1x60}
+      - {series: 'tideq_bodies_missing{shard="0"}', values: 2x60}
+      - {series: 'tideq_bodies_lost{shard="0"}', values: 0x60}
+      - {series: 'tideq_bodies_missing{shard="1"}', values: 1x60}
+      - {series: 'tideq_bodies_lost{shard="1"}', values: 1x60}
     promql_expr_test:
       - <<: *firing
         exp_samples:
@@ -104,6 +110,8 @@ tests:
           - {labels: '{alertname="TideqDiskIsFull"}', value: 1}
           - {labels: '{alertname="TideqDiskStalls"}', value: 1}
           - {labels: '{alertname="TideqLogIsDamaged"}', value: 1}
+          - {labels: '{alertname="TideqBodiesAreMissing"}', value: 1}
+          - {labels: '{alertname="TideqBodiesAreLost"}', value: 1}
 
   - name: each queue in trouble has its own alert, and those with a few lapses have none
     interval: 1m

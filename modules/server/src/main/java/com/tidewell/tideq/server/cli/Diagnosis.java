@@ -24,8 +24,8 @@ final class Diagnosis {
     LEADERLESS,
     SHORT,
     SUSPECT,
-    INCOMPLETE,
     LAGGING,
+    INCOMPLETE,
     MOVING,
     SOUND
   }
@@ -142,10 +142,10 @@ final class Diagnosis {
     if (shard.hasReplica(settled.and(this::isDown))) return Condition.SHORT;
     if (shard.hasReplica(settled.and(replica -> replica.path("suspect").asBoolean())))
       return Condition.SUSPECT;
-    if (shard.hasReplica(replica -> missingBodies(replica) > 0)) return Condition.INCOMPLETE;
     if (shard.hasReplica(
         settled.and(replica -> replica.path("lag").asLong() > NOTABLE_LAG_ENTRIES)))
       return Condition.LAGGING;
+    if (shard.hasReplica(replica -> missingBodies(replica) > 0)) return Condition.INCOMPLETE;
     return shard.joining != 0 || shard.leaving != 0 ? Condition.MOVING : Condition.SOUND;
   }
 

@@ -164,6 +164,16 @@ final class NodeMetrics {
     var shards =
         readings.stream().collect(Collectors.toMap(NodeMetrics::labels, Function.identity()));
     out.gauges(
+        "tideq_bodies_missing",
+        "Live bodies of which this replica is known to have no good copy.",
+        shards,
+        each -> each.bodies().missing());
+    out.gauges(
+        "tideq_bodies_lost",
+        "The missing bodies, once every other replica has said that it lacks them too.",
+        shards,
+        each -> each.bodies().lost());
+    out.gauges(
         "tideq_visible_messages",
         "In the shards that this node leads.",
         shards,

@@ -4,13 +4,15 @@ import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.queue.Census;
 import com.tidewell.tideq.raft.ReplicaStatus;
+import com.tidewell.tideq.stream.BodyHealth;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /** One local replica of a shard, as its loop found it. */
-record ShardReading(int shard, ReplicaStatus stream, ReplicaStatus state, Census census) {
+record ShardReading(
+    int shard, ReplicaStatus stream, ReplicaStatus state, BodyHealth bodies, Census census) {
   private static final long PATIENCE_SECONDS = 5;
 
   /**
@@ -28,10 +30,11 @@ record ShardReading(int shard, ReplicaStatus stream, ReplicaStatus state, Census
         .execute(() -> {
           var stream = local.stream().replica().status();
           var state = local.state().replica().status();
+          var bodies = local.stream().copies().health();
           local
               .engine()
               .census(census ->
-                  reading.complete(new ShardReading(local.shard(), stream, state, census)));
+                  reading.complete(new ShardReading(local.shard(), stream, state, bodies, census)));
         });
     return reading.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
   }

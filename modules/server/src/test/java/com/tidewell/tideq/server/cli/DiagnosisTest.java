@@ -49,6 +49,20 @@ class DiagnosisTest {
   }
 
   @Test
+  void missingAndLostBodiesAreToldApartAndHideNoOtherProblem() {
+    status.withObject("/shards/0/stream/replicas/1").put("missingBodies", 2);
+    status.withObject("/shards/1/stream/replicas/1").put("missingBodies", 1).put("lostBodies", 1);
+    status.withObject("/shards/1/state/replicas/2").put("lag", 50_000);
+
+    assertThat(new Diagnosis(status).problems())
+        .map(problem -> problem.substring(0, problem.indexOf('.')))
+        .containsExactly(
+            "A replica lacks message bodies: shard 0",
+            "Message bodies are lost on every replica: shard 1",
+            "A replica lags: shard 1");
+  }
+
+  @Test
   void lagIsAProblemUnlessTheReplicaIsStillJoining() {
     status.withObject("/shards/0/stream/replicas/2").put("lag", 50_000);
     assertThat(new Diagnosis(status).problems())
