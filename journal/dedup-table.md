@@ -56,10 +56,16 @@ Dropping a key would break a promise, so the only way to bound the window is to 
 
 A node's streams share one `DedupBudget`, a fifth of its memory. Near the limit, an append is proposed as a probe, just as when a
 disk is full: a resend still gets its original's answer, and a new key is refused. A replica applies whatever is committed, so it
-can pass its limit by the sends under way. A crowded follower sends a notice every 250 ms, and the leader heeds one for 2 s. The
-streams that hold more than the mean stop a sixteenth early, so quiet shards go on. Purges stop a sixteenth late.
+can pass its limit by the sends under way. A crowded follower sends a notice every 250 ms, and the leader heeds one for 2 s. A notice
+says how full the replica is, and the leader works out whom that stops.
 
-Three nodes with `memoryMb: 256` and no TLS were sent 25,000 small messages a second. They took about 2.5 million, in 100 s, and
+At first the streams that held most stopped first, with every tenant on them. Now tenants share the budget by
+[`FairShare`](the-catalogs-budget.md#sharing). A stored key does not say whose it is, and saying so would cost bytes for each. So each replica counts one
+append in 64 for its owner, in periods of 45 s. The counts are lost at a restart. Dividing the memory in use among the counted keys would mend that for a flooder, but
+would blame a quiet tenant that happened to be the first to send. So uncounted keys are nobody's, and a flooder gets a share of what is left.
+Purges are counted apart and stop a sixteenth late: a tenant whose sends are refused can still purge, and a flood of purges stops only itself.
+
+Under the first rule, three nodes with `memoryMb: 256` and no TLS were sent 25,000 small messages a second. They took about 2.5 million, in 100 s, and
 then answered 503 and stayed up. Their peaks were 231 to 234 MB resident.
 
 A sender at twice the limit is served for half of each window and refused for the other half. Pacing it would be kinder, and is
