@@ -32,6 +32,9 @@ if every seed passes. The check named is the commonest among the failures.
 | `sweep-without-revision` | none | `StateStoreTest` |
 | `sweep-touches-neighbour` | 10 of 151 | `EXACT_COUNTS`, `NOTHING_LOST` |
 | `sweep-forgets-purged-bodies` | 14 of 24 | no progress: disk use levels off |
+| `catalog-without-budget` | 12 of 53 | the catalog's budget |
+| `feed-without-pages`, `snapshot-in-one-chunk` | 12 of 52 each | a node stopped |
+| `refused-write-lands-late` | not swept | `LedgerTest` |
 | `log-time-leaps` | 10 of 990 | `NO_EARLY_REDELIVERY` |
 | `lapsed-without-swap` | 3 of 1,000 | `EXACT_COUNTS`, `NOTHING_LOST` |
 | `deleted-stays-delayed` | none | `ViewTest` |
