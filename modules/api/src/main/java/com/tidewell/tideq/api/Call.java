@@ -139,6 +139,9 @@ public sealed interface Call<R extends Reply> {
   /** Takes messages from another engine, each once, in the order of their numbers. */
   record Admit(long sourceSubject, List<Moved> messages) implements Call<Reply.Admitted> {}
 
+  /** Asks how far the moves from that source have come, and stores nothing. */
+  record FindArrivals(long sourceSubject) implements Call<Reply.Arrivals> {}
+
   /** A message in the engine's own format. */
   record Moved(long number, long tag, Bytes body) {}
 }

@@ -25,7 +25,8 @@ final class CallCodec {
     FIND_SENDS,
     FIND_PURGE,
     FIND_CLAIM,
-    CROWDED
+    CROWDED,
+    FIND_ARRIVALS
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -57,6 +58,7 @@ final class CallCodec {
       case Call.FindPurge find -> out.choice(Kind.FIND_PURGE).value(find.key());
       case Call.FindClaim find -> out.choice(Kind.FIND_CLAIM).fixed64(find.attempt());
       case Call.Crowded crowded -> out.choice(Kind.CROWDED).signed(crowded.account());
+      case Call.FindArrivals find -> out.choice(Kind.FIND_ARRIVALS).number(find.sourceSubject());
       case Call.Check _ -> out.choice(Kind.CHECK);
       case Call.Configure configure -> out.choice(Kind.CONFIGURE).value(configure.rules());
       case Call.Drop _ -> out.choice(Kind.DROP);
@@ -97,6 +99,7 @@ final class CallCodec {
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
       case FIND_CLAIM -> new Call.FindClaim(in.fixed64());
       case CROWDED -> new Call.Crowded(in.signed());
+      case FIND_ARRIVALS -> new Call.FindArrivals(in.number());
       case CHECK -> new Call.Check();
       case CONFIGURE -> new Call.Configure(Rules.decode(in));
       case DROP -> new Call.Drop();

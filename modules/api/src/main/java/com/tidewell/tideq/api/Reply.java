@@ -137,6 +137,9 @@ public sealed interface Reply extends Encodable {
   /** The first {@code count} messages are stored. The rest never will be: the queue is gone. */
   record Admitted(int count) implements Reply {}
 
+  /** The highest number taken from a source, or 0, as of that time in the target's stream. */
+  record Arrivals(long lastNumber, long streamMillis) implements Reply {}
+
   /** Any call may get this. */
   record Refused(Refusal refusal) implements Reply {}
 

@@ -16,7 +16,8 @@ final class ReplyCodec {
     ADMITTED,
     REFUSED,
     RETRY,
-    FOUND
+    FOUND,
+    ARRIVALS
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -42,6 +43,8 @@ final class ReplyCodec {
               .number(page.resumeAfter());
       case Reply.Redrives redrives -> out.choice(Kind.REDRIVES).list(redrives.tasks());
       case Reply.Admitted admitted -> out.choice(Kind.ADMITTED).number(admitted.count());
+      case Reply.Arrivals arrivals ->
+          out.choice(Kind.ARRIVALS).number(arrivals.lastNumber()).number(arrivals.streamMillis());
       case Reply.Refused refused -> out.choice(Kind.REFUSED).choice(refused.refusal());
       case Reply.Retry retry -> out.choice(Kind.RETRY).number(retry.leader());
     }
@@ -59,6 +62,7 @@ final class ReplyCodec {
       case LISTING -> new Reply.Listing(in.list(ReplyCodec::listed), in.number());
       case REDRIVES -> new Reply.Redrives(in.list(Redrive::decode));
       case ADMITTED -> new Reply.Admitted(in.smallNumber());
+      case ARRIVALS -> new Reply.Arrivals(in.number(), in.number());
       case REFUSED -> new Reply.Refused(in.choice(Refusal.values()));
       case RETRY -> new Reply.Retry(in.smallNumber());
     };

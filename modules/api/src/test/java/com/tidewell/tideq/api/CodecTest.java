@@ -33,6 +33,7 @@ class CodecTest {
         new Call.FindPurge(KEY),
         new Call.FindClaim(-7),
         new Call.Crowded(-1),
+        new Call.FindArrivals(4),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
         new Call.Configure(new Rules(false, 60, 100, null)),
         new Call.Drop(),
@@ -68,6 +69,7 @@ class CodecTest {
         new Reply.Redrives(
             List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 9, 5))),
         new Reply.Admitted(3),
+        new Reply.Arrivals(5, 6),
         new Reply.Found(List.of(Reply.Found.NOTHING, 3L)),
         new Reply.Refused(Refusal.DISK_FULL),
         new Reply.Retry(2));

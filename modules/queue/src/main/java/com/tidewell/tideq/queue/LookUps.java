@@ -52,6 +52,19 @@ final class LookUps {
                 outcome -> answer(exchange, List.of(outcome))));
   }
 
+  /** A write, since a barrier would not wait for an earlier move that is still uncommitted. */
+  void findArrivals(Exchange exchange, Call.FindArrivals call) {
+    long subject = exchange.subject();
+    stream.fence(
+        subject,
+        BELOW_EVERY_FENCE,
+        exchange.ifDone(_ ->
+            exchange.answer(
+                new Reply.Arrivals(
+                    stream.lastNumber(subject, call.sourceSubject()),
+                    stream.replica().appliedTimeMillis()))));
+  }
+
   /** What an attempt has claimed is in the state store, and needs no write to be found. */
   static void findClaim(Exchange exchange, Call.FindClaim call) {
     exchange.awaitEarlierClaims(() ->

@@ -52,6 +52,11 @@ sealed interface MessageState extends Encodable {
    */
   record Leased(History history, long claim, long claimedMillis, long untilMillis, long attempt)
       implements MessageState {
+    /** Whether it looks like what {@link Moving#undone} leaves. */
+    boolean isFromAMove() {
+      return attempt == 0 && untilMillis == claimedMillis;
+    }
+
     Leased renewed(long newUntilMillis, long newAttempt) {
       return new Leased(history, claim, claimedMillis, newUntilMillis, newAttempt);
     }
@@ -66,6 +71,11 @@ sealed interface MessageState extends Encodable {
   /** On its way to another queue. The record is pinned, and its revision numbers the move. */
   record Moving(History history, Part target, boolean redrive) implements MessageState {
     /** Visible at once, under a claim for which nobody has a receipt. */
+    Leased undone(long nowMillis) {
+      return new Leased(history, 0, nowMillis, nowMillis, 0);
+    }
+
+    /** The same, and never to be moved to that target again. */
     Leased sentBack(long nowMillis) {
       var refused =
           new History(
@@ -73,7 +83,7 @@ sealed interface MessageState extends Encodable {
               history.receives(),
               history.firstReceiveWallMillis(),
               target.subject());
-      return new Leased(refused, 0, nowMillis, nowMillis, 0);
+      return new Moving(refused, target, redrive).undone(nowMillis);
     }
 
     @Override

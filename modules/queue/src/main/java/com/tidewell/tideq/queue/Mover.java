@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.queue.MessageState.Finished;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +54,17 @@ final class Mover {
     boolean failing;
     long purgedThrough;
 
+    /** The target's first answer since this leader last sent anything, or null. */
+    @Nullable Asked asked;
+
     Lane(Way way, long nowMillis) {
       subject = way.subject;
       target = way.target;
       triedMillis = nowMillis;
     }
   }
+
+  private record Asked(long term, long targetMillis) {}
 
   private record Move(Stores.Entry entry, Revisioned record, Moving state) {}
 
@@ -82,8 +89,32 @@ final class Mover {
       boolean redrive,
       Consumer<WriteOutcome> done) {
     var moving = new Moving(candidate.history(), target, redrive);
-    stores.put(
-        view.subject(), candidate.sequence(), candidate.seen(), moving, Replica.NO_DEADLINE, done);
+    Runnable swap =
+        () ->
+            stores.put(
+                view.subject(),
+                candidate.sequence(),
+                candidate.seen(),
+                moving,
+                Replica.NO_DEADLINE,
+                done);
+    var lease = candidate.lease();
+    if (redrive || lease == null || !lease.isFromAMove()) {
+      swap.run();
+      return;
+    }
+    // It may have come back for want of its body, and must not hold up the others again.
+    stores.stream()
+        .read(
+            view.subject(),
+            candidate.sequence(),
+            body -> {
+              if (body != null) swap.run();
+              else
+                stores
+                    .loop()
+                    .schedule(RETRY_MILLIS, () -> done.accept(WriteOutcome.Refused.CHANGED));
+            });
   }
 
   void notice(QueueView view) {
@@ -157,9 +188,10 @@ final class Mover {
       messages.add(pack(lane, moves.get(i), body));
     }
     if (messages.isEmpty()) {
-      retryLater(lane);
+      askTarget(lane, moves, bodies);
       return;
     }
+    lane.asked = null;
     whileLeading(
         lane,
         moves,
@@ -174,15 +206,56 @@ final class Mover {
                 }));
   }
 
+  /**
+   * The first move has no body, but an earlier attempt may have had. If the target has taken it, it
+   * is over. If not, and every such attempt is past its deadline, it goes back into its queue.
+   */
+  private void askTarget(Lane lane, List<Move> moves, List<@Nullable Bytes> bodies) {
+    long term = term();
+    courier.call(
+        lane.target,
+        new Call.FindArrivals(lane.subject),
+        reply -> {
+          if (!(reply instanceof Reply.Arrivals(long lastNumber, long targetMillis))
+              || term != term()) {
+            retryLater(lane);
+            return;
+          }
+          if (lane.asked == null || lane.asked.term != term)
+            lane.asked = new Asked(term, targetMillis);
+          var taken = moves.stream().filter(move -> move.record.revision() <= lastNumber).toList();
+          if (!taken.isEmpty()) end(lane, taken, taken.size());
+          else if (targetMillis - lane.asked.targetMillis > CallLimits.UNDER_WAY_MILLIS)
+            undo(lane, moves, bodies);
+          else retryLater(lane);
+        });
+  }
+
+  private void undo(Lane lane, List<Move> moves, List<@Nullable Bytes> bodies) {
+    var unreadable =
+        IntStream.range(0, moves.size())
+            .filter(i -> bodies.get(i) == null)
+            .mapToObj(moves::get)
+            .toList();
+    if (unreadable.isEmpty()) retryLater(lane);
+    else replace(lane, unreadable, i -> unreadable.get(i).state.undone(stores.stateMillis()));
+  }
+
+  private long term() {
+    return stores.state().replica().status().term();
+  }
+
   /** A deposed leader would send what its successor has given up. */
   private void whileLeading(Lane lane, List<Move> moves, Runnable send) {
     long askedMillis = stores.loop().nowMillis();
+    var clock = stores.loop().clusterClock();
+    long momentMillis = clock.nowMillis();
     stores
         .state()
         .replica()
         .barrier(passed -> {
           if (passed
-              && stores.loop().nowMillis() - askedMillis <= CONFIRMED_MILLIS
+              && !clock.isOlderThan(momentMillis, CONFIRMED_MILLIS)
               && isUnchanged(lane, moves.getFirst())) {
             lane.triedMillis = askedMillis;
             send.run();

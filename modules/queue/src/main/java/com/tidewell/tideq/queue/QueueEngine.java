@@ -76,6 +76,7 @@ public final class QueueEngine implements Engine {
       case Call.Send call -> sends.send(exchange, call);
       case Call.Admit call -> exchange.unlessLoading(() -> sends.admit(exchange, call));
       case Call.FindSends call -> lookUps.findSends(exchange, call);
+      case Call.FindArrivals call -> lookUps.findArrivals(exchange, call);
       case Call.FindPurge call -> lookUps.findPurge(exchange, call);
       case Call.FindClaim call -> LookUps.findClaim(exchange, call);
       case Call.Delete call -> receipts.delete(exchange, call);

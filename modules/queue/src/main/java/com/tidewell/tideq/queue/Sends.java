@@ -69,6 +69,7 @@ final class Sends {
             exchange.subject(),
             call.sourceSubject(),
             messages,
+            exchange.request().deadline().streamMillis(),
             outcomes -> {
               int count = 0;
               while (count < outcomes.size() && outcomes.get(count) instanceof StreamOutcome.Done)

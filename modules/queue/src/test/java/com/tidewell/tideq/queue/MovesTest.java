@@ -169,6 +169,61 @@ class MovesTest {
     assertThat(source.tally()).isEqualTo(Tally.EMPTY);
   }
 
+  /** The first of two dead letters loses its body once its move has begun. */
+  private void loseTheFirstOfTwoMoves(boolean afterItsArrival) {
+    createQueues(1, STANDARD, 1);
+    exhaust(source, List.of("lost", "sound"));
+    shards.courierIsCut = !afterItsArrival;
+    shards.courierLosesReplies = true;
+    source.receive(10, 30);
+    shards.simulation.runFor(3_000);
+    shards.unreadable.add(1L);
+    shards.restartAll();
+    shards.courierIsCut = false;
+    shards.courierLosesReplies = false;
+  }
+
+  @Test
+  void moveWithoutABodyStepsAsideAndIsMadeOnceItsBodyIsBack() {
+    loseTheFirstOfTwoMoves(false);
+    shards.simulation.runFor(25_000);
+    assertThat(dead.drain()).containsExactly("sound");
+    assertThat(source.tally()).isEqualTo(new Tally(1, 0, 0));
+
+    exhaust(source, List.of("later"));
+    source.receive(10, 30);
+    shards.simulation.runFor(2_000);
+    assertThat(dead.drain()).containsExactly("later");
+
+    shards.unreadable.clear();
+    assertThat(source.receive(10, 30)).isEmpty();
+    assertThat(dead.drain()).containsExactly("lost");
+    assertThat(source.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  @Test
+  void moveThatLostItsBodyAfterItArrivedIsNotMadeAgain() {
+    loseTheFirstOfTwoMoves(true);
+    shards.simulation.runFor(25_000);
+
+    assertThat(source.tally()).isEqualTo(Tally.EMPTY);
+    assertThat(dead.drain()).containsExactly("lost", "sound");
+  }
+
+  @Test
+  void purgeTakesAMoveWithoutABody() {
+    loseTheFirstOfTwoMoves(false);
+    shards.courierIsCut = true;
+
+    source.purge();
+
+    shards.unreadable.clear();
+    shards.courierIsCut = false;
+    shards.simulation.runFor(25_000);
+    assertThat(dead.drain()).isEmpty();
+    assertThat(source.heldBytes()).isZero();
+  }
+
   @Test
   void moveKeepsItsBodyThoughItsQueueIsDeleted() {
     createQueues(1, STANDARD, 1);

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.google.common.reflect.Reflection;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
@@ -17,8 +18,10 @@ import com.tidewell.tideq.stream.ReplicatedStream;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -43,6 +46,9 @@ final class SimulatedShards {
 
   /** How long a call to another shard is under way. */
   long courierDelayMillis;
+
+  /** Sequence numbers that the engines of shard 0 cannot read, from their next start on. */
+  final Set<Long> unreadable = new HashSet<>();
 
   private long lastNumber;
 
@@ -178,7 +184,27 @@ final class SimulatedShards {
     Engine.Courier courier =
         (part, call, done) -> carry(part, call, reply -> loop.execute(() -> done.accept(reply)));
     return new Local(
-        loop, stream, state, new QueueEngine(shard, loop, stream, state, courier, limits));
+        loop,
+        stream,
+        state,
+        new QueueEngine(
+            shard,
+            loop,
+            shard == 0 && !unreadable.isEmpty() ? losingBodies(stream) : stream,
+            state,
+            courier,
+            limits));
+  }
+
+  private Stream losingBodies(Stream real) {
+    return Reflection.newProxy(
+        Stream.class,
+        (_, method, arguments) -> {
+          // No message has that number, so no body is found.
+          if (method.getName().equals("read") && unreadable.contains((Long) arguments[1]))
+            arguments[1] = 1L << 40;
+          return method.invoke(real, arguments);
+        });
   }
 
   private void carry(Part part, Call<?> call, Consumer<Reply> done) {

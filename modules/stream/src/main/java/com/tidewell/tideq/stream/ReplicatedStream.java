@@ -104,7 +104,11 @@ public final class ReplicatedStream implements Stream {
 
   @Override
   public void appendOnce(
-      long subject, long source, List<Numbered> messages, Consumer<List<StreamOutcome>> done) {
+      long subject,
+      long source,
+      List<Numbered> messages,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done) {
     if (!admission.admits(subject, replica.roomBytes())) {
       context
           .loop()
@@ -116,7 +120,12 @@ public final class ReplicatedStream implements Stream {
       var content = Command.Content.of(message.draft());
       commands.add(new Command.AppendOnce(subject, source, message.number(), content).toBytes());
     }
-    submit(commands, Replica.NO_DEADLINE, done);
+    submit(commands, deadlineMillis, done);
+  }
+
+  @Override
+  public long lastNumber(long subject, long source) {
+    return context.state().lastNumber(subject, source).orElse(0);
   }
 
   @Override

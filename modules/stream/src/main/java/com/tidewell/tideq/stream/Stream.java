@@ -71,7 +71,14 @@ public interface Stream {
    * kept for ever. A number not above it gives a duplicate, even once the subject is sealed.
    */
   void appendOnce(
-      long subject, long source, List<Numbered> messages, Consumer<List<StreamOutcome>> done);
+      long subject,
+      long source,
+      List<Numbered> messages,
+      long deadlineMillis,
+      Consumer<List<StreamOutcome>> done);
+
+  /** The highest number that {@link #appendOnce} has taken from the source here, or 0. */
+  long lastNumber(long subject, long source);
 
   /**
    * Gives the subject's last sequence number, and the same one to every retry of the key. A

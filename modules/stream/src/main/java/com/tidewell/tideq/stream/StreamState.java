@@ -11,6 +11,7 @@ import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.StreamOutcome.Done;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state, as loaded from one table, and the rules by which commands change it. */
@@ -162,15 +163,19 @@ final class StreamState {
     return version < subject.fencedVersion ? Refused.STALE_VERSION : null;
   }
 
+  OptionalLong lastNumber(long subject, long source) {
+    var row = table.get(RowKind.SOURCE.key(subject, source));
+    return row == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(row).number());
+  }
+
   private StreamOutcome appendOnce(Command.AppendOnce append, long timeMillis, Location location) {
-    var key = RowKind.SOURCE.key(append.subject(), append.source());
-    var highest = table.get(key);
-    if (highest != null && append.number() <= new Decoder(highest).number()) {
+    var highest = lastNumber(append.subject(), append.source());
+    if (highest.isPresent() && append.number() <= highest.getAsLong()) {
       return new Done(0, true);
     }
     var subject = index.subject(append.subject());
     if (subject.sealed) return Refused.SEALED;
-    table.put(key, numberRow(append.number()));
+    table.put(RowKind.SOURCE.key(append.subject(), append.source()), numberRow(append.number()));
     return store(subject, append.content(), timeMillis, location);
   }
 

@@ -283,6 +283,7 @@ class StreamWritesTest {
   private List<StreamOutcome> move(long source, long... numbers) {
     var moved = Arrays.stream(numbers).mapToObj(n -> new Numbered(n, message(n).draft())).toList();
     return cluster.call(
-        cluster.leader(), (stream, done) -> stream.appendOnce(ORDERS, source, moved, done));
+        cluster.leader(),
+        (stream, done) -> stream.appendOnce(ORDERS, source, moved, Replica.NO_DEADLINE, done));
   }
 }

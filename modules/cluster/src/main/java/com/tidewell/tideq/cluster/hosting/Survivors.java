@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
@@ -165,6 +166,7 @@ final class Survivors {
             to,
             from,
             messages,
+            Replica.NO_DEADLINE,
             outcomes -> {
               if (outcomes.stream().allMatch(StreamOutcome.Done.class::isInstance))
                 resume(job, next);

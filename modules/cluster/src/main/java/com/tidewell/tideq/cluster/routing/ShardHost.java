@@ -109,6 +109,10 @@ public final class ShardHost {
       sends.count(ask.request().subject(), send.messages().size(), post.loop().nowMillis());
     if (!state.isLeader() || !Deadlines.isPlausible(ask.request(), engine.time())) {
       answer(ask, new Reply.Retry(state.leader()));
+    } else if (ask.request().call() instanceof Call.Admit && ask.term() != term) {
+      // Log time stands still in an outage, so its deadline has not passed, yet its source may have
+      // given it up.
+      answer(ask, new Reply.Retry(state.leader()));
     } else if (isClosed(ask.request())) {
       answer(ask, new Reply.Refused(Refusal.STALE_ROUTE));
     } else if (ask.request().call() instanceof Call.Receive

@@ -1,0 +1,99 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static com.tidewell.tideq.cluster.TestCluster.shardOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Rules;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A dead letter is on its way to another shard, and cannot get there, when its source is purged.
+ */
+class PurgeAndMovesTest {
+  private TestCluster cluster;
+  private Queue source;
+  private Queue dead;
+
+  /** Two nodes without which only the dead-letter queue's shard has no majority. */
+  private int[] pair;
+
+  private int via;
+
+  private void createQueues(long seed) {
+    cluster = new TestCluster(seed, 5, 5);
+    var queues = cluster.queueOnEachShard(1);
+    cluster.simulation.runFor(15_000);
+    for (var from : queues) {
+      for (var to : queues) {
+        var others = new ArrayList<>(cluster.hosts(shardOf(to)));
+        others.removeAll(cluster.hosts(shardOf(from)));
+        if (others.size() < 2 || cluster.leader(shardOf(from)) == cluster.leader(shardOf(to)))
+          continue;
+        source = from;
+        dead = to;
+        pair = Ints.toArray(others);
+      }
+    }
+    via = cluster.leader(shardOf(source));
+    var policy = new Rules.DeadLetter(dead.parts().getFirst(), 1);
+    source =
+        cluster.on(
+            via,
+            node ->
+                node.directory()
+                    .update(
+                        ACCOUNT, source.name(), _ -> SETTINGS.withDeadLetter(dead.name(), policy)));
+  }
+
+  private void beginAMove(String body) {
+    cluster.send(via, source, body);
+    for (int attempt = 1; attempt <= 2; attempt++)
+      cluster.finish(
+          cluster.call(
+              via, source, new Call.Receive(1, 0, 0, body.length() + attempt * 100L, false)));
+  }
+
+  private void purge() {
+    var key = cluster.sendOf("").messages().getFirst().key();
+    cluster.finish(cluster.call(via, source, new Call.Purge(key)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void purgeIsAnsweredWhileTheTargetHasNoMajority(long seed) {
+    createQueues(seed);
+    cluster.kill(pair);
+    cluster.simulation.runFor(3_000);
+    beginAMove("purged");
+
+    purge();
+
+    beginAMove("sent afterwards");
+    cluster.start(pair);
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.drain(via, dead)).containsExactly("sent afterwards");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void moveThatTheNetworkHeldBackDoesNotArriveAfterThePurge(long seed) {
+    createQueues(seed);
+    int target = cluster.leader(shardOf(dead));
+    beginAMove("in time");
+    cluster.network.delay(via, target, 7_000);
+    beginAMove("held back");
+
+    purge();
+
+    assertThat(cluster.drain(target, dead)).containsExactly("in time");
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.drain(target, dead)).isEmpty();
+  }
+}
