@@ -1,6 +1,6 @@
 package com.tidewell.tideq.api;
 
-/** Tells the calls that leave a trace from those that only look. */
+/** What an attempt at a call may have done. */
 public final class Effects {
   private Effects() {}
 
@@ -19,5 +19,15 @@ public final class Effects {
           false;
       default -> true;
     };
+  }
+
+  /** What the reply proves if an earlier attempt at the call went unanswered. */
+  @SuppressWarnings("unchecked") // Verdicts stay verdicts.
+  public static <R extends Reply> R afterUnansweredAttempt(Call<R> call, R reply) {
+    if (!(reply instanceof Reply.Verdicts(var verdicts))) return reply;
+    boolean deletes = call instanceof Call.Delete;
+    return (R)
+        new Reply.Verdicts(
+            verdicts.stream().map(verdict -> verdict.afterUnansweredAttempt(deletes)).toList());
   }
 }

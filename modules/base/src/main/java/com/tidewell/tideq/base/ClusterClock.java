@@ -119,7 +119,7 @@ public final class ClusterClock {
     heardMillis = own;
   }
 
-  private Count catchUp(Count known, Reading peer, long own) {
+  private synchronized Count catchUp(Count known, Reading peer, long own) {
     long behindMillis = peer.millis - known.at(own);
     long leapMillis = behindMillis > TOLERANCE_MILLIS ? behindMillis : 0;
     offsetMillis += leapMillis;

@@ -117,6 +117,24 @@ class RepeatedCallTest {
   }
 
   @Test
+  void doubtOutlastsAChangeOfRoute() {
+    node.call("SendMessage", SEND);
+    String receipt =
+        node.call("ReceiveMessage", "{'QueueUrl':'jobs'}").text("/Messages/0/ReceiptHandle");
+    var socket =
+        hold(
+            "ChangeMessageVisibility",
+            "{'QueueUrl':'jobs','VisibilityTimeout':0,'ReceiptHandle':'" + receipt + "'}",
+            1);
+    node.call("TagQueue", "{'QueueUrl':'jobs','Tags':{'team':'new'}}");
+
+    refuseRoute(0, true);
+    node.shards.held.getLast().complete(new Reply.Verdicts(List.of(Verdict.STALE_RECEIPT)));
+
+    assertThat(socket.read().status()).isEqualTo(503);
+  }
+
+  @Test
   void aPurgeThatOnePartHasDoneIsNotRefusedForAnother() {
     node.call("CreateQueue", "{'QueueName':'wide','Attributes':{'Width':'2'}}");
     var socket = hold("PurgeQueue", "{'QueueUrl':'wide'}", 1);

@@ -93,11 +93,25 @@ final class Run {
    */
   private void outliveTheWindows() {
     var reuseKeys = workload.keysToReuse();
-    if (dice.oneIn(2)) nemesis.loseOneNode();
-    lull(dice.between(260_000, 340_000));
+    if (dice.oneIn(2)) {
+      suspendOneNodeUnderLoad();
+      lull(dice.between(320_000, 360_000));
+    } else {
+      if (dice.oneIn(2)) nemesis.loseOneNode();
+      lull(dice.between(260_000, 340_000));
+    }
     storm();
     lull(SECOND_LULL_MILLIS);
     reuseKeys.run();
+  }
+
+  /**
+   * Calls are under way in it, more wait in its sockets, and their clients retry them elsewhere.
+   */
+  private void suspendOneNodeUnderLoad() {
+    world.simulation.runFor(dice.anyScale(1_000));
+    nemesis.suspendOneNode();
+    world.simulation.runFor(dice.anyScale(4_000));
   }
 
   private void lull(long millis) {

@@ -36,6 +36,8 @@ class SimulationTest {
             "losses of data",
             "refused DISK_FULL",
             "Delete REFUSED",
+            "ChangeVisibility REFUSED_IN_DOUBT",
+            "long suspensions",
             "Purge OK",
             "sends under a shared ID",
             "purges repeated with no ID",

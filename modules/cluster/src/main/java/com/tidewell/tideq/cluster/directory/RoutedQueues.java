@@ -66,7 +66,7 @@ final class RoutedQueues implements Queues {
     @SuppressWarnings("unchecked") // An engine answers each call with that call's own reply.
     public void answered(Reply reply, boolean repeated) {
       if (!(reply instanceof Reply.Refused(var refusal))) {
-        complete((R) (repeated ? afterUnansweredAttempt(reply) : reply));
+        complete(repeated ? Effects.afterUnansweredAttempt(call, (R) reply) : (R) reply);
         return;
       }
       var refused = new RefusedException(refusal, repeated && Effects.mayWrite(call));
@@ -76,13 +76,6 @@ final class RoutedQueues implements Queues {
       } else {
         completeExceptionally(refused);
       }
-    }
-
-    private Reply afterUnansweredAttempt(Reply reply) {
-      if (!(reply instanceof Reply.Verdicts(var verdicts))) return reply;
-      boolean deletes = call instanceof Call.Delete;
-      return new Reply.Verdicts(
-          verdicts.stream().map(verdict -> verdict.afterUnansweredAttempt(deletes)).toList());
     }
 
     @Override

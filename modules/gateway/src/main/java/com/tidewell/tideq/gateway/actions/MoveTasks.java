@@ -73,7 +73,7 @@ final class MoveTasks {
           if (Routes.partOf(queue, subject) == null) throw notFound("TaskHandle");
           return WideRedrives.cancel(exchange, queue, id)
               .thenApply(cancelled -> {
-                var task = cancelled.orElseThrow(() -> notFound("TaskHandle"));
+                var task = cancelled.orElseThrow(() -> notFound("TaskHandle").conclusively());
                 return out -> out.number("ApproximateNumberOfMessagesMoved", task.moved());
               });
         });
@@ -98,7 +98,8 @@ final class MoveTasks {
                       .thenApply(started -> {
                         if (!started)
                           throw Params.invalid(
-                              "SourceArn", "The queue has an active move task already.");
+                                  "SourceArn", "The queue has an active move task already.")
+                              .conclusively();
                         return out -> out.text("TaskHandle", handle(exchange, queue, id));
                       });
                 }));

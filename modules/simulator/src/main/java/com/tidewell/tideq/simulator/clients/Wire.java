@@ -2,7 +2,6 @@ package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Queues;
@@ -136,15 +135,8 @@ final class Wire {
         });
   }
 
-  /** All calls that are made for one request have its age. */
   private static Backend forRequest(Backend backend, long arrivedMillis) {
-    var queues =
-        new Queues() {
-          @Override
-          public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
-            return backend.queues().call(queue, part, call, arrivedMillis, 0);
-          }
-        };
+    var queues = new RequestQueues(backend.queues(), arrivedMillis);
     return new Backend(
         backend.loop(),
         queues,

@@ -36,6 +36,7 @@ public final class Nemesis {
             new Fault("power cut of all", outages::cutAllPower),
             new Fault("crash at a disk step", outages::crashAtDiskStep),
             new Fault("pause", outages::pause),
+            new Fault("suspension", outages::suspend),
             new Fault("stalled disk", outages::stallDisk),
             new Fault("slow disk", outages::slowDisk),
             new Fault("full disk", outages::fillDisk),
@@ -75,6 +76,14 @@ public final class Nemesis {
   public void mendAll() {
     partitions.heal();
     world.machines().forEach(outages::mend);
+  }
+
+  /** Stops one node and its clocks until all is mended. */
+  public void suspendOneNode() {
+    var victim = dice.anyOf(world.machines());
+    world.trace.say("fault", "%s is suspended for now", victim);
+    world.trace.count("long suspensions", 1);
+    victim.boot().process().suspend();
   }
 
   /** Cuts one node off until all is mended, and returns it. */
