@@ -87,7 +87,10 @@ class PurgeAndMovesTest {
     createQueues(seed);
     int target = cluster.leader(shardOf(dead));
     beginAMove("in time");
-    cluster.network.delay(via, target, 7_000);
+    // Any other replica would pass the call on.
+    for (int host : cluster.hosts(shardOf(dead))) {
+      if (host != via) cluster.network.delay(via, host, 7_000);
+    }
     beginAMove("held back");
 
     purge();
