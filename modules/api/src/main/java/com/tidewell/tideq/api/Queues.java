@@ -30,6 +30,14 @@ public interface Queues {
   }
 
   /**
+   * The same, for calls that a tenant's key has signed. A shard that knows the key to be of no use
+   * refuses them, and ends their waits, as NO_SUCH_KEY or TENANT_SUSPENDED.
+   */
+  default Queues signedBy(String keyId) {
+    return this;
+  }
+
+  /**
    * The client endpoint of the node that this loop's calls to the part go to, if that is another.
    */
   default Optional<String> forwardsTo(Part part) {

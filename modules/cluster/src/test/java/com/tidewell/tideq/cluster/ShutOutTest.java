@@ -3,15 +3,19 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +86,46 @@ class ShutOutTest {
   }
 
   @Test
+  void shardRefusesTheFirstCallOfANodeThatMissedARevocation() {
+    int gateway = cluster.leader(1) == 6 ? 5 : 6;
+    cluster.send(gateway, queue, "finds the leader");
+    cluster.drain(gateway, queue);
+    cluster.starvePort(gateway, Ports.CATALOG);
+    cluster.on(1, node -> node.tenants().revokeKey(LEAKED));
+    cluster.simulation.runUntil(() -> !knows(cluster.leader(1), LEAKED));
+    assertThat(knows(gateway, LEAKED)).isTrue();
+
+    assertThat(cluster.refusal(signed(gateway, LEAKED, cluster.sendOf("forged"))))
+        .isEqualTo(Refusal.NO_SUCH_KEY);
+
+    cluster.finish(signed(gateway, "good", cluster.sendOf("genuine")));
+    assertThat(cluster.drain(gateway, queue)).containsExactly("genuine");
+  }
+
+  @Test
+  void shardEndsTheWaitingPollOfASuspendedTenantBeforeItClaims() {
+    var poll = signed(1, LEAKED, new Call.Receive(1, 43_200, 20_000, 1, false));
+    cluster.simulation.runFor(500);
+
+    cluster.on(2, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED)));
+    cluster.simulation.runFor(50);
+    cluster.send(2, queue, "an order");
+
+    assertThat(cluster.refusal(poll)).isEqualTo(Refusal.TENANT_SUSPENDED);
+    assertThat(cluster.drain(2, queue)).containsExactly("an order");
+  }
+
+  @Test
+  void shardThatHasNotHeardOfANewKeyTakesTheGatewaysWord() {
+    List.of(4, 5, 6).forEach(id -> cluster.starvePort(id, Ports.CATALOG));
+    cluster.on(1, node -> node.tenants().addKey(key("new")));
+
+    cluster.finish(signed(1, "new", cluster.sendOf("genuine")));
+
+    assertThat(knows(cluster.leader(1), "new")).isFalse();
+  }
+
+  @Test
   void removedNodeThatIsStartedAgainLearnsOnlyThatAndReachesNoShard() {
     drain(6);
     cluster.kill(6);
@@ -127,6 +171,11 @@ class ShutOutTest {
 
     assertThat(removed.role()).isEqualTo(Member.Role.REMOVED);
     awaitRemoval(6);
+  }
+
+  private <R extends Reply> CompletableFuture<R> signed(int id, String keyId, Call<R> call) {
+    return cluster.begin(
+        id, node -> node.queues().signedBy(keyId).call(queue, queue.parts().getFirst(), call));
   }
 
   private void revokeAndLoseTheCatalog() {

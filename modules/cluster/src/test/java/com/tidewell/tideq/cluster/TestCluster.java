@@ -168,7 +168,11 @@ final class TestCluster {
 
   /** That replica hears its leader and votes, but gets no entries, as while it takes a snapshot. */
   void starve(int id, int group) {
-    starved.add(List.of(id, Ports.raft(group)));
+    starvePort(id, Ports.raft(group));
+  }
+
+  void starvePort(int id, int port) {
+    starved.add(List.of(id, port));
   }
 
   /** Whether that node hears requests for the shard's bodies, and answers to its own. */

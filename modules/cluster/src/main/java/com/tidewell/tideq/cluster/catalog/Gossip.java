@@ -56,6 +56,9 @@ final class Gossip {
   private final Borrowing borrowing;
   private final ArrayDeque<Integer> turns = new ArrayDeque<>();
 
+  /** In this round. */
+  private final Set<Integer> informed = new TreeSet<>();
+
   /** The latest change that this node has heard of while its copy lacked it, and when. */
   private long missed;
 
@@ -103,6 +106,10 @@ final class Gossip {
     if (copyRevision <= copy.revision()) return;
     if (copy.isBlank()) borrowing.borrowFrom(node);
     else ask(node);
+  }
+
+  void inform(int node) {
+    if (informed.add(node)) ask(node);
   }
 
   private void ask(int node) {
@@ -156,6 +163,7 @@ final class Gossip {
   }
 
   private void round() {
+    informed.clear();
     if (turns.isEmpty()) turns.addAll(neighbours());
     if (turns.isEmpty()) turns.addAll(someMembers(NODES_PER_ROUND));
     for (int i = 0; i < NODES_PER_ROUND && !turns.isEmpty(); i++) ask(turns.remove());

@@ -1,9 +1,13 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Which keys and nodes this node knows to be shut out. Safe for any thread. */
@@ -15,8 +19,10 @@ public final class Revocations {
   private final Tables tables;
   private final Topology topology;
   private final CompletableFuture<Boolean> removal = new CompletableFuture<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable Sources sources;
   private volatile boolean selfRemoved;
+  private boolean announcing;
 
   Revocations(int self, Loop home, Tables tables, Topology topology) {
     this.self = self;
@@ -28,10 +34,47 @@ public final class Revocations {
   /** Call it on the home loop, once the copy is loaded. */
   void start(CatalogCopy copy, Gossip gossip) {
     sources = new Sources(copy, gossip);
+    tables.keys.listen((_, before, after) -> {
+      if (before != null && !before.equals(after)) announceSoon();
+    });
+    tables.accounts.listen((_, before, after) -> {
+      if (isActive(before) && !isActive(after)) announceSoon();
+    });
     if (copy.isMarkedRemoved() || isListedAsRemoved(self)) learnOfRemoval();
     tables.members.listen((_, _, _) -> {
       if (isListedAsRemoved(self)) learnOfRemoval();
     });
+  }
+
+  /** For a key that this node's copy has just shown to work. */
+  public KeyUse useOf(String keyId) {
+    var known = sources;
+    return known == null ? KeyUse.NONE : new KeyUse(keyId, known.copy.newestShown());
+  }
+
+  /** Null unless this node knows all that the gateway did, and that the key does not work. */
+  public @Nullable Refusal objection(KeyUse use) {
+    var known = sources;
+    if (known == null || known.copy.wholeThrough() < use.asOf()) return null;
+    var key = tables.keys.get(use.keyId());
+    if (key == null || !key.worksAt(home.wallMillis())) return Refusal.NO_SUCH_KEY;
+    return isActive(tables.accounts.get(key.account())) ? null : Refusal.TENANT_SUSPENDED;
+  }
+
+  /** Tells a node that has accepted a bad key that this one knows more. */
+  public void inform(int node) {
+    var known = sources;
+    if (known != null) home.execute(() -> known.gossip.inform(node));
+  }
+
+  /**
+   * Adds a listener that runs on the home loop when a key may have stopped working.
+   *
+   * @return what removes it
+   */
+  public Runnable onRevocation(Runnable listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
   }
 
   /** The task runs once this node knows that it has been removed, and will not forget it. */
@@ -60,6 +103,20 @@ public final class Revocations {
     selfRemoved = true;
     home.execute(() ->
         Invariant.present(sources, "the copy").copy.markRemoved(() -> removal.complete(true)));
+  }
+
+  /** Once the whole page of changes is shown. */
+  private void announceSoon() {
+    if (announcing) return;
+    announcing = true;
+    home.execute(() -> {
+      announcing = false;
+      listeners.forEach(Runnable::run);
+    });
+  }
+
+  private static boolean isActive(@Nullable Tenant tenant) {
+    return tenant != null && tenant.state() == Tenant.State.ACTIVE;
   }
 
   private boolean isListedAsRemoved(int node) {

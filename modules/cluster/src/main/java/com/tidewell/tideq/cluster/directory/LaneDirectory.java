@@ -43,7 +43,7 @@ public final class LaneDirectory {
             index.deadLetterLinks(),
             routes,
             new ShardPicker(loop, router, index, catalog.topology()));
-    queues = new RoutedQueues(loop, router, routes);
+    queues = new RoutedQueues(loop, router, routes, catalog.revocations());
   }
 
   public Directory directory() {

@@ -10,6 +10,8 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.KeyUse;
+import com.tidewell.tideq.cluster.catalog.Revocations;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Optional;
@@ -20,8 +22,17 @@ final class RoutedQueues implements Queues {
   private final Loop loop;
   private final Router router;
   private final Routes routes;
+  private final Revocations revocations;
+  private final KeyUse key;
 
-  RoutedQueues(Loop loop, Router router, Routes routes) {
+  RoutedQueues(Loop loop, Router router, Routes routes, Revocations revocations) {
+    this(loop, router, routes, revocations, KeyUse.NONE);
+  }
+
+  private RoutedQueues(
+      Loop loop, Router router, Routes routes, Revocations revocations, KeyUse key) {
+    this.revocations = revocations;
+    this.key = key;
     this.loop = loop;
     this.router = router;
     this.routes = routes;
@@ -38,8 +49,20 @@ final class RoutedQueues implements Queues {
     var pending = new Pending<R>(queue, part.shard(), call, pinnedBytes);
     pending.id =
         router.call(
-            part, queue.version(), call, arrivedMillis, pinnedBytes, Job.PATIENCE_MILLIS, pending);
+            part,
+            queue.version(),
+            call,
+            key,
+            arrivedMillis,
+            pinnedBytes,
+            Job.PATIENCE_MILLIS,
+            pending);
     return pending;
+  }
+
+  @Override
+  public Queues signedBy(String keyId) {
+    return new RoutedQueues(loop, router, routes, revocations, revocations.useOf(keyId));
   }
 
   @Override

@@ -111,7 +111,9 @@ public final class LaneHost {
             streamHost, sizes.stream(), () -> catalog.topology().placement(shard).hosts());
     var state = new ReplicatedStateStore(stateHost, sizes.statePages());
     var engine = new QueueEngine(shard, loop, stream, state, router.courier(), sizes.engine());
-    var door = new ShardHost(shard, post, engine, state.replica(), catalog.topology());
+    var door =
+        new ShardHost(
+            shard, post, engine, state.replica(), catalog.topology(), catalog.revocations());
     door.start();
     var local =
         new LocalShard(

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.cluster.catalog.KeyUse;
 
 /**
  * A call that a router holds until it is answered, cancelled or out of time. Times are by the
@@ -16,6 +17,7 @@ final class Held {
   final long subject;
   final long version;
   final Call<?> call;
+  final KeyUse key;
   private final Router.Listener done;
   final long startMillis;
 
@@ -52,6 +54,7 @@ final class Held {
       long subject,
       long version,
       Call<?> call,
+      KeyUse key,
       Router.Listener done,
       long nowMillis,
       long arrivedMillis,
@@ -61,6 +64,7 @@ final class Held {
     this.subject = subject;
     this.version = version;
     this.call = call;
+    this.key = key;
     this.done = done;
     this.pinnedBytes = pinnedBytes;
     startMillis = nowMillis;

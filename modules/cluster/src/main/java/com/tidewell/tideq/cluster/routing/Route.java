@@ -245,7 +245,9 @@ final class Route {
       postpone(
           call, now + call.waitLeftMillis(now) + (RESEND_MILLIS << Math.min(call.attempts - 1, 2)));
       post.toShard(
-          lead.node, shard, new ToShard.Ask(caller(), call.id, call.attempts, lead.term, request));
+          lead.node,
+          shard,
+          new ToShard.Ask(caller(), call.id, call.attempts, lead.term, call.key, request));
     }
   }
 

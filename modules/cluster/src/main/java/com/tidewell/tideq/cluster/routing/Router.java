@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.KeyUse;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
@@ -87,6 +88,7 @@ public final class Router {
         part,
         version,
         call,
+        KeyUse.NONE,
         clock.nowMillis(),
         0,
         patienceMillis,
@@ -99,6 +101,7 @@ public final class Router {
       Part part,
       long version,
       Call<?> call,
+      KeyUse key,
       long arrivedMillis,
       long pinnedBytes,
       long patienceMillis,
@@ -115,6 +118,7 @@ public final class Router {
                 part.subject(),
                 version,
                 call,
+                key,
                 done,
                 now,
                 arrivedMillis,

@@ -1,9 +1,11 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.cluster.catalog.Revocations;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
@@ -45,6 +47,7 @@ public final class ShardHost {
   private final Engine engine;
   private final Replica<?> state;
   private final Topology topology;
+  private final Revocations revocations;
   private final SendMeter sends = new SendMeter();
   private final WorkMeter work = new WorkMeter();
   private final Map<CallId, Waiting> underWay = new LinkedHashMap<>();
@@ -61,9 +64,17 @@ public final class ShardHost {
   private final Repeats repeats = new Repeats();
 
   private Runnable stopWatchingLinks = () -> {};
+  private Runnable stopWatchingKeys = () -> {};
   private long term;
 
-  public ShardHost(int shard, Post post, Engine engine, Replica<?> state, Topology topology) {
+  public ShardHost(
+      int shard,
+      Post post,
+      Engine engine,
+      Replica<?> state,
+      Topology topology,
+      Revocations revocations) {
+    this.revocations = revocations;
     this.topology = topology;
     this.shard = shard;
     this.post = post;
@@ -75,6 +86,7 @@ public final class ShardHost {
     post.attach(shard, this);
     state.onLeaderChange(this::leaderChanged);
     stopWatchingLinks = post.peers().onLinkLost(this::linkLost);
+    stopWatchingKeys = revocations.onRevocation(() -> post.loop().execute(this::endRevokedPolls));
     leaderChanged();
   }
 
@@ -89,6 +101,7 @@ public final class ShardHost {
   public void close() {
     post.detach(shard);
     stopWatchingLinks.run();
+    stopWatchingKeys.run();
   }
 
   void receive(ToShard message) {
@@ -104,6 +117,7 @@ public final class ShardHost {
   }
 
   private void ask(ToShard.Ask ask) {
+    if (refusesKey(ask)) return;
     if (state.isLeader()) work.count(ask.request().call());
     if (ask.request().call() instanceof Call.Send send)
       sends.count(ask.request().subject(), send.messages().size(), post.loop().nowMillis());
@@ -121,6 +135,25 @@ public final class ShardHost {
     } else {
       engine.handle(ask.request(), reply -> answer(ask, reply));
     }
+  }
+
+  /** The gateway may not have heard of a revocation yet. */
+  @CanIgnoreReturnValue
+  private boolean refusesKey(ToShard.Ask ask) {
+    var objection = revocations.objection(ask.key());
+    if (objection == null) return false;
+    dismiss(ask, new Reply.Refused(objection));
+    revocations.inform(ask.caller().node());
+    return true;
+  }
+
+  /** Other calls under way are about to end, and may have taken effect. */
+  private void endRevokedPolls() {
+    underWay.values().stream()
+        .map(waiting -> waiting.latest)
+        .filter(ask -> Deadlines.waitMillis(ask.request().call()) > 0)
+        .toList()
+        .forEach(this::refusesKey);
   }
 
   private boolean isClosed(Request request) {

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.cluster.catalog.KeyUse;
 
 /** What a router sends to a replica of a shard. */
 sealed interface ToShard extends Encodable {
@@ -15,7 +16,8 @@ sealed interface ToShard extends Encodable {
    *
    * @param term the one in which the addressee said that it leads
    */
-  record Ask(Caller caller, long id, int attempt, long term, Request request) implements ToShard {}
+  record Ask(Caller caller, long id, int attempt, long term, KeyUse key, Request request)
+      implements ToShard {}
 
   /** Ends a receive that is waiting. */
   record Cancel(Caller caller, long id) implements ToShard {}
@@ -32,6 +34,7 @@ sealed interface ToShard extends Encodable {
               .fixed64(ask.id)
               .number(ask.attempt)
               .number(ask.term)
+              .value(ask.key)
               .value(ask.request);
       case Cancel cancel -> out.u8(2).value(cancel.caller).fixed64(cancel.id);
       case Probe probe -> out.u8(3).value(probe.caller);
@@ -42,7 +45,12 @@ sealed interface ToShard extends Encodable {
     return switch (in.u8()) {
       case 1 ->
           new Ask(
-              Caller.decode(in), in.fixed64(), in.smallNumber(), in.number(), Request.decode(in));
+              Caller.decode(in),
+              in.fixed64(),
+              in.smallNumber(),
+              in.number(),
+              KeyUse.decode(in),
+              Request.decode(in));
       case 2 -> new Cancel(Caller.decode(in), in.fixed64());
       case 3 -> new Probe(Caller.decode(in));
       default -> throw new MalformedException("unknown message to a shard");

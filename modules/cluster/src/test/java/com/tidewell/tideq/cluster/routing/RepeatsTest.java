@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
+import com.tidewell.tideq.cluster.catalog.KeyUse;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,7 @@ class RepeatsTest {
 
   private boolean isOvertaken(long id, int attempt, Call<?> call) {
     var request = new Request(1, 1, new ShardTime(0, 0), call);
-    return repeats.isOvertaken(new ToShard.Ask(new Caller(1, 0, 0), id, attempt, 1, request), 0);
+    return repeats.isOvertaken(
+        new ToShard.Ask(new Caller(1, 0, 0), id, attempt, 1, KeyUse.NONE, request), 0);
   }
 }

@@ -260,7 +260,7 @@ public final class Exchange implements Queues {
     pass.reachesShard();
     called = queue;
 
-    var queues = context.backend().queues();
+    var queues = context.backend().queues().signedBy(caller().keyId());
     var reply =
         attempts.watch(
             queue, call, queues.call(queue, part, call, arrivedMillis(), http.heldBytes()));
