@@ -101,9 +101,8 @@ final class Scrubber {
     }
     var settings = context.settings();
     double pauseMillis = (double) settings.scrubPassMillis() * bytes / passBytes;
-    dueMillis +=
-        Math.min(
-            pauseMillis, hurriedSteps > 0 ? HURRIED_PAUSE_MILLIS : settings.scrubPauseMillis());
+    long mostMillis = hurriedSteps > 0 ? HURRIED_PAUSE_MILLIS : settings.scrubPauseMillis();
+    dueMillis += Math.min(pauseMillis, (double) mostMillis);
     if (hurriedSteps > 0) hurriedSteps--;
     context.later(Math.max(1, (long) dueMillis - context.loop().nowMillis()), this::step);
   }
