@@ -22,6 +22,7 @@ public final class ShardHost {
   static final long WATCH_MILLIS = 10_000;
 
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
+  private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
 
   private static final int MOST_RETRIED = 1_024;
 
@@ -132,6 +133,8 @@ public final class ShardHost {
     } else if (ask.request().call() instanceof Call.Receive
         || ask.request().call() instanceof Call.ChangeVisibility) {
       handleUnlessLate(ask);
+    } else if (wouldOverflowLink(ask)) {
+      answer(ask, OVERLOADED);
     } else {
       engine.handle(ask.request(), reply -> answer(ask, reply));
     }
@@ -154,6 +157,14 @@ public final class ShardHost {
         .filter(ask -> Deadlines.waitMillis(ask.request().call()) > 0)
         .toList()
         .forEach(this::refusesKey);
+  }
+
+  /** A link drops what it cannot hold, and by then a receive has claimed its messages. */
+  private boolean wouldOverflowLink(ToShard.Ask ask) {
+    return ask.request().call() instanceof Call.Fetch fetch
+        && fetch.allowance().isLarge()
+        && post.peers()
+            .isCongested(ask.caller().via() != 0 ? ask.caller().via() : ask.caller().node());
   }
 
   private boolean isClosed(Request request) {
@@ -183,6 +194,10 @@ public final class ShardHost {
     }
     if (ask.request().call() instanceof Call.Receive receive && !admit(waiting, receive)) {
       dismiss(ask, UNAVAILABLE);
+      return;
+    }
+    if (wouldOverflowLink(ask)) {
+      dismiss(ask, OVERLOADED);
       return;
     }
     waiting.cancel =
