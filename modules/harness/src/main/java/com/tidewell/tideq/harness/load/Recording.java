@@ -74,6 +74,11 @@ public final class Recording implements Closeable {
     return history;
   }
 
+  /** Another tenant. */
+  public LeaseHoarder newLeaseHoarder() {
+    return new LeaseHoarder(wire, traffic, admin.createTenant());
+  }
+
   public int anyNode() {
     return wire.anyNode();
   }

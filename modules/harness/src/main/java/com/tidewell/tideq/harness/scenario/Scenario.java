@@ -34,6 +34,7 @@ public enum Scenario {
   STUCK_MESSAGES(Backlogs::stuckMessages),
   FULL_DISK(BadDisks::fullDisk),
   DELETE_HOLES(Backlogs::deleteHoles),
+  HOARDED_LEASES(HoardedLeases::run),
   SMALL_HEAP(Backlogs::smallHeap);
 
   interface Script {
