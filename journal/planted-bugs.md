@@ -37,6 +37,8 @@ if every seed passes. The check named is the commonest among the failures.
 | `refused-write-lands-late` | not swept | `LedgerTest` |
 | `log-time-leaps` | 10 of 990 | `NO_EARLY_REDELIVERY` |
 | `lapsed-without-swap` | 3 of 1,000 | `EXACT_COUNTS`, `NOTHING_LOST` |
+| `loader-misses-changes` | 8 of 100 | `EXACT_COUNTS`, `GONE_STAYS_GONE` |
+| `leases-without-budget` | 10 of 20, from 8,000,000 | `hostile growth` |
 | `deleted-stays-delayed` | none | `ViewTest` |
 | `late-visibility-change` | none | `FailoverTest` |
 | `two-voters` | none | `FailoverTest` |

@@ -28,18 +28,14 @@ warm caches, on a busy machine. The load costs far more for each record that it 
 because it reads few. Saving the view at checkpoints was the other option. It would have been a third
 piece of state to keep consistent with two groups.
 
-**Delays have no timers.** Messages with the same delay fall due in order, so each distinct delay has a
-set and one deadline. Finding them again after a restart means reading 15 minutes of tags. A queue
-records in its profile where its first delay was, so that all other queues are spared.
-
-**Lease deadlines are a heap with lazy removal,** checked against the record when they come up. Time
-buckets of bitmaps would be smaller for dense deadlines, but far larger for 2 million leases spread
-over 12 hours. Only reasoned about.
+**No message has a timer.** Leases and delays share [one deadline for 32 neighbours](a-budget-for-views.md#making-it-small-first).
+Finding delays again after a restart means reading 15 minutes of tags. A queue records in its profile where
+its first delay was, so that all other queues are spared.
 
 ## Numbers
 
 The memory figures are in [the manual](../docs/queue-engine.md#the-view). The structures are primitive
-arrays on the heap, not off it. Two million in flight take 150 MB, so a small node needs a lower quota.
+arrays on the heap, not off it, under [a budget](a-budget-for-views.md).
 
 One profile of a node (Flight Recorder, 1,928 samples, 20,000 messages a second offered over 6,000
 queues, on an overloaded machine) put 13% of Java samples in the engine's own code, and another 6% in
@@ -52,8 +48,3 @@ work is in [cold objects on the message path](cold-objects-on-the-message-path.m
 `ViewTest` keeps the two leaders apart, delays or cuts their links in turn and restarts nodes under
 mixed traffic. Then each replica leads in turn and must agree with a full scan of the stores. It
 passed 100 seeds (`-Dtideq.seeds=100`); eight run by default.
-
-## Limits
-
-Loading a FIFO queue whose blocked backlog alternates with released messages takes a step for each
-alternation, in one turn. So does loading each message in flight.

@@ -19,13 +19,15 @@ A page has the same form in memory and in the checkpoint, so saving it is a `put
 page, about 500 bytes. 32 keys rather than 64 because of the Zipf tail: most dirty pages hold one changed record, so the bytes
 written at a checkpoint grow with the page size, while the hot queues fill whole pages at any size.
 
-Each space keeps the numbers of its pages in memory, as runs. So no read looks for a page that is not there, and no scan opens
+Each space keeps the set of its pages' numbers. So no read looks for a page that is not there, and no scan opens
 a RocksDB iterator.
 
 ## Runs, not a Roaring bitmap
 The design asked for a floor and a compressed bitmap of retired keys. Replicas are compared by hashing their pages, so equal
 sets need equal bytes. A Roaring bitmap's bytes can depend on its history (which container type it chose, and when it was last
 optimised). A sorted map of runs has one encoding, and keys retire nearly in order, so it has about one run per stuck message.
+
+That last guess was wrong for FIFO queues, and runs are now kept only while they are few: [paging retired keys](paging-retired-keys.md).
 
 ## Numbers
 `StateStoreBenchmark`, on a busy machine: 4.9 to 8.3 µs for create, swap and retire on all three replicas, with Raft and the
