@@ -67,12 +67,19 @@ groups:
           summary: "The slowest 1% of sends take over 250 ms"
           runbook: docs/operations.md#tideqsendsareslow
       - alert: TideqDedupWindowFillsUp
-        expr: tideq_dedup_used_bytes > 0.85 * tideq_dedup_limit_bytes
+        expr: tideq_dedup_used_bytes > 0.7 * tideq_dedup_limit_bytes
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is nearly out of memory for dedup keys"
           runbook: docs/operations.md#tideqdedupwindowfillsup
+      - alert: TideqCatalogFillsUp
+        expr: max(tideq_catalog_used_bytes) > 0.7 * min(tideq_catalog_limit_bytes)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The catalog is nearly out of memory for queues, tags and keys"
+          runbook: docs/operations.md#tideqcatalogfillsup
       - alert: TideqDiskFillsUp
         expr: tideq_disk_room_bytes < 0.2 * (tideq_disk_room_bytes + tideq_disk_used_bytes)
         for: 10m

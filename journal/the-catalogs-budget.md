@@ -59,7 +59,7 @@ That data fills the heap, so the new build must hold it in much less. Each row i
 | 41,911 plain queues | The same | 76 of 80 MB | Two nodes died when the tenant was removed. |
 | The same | An empty queue's view is dropped at the start, until it is used | 41 to 45 of 80 MB | The tenant was removed, and another could create queues 102 s later. |
 
-We had guessed that the second copy was the whole problem. For plain queues it was a twentieth. Not tried: a node that died of queues which all hold a message.
+We had guessed that the second copy was the whole problem. For plain queues, removing it made little difference. Not tried: a node that died of queues which all hold a message.
 Those keep their views, so it may need a larger `memoryMb` until they are deleted.
 
 Leaving tags on disk altogether would be better still. But pages belong to one loop, while any loop reads the tables and every change rewrites the whole entry.

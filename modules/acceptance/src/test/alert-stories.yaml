@@ -18,7 +18,9 @@ tests:
       - {series: 'tideq_call_duration_seconds_bucket{action="send", le="+Inf"}', values: 0+6000x60}
       - {series: 'tideq_call_errors_total{fault="client"}', values: 0+6000x60}
       - {series: 'tideq_call_errors_total{fault="server"}', values: 0+6x60}
-      - {series: 'tideq_dedup_used_bytes', values: 80x60}
+      - {series: 'tideq_dedup_used_bytes', values: 65x60}
+      - {series: 'tideq_catalog_used_bytes', values: 65x60}
+      - {series: 'tideq_catalog_limit_bytes', values: 100x60}
       - {series: 'tideq_dedup_limit_bytes', values: 100x60}
       - {series: 'tideq_disk_used_bytes', values: 70x60}
       - {series: 'tideq_disk_room_bytes', values: 30x60}
@@ -89,7 +91,9 @@ tests:
       - {series: 'tideq_group_term{shard="0"}', values: 0+1x60}
       - {series: 'tideq_call_duration_seconds_bucket{action="send", le="0.5"}', values: 0+90x60}
       - {series: 'tideq_call_duration_seconds_bucket{action="send", le="+Inf"}', values: 0+100x60}
-      - {series: 'tideq_dedup_used_bytes', values: 90x60}
+      - {series: 'tideq_dedup_used_bytes', values: 75x60}
+      - {series: 'tideq_catalog_used_bytes', values: 75x60}
+      - {series: 'tideq_catalog_limit_bytes', values: 100x60}
       - {series: 'tideq_dedup_limit_bytes', values: 100x60}
       - {series: 'tideq_disk_used_bytes', values: 90x60}
       - {series: 'tideq_disk_room_bytes', values: 10x60}
@@ -106,6 +110,7 @@ tests:
           - {labels: '{alertname="TideqLeadersKeepChanging"}', value: 1}
           - {labels: '{alertname="TideqSendsAreSlow"}', value: 1}
           - {labels: '{alertname="TideqDedupWindowFillsUp"}', value: 1}
+          - {labels: '{alertname="TideqCatalogFillsUp"}', value: 1}
           - {labels: '{alertname="TideqDiskFillsUp"}', value: 1}
           - {labels: '{alertname="TideqDiskIsFull"}', value: 1}
           - {labels: '{alertname="TideqDiskStalls"}', value: 1}
