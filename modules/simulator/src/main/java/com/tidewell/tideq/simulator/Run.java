@@ -6,8 +6,10 @@ import com.tidewell.tideq.harness.check.Checker;
 import com.tidewell.tideq.simulator.checks.Audit;
 import com.tidewell.tideq.simulator.checks.CopyAudit;
 import com.tidewell.tideq.simulator.checks.RaftWatch;
+import com.tidewell.tideq.simulator.clients.Handouts;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.clients.Workload;
+import com.tidewell.tideq.simulator.faults.ColdBackup;
 import com.tidewell.tideq.simulator.faults.Nemesis;
 import com.tidewell.tideq.simulator.faults.TightDisks;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -26,6 +28,7 @@ final class Run {
   private final Workload workload;
   private final Nemesis nemesis;
   private final Audit audit;
+  private final RaftWatch raftWatch;
 
   private Run(World world) {
     this.world = world;
@@ -34,6 +37,7 @@ final class Run {
     workload = new Workload(world, history);
     nemesis = new Nemesis(world, history);
     audit = new Audit(world);
+    raftWatch = new RaftWatch(world);
   }
 
   static Report of(long seed) {
@@ -55,7 +59,7 @@ final class Run {
 
   private void play() {
     world.found();
-    new RaftWatch(world).start();
+    raftWatch.start();
     recover();
     workload.createQueues();
     storm();
@@ -74,6 +78,24 @@ final class Run {
     checkHistory();
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
+    if (dice.oneIn(4)) restoreOneBackupAgainAndAgain();
+  }
+
+  /** It comes last, since a restore undoes what the history has been promised. */
+  private void restoreOneBackupAgainAndAgain() {
+    phase("restores");
+    recover();
+    var handouts = new Handouts(world);
+    var backup = new ColdBackup(world);
+    boolean clocksAreRight = true;
+    for (int restores = dice.between(2, 3); restores > 0; restores--) {
+      clocksAreRight &= !dice.oneIn(4);
+      raftWatch.forgetThePast();
+      backup.restore(clocksAreRight);
+      recover();
+      handouts.useAfterRestore(clocksAreRight);
+    }
+    audit.demandEqualReplicas();
   }
 
   private void storm() {

@@ -45,6 +45,11 @@ public final class RaftWatch {
     }
   }
 
+  /** For a cluster that is stopped, and will go back to a backup. */
+  public void forgetThePast() {
+    groups.clear();
+  }
+
   private final class Watch {
     private final int node;
     private final int group;
