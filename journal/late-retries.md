@@ -89,6 +89,7 @@ Both modelled the client that the design assumed. The simulator now repeats dele
 | `delete-retry-unnoted` | The simulator, in 11 of 16 seeds |
 | `forks-merged`, `shared-id-still-trusted`, `purge-without-lock-out` | The simulator, each in 10 of 34 seeds. One seed in four has such clients. |
 | `every-id-trusted`, `scope-change-forgets-keys`, `purge-retry-hits-successor` | `RetriesTest` |
+| `send-reaches-successor` | The gateway's `RepeatedCallTest` |
 | `change-retry-undoes-newer` | `RetriedChangeTest` |
 
 The first form of `delete-retry-unnoted` survived, and rightly: it dropped the note from the deletion's write, and the next step, finding none, wrote it.

@@ -21,7 +21,7 @@ class RetriesTest {
   private static final String RUBY = "aws-sdk-ruby3/3.211.0 ua/2.1 api/sqs lang/ruby";
   private static final String[] NO_ID = {};
 
-  private record Client(String name, boolean uniqueIds, List<String[]> attempts) {
+  record Client(String name, boolean uniqueIds, List<String[]> attempts) {
     @Override
     public String toString() {
       return name;

@@ -75,11 +75,13 @@ final class Exchange {
 
   /** Answers for a write to the stream that was not done. */
   void fail(StreamOutcome outcome) {
-    if (outcome instanceof StreamOutcome.Failed failed) fail(failed.failure());
-    else if (outcome == StreamOutcome.Refused.LOCKED_OUT) refuse(Refusal.MAY_BE_RETRY);
-    else if (outcome == StreamOutcome.Refused.WINDOW_FULL) refuse(Refusal.DEDUP_WINDOW_FULL);
-    else
-      refuse(outcome == StreamOutcome.Refused.DISK_FULL ? Refusal.DISK_FULL : Refusal.STALE_ROUTE);
+    switch (outcome) {
+      case StreamOutcome.Failed failed -> fail(failed.failure());
+      case StreamOutcome.Refused.LOCKED_OUT -> refuse(Refusal.MAY_BE_RETRY);
+      case StreamOutcome.Refused.WINDOW_FULL -> refuse(Refusal.DEDUP_WINDOW_FULL);
+      case StreamOutcome.Refused.DISK_FULL -> refuse(Refusal.DISK_FULL);
+      default -> refuse(Refusal.STALE_ROUTE);
+    }
   }
 
   /** The next step after a write to the stream, which takes the sequence number that it gave. */
