@@ -86,6 +86,11 @@ public final class LocalCluster implements Closeable {
     return nodes.get(id - 1);
   }
 
+  /** The node's own, with no proxy in front of it. */
+  public int peerPort(NodeProcess node) {
+    return ports.peer(node.id());
+  }
+
   /** The node with the next ID, or the first after the last. */
   public NodeProcess after(NodeProcess node) {
     return nodes.get(node.id() % nodes.size());

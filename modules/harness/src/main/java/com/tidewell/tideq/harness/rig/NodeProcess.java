@@ -30,6 +30,7 @@ public final class NodeProcess {
   private final Report report;
   private @Nullable Process process;
   private @Nullable Long suspendedAtNanos;
+  private int openFiles;
   private volatile boolean mayMeetDamage;
 
   NodeProcess(int id, Path dir, Path shimLibrary, Report report) throws IOException {
@@ -49,6 +50,11 @@ public final class NodeProcess {
     return new DataDirectory(dir.resolve("data"), report, () -> mayMeetDamage = true);
   }
 
+  /** Takes effect at the next start. */
+  public synchronized void limitOpenFiles(int most) {
+    openFiles = most;
+  }
+
   /** Starts the node unless it is running, and does not wait for it to serve. */
   public synchronized void start() throws IOException {
     if (process != null) {
@@ -56,6 +62,11 @@ public final class NodeProcess {
     }
     report.say("start node %d", id);
     var builder = new ProcessBuilder(Commands.tideq().toString(), "node", "--dir", dir.toString());
+    if (openFiles > 0) {
+      builder
+          .command()
+          .addAll(0, List.of("sh", "-c", "ulimit -n " + openFiles + " && exec \"$@\"", "sh"));
+    }
     builder.environment().putAll(shim.environment());
     builder
         .redirectErrorStream(true)

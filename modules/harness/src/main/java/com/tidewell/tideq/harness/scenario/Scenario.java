@@ -14,6 +14,7 @@ public enum Scenario {
   RETRY_STORM(RetryStorm::run),
   CLEANUP_RACE(CleanupRace::run),
   OVERLOAD(Overload::run),
+  HOSTILE_CLIENTS(HostileClients::run),
   ROLLING_KILLS(Failovers::rollingKills),
   LOST_MAJORITY(Failovers::lostMajority),
   CLOCK_JUMPS(Leases::clockJumps),
