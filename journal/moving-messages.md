@@ -1,5 +1,8 @@
 # Moving messages between queues
 
+**Decision.** Moves are numbered by the source and taken once by the target. A move that cannot be made is given up only after every
+attempt at it is past its deadline: a purge then takes it, and one without a body goes back into its queue.
+
 ## The problem
 
 A dead letter leaves one shard and arrives on another, exactly once, through a crash at any step or an
@@ -16,8 +19,48 @@ Only the last was built.
   rises, and the target keeps the highest that it has taken from each source. It costs one number for
   each pair of queues, for ever, and demands strict order: a batch stops at a body that cannot be read.
 
-Each target has its own lane, so a target that is down holds up no other. The record is pinned, so a
-purge or expiry cannot take the body from under a move.
+Each target has its own lane, so a target that is down holds up no other. The record is pinned, so
+expiry or the queue's deletion cannot take the body from under a move.
+
+## A purge while the target is away
+
+A purge waited for the moves below its floor, so that no purged message would turn up in the dead-letter queue afterwards. With the
+target's shard down, each purge of the healthy source took effect and then ended in a 503 after 10 s. A test even demanded that wait. The
+simulator asks for service only while every shard has a majority, so no seed could object.
+
+| Option | Verdict |
+|---|---|
+| Refuse before the purge takes effect | Honest, but a healthy shard then depends on a dead one. |
+| Answer at once, and let the move go on | Purge the source, then its dead-letter queue, and the message appears after both. |
+| Finish the record and answer at once | The same, from an attempt that is still in a socket. |
+| Have the target ask its sources before it answers a read | Exact, but moves the dependence to the target. |
+| **Stop sending, wait until no attempt can arrive, then finish the record** | Chosen. |
+
+A move's call had no deadline at its target. It now has 3 s of the target's log time, and is refused in another term, since log time
+stands still in an outage. A batch leaves only within 1 s of a barrier, or a deposed leader could send what its successor has given up.
+That is one more round trip a batch. The purge waits 4.5 s from the last attempt. A target that answers still gets the message, as before.
+
+What remains is an attempt that is in the target's log, uncommitted, when it loses its majority. That may commit later. But it does so
+before the target answers any other call, so clients see a move that ended before the purge.
+
+The first test of a late attempt failed for a wrong reason: it delayed the link to the target's leader, and the router passed the call on
+through another replica, in time.
+
+## A move without a body
+
+A batch stops at a body that cannot be read, since a later number would shut it out. With no copy left, that blocked every later dead
+letter of the queue, and every purge, for ever. The difficulty is that an earlier attempt may have had the body, and lost only its reply.
+
+| Option | Verdict |
+|---|---|
+| Pass it over | If the body returns, the target calls it a duplicate, and it is lost. |
+| Give it a new number | Delivered twice if the first attempt had arrived. |
+| A command that skips a number at the target | Needs no clock. But its own retry cannot tell *skipped* from *taken* without more stored state, and a batch would be refused in the middle. |
+| **Ask the target for its highest number** | Chosen. If that covers the move, it is finished. If it does not after 15 s of the target's log time, the message goes back. |
+
+The question is a write, since a barrier does not wait for uncommitted entries. The 15 s are the most that a shard accepts for any
+deadline: exactly-once should not rest on the tighter figure. A message that has come back is read before it is moved again, so it holds
+up the others once. A redrive task still makes no progress past an unreadable message until it is cancelled or the message is gone.
 
 ## Details that were not obvious
 

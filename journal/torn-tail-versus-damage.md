@@ -33,8 +33,8 @@ These were reasoned about; only the chosen side was built.
 - **Recovery syncs what it read.** After a plain kill the last batch may be in the page cache alone.
   A node that answered from it and then lost power would have forgotten a promise.
 - **Lost pages take the log with them** into `damaged/`. Bodies without their index are of no use to
-  the node, but we delete nothing because metadata is missing. The cost is that an operator must
-  free that room, and a node over half full cannot rebuild until then.
+  the node, but we delete nothing because metadata is missing. At first nothing ever deleted them, so a
+  node over half full could not rebuild. They now [give way to the refill](full-disks.md#the-old-log-of-a-damaged-node).
 - **A copy is told by the inode number and birth time** of `identity`. The number alone is not
   enough, since a file system reuses it. The device number is left out, since it can change at boot.
 

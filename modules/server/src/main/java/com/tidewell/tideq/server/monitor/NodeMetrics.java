@@ -226,8 +226,7 @@ final class NodeMetrics {
         "tideq_disk_room_bytes",
         "What may still be stored, the reserve included.",
         disk.roomBytes());
-    out.gauge(
-        "tideq_disk_full", "1 while sends are refused for lack of room.", disk.full() ? 1 : 0);
+    out.gauge("tideq_disk_full", "1 while only the reserve is left.", disk.full() ? 1 : 0);
     out.gauge(
         "tideq_log_stall_seconds",
         "How long the log has been waiting for the disk.",

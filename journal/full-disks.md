@@ -1,0 +1,105 @@
+# Full disks
+
+**Decision.** A shard has the room that a sound majority has. Near the end of that, the tenants that hold the most are refused first. A replica
+without room falls behind, and stops nobody. A write that finds no room is repeated, with a ballast file to work in. A damaged node's old log is
+deleted as its refill needs the room, while the other replicas are a majority. [Storage format](../docs/storage-format.md#a-full-disk) has the thresholds.
+
+## The problem
+
+The first release had one bit: *some replica has only its reserve left*, and then the shard refused every send. Three faults came of that, each
+shown with real processes:
+
+- With default quotas one tenant filled the disks, and all others were refused.
+- One flipped bit in RocksDB, on a node 53% full, sent its log to `damaged/`. The refill then filled the disk, and this suspect replica, which counted
+  toward nothing, stopped all sends on its shards. Killing it cured them.
+- When another program filled the device, the next checkpoint failed and the node exited. The reserve was only a figure.
+
+## Why 100,000 clean seeds missed them
+
+Each was the behaviour that the checks expected.
+
+| The simulator | So it could not see |
+|---|---|
+| Treated a write without room as a crash that the node was entitled to, and restarted it | The exit |
+| Freed every full disk within 8 s, and demanded service only after all was mended | One replica stopping a majority |
+| Had disks of 1 TB for a few MB of data, and filled them independently of damage | The starved refill |
+| Had one tenant | Anybody starving anybody |
+
+Two unit tests went further, and asserted that one full follower refuses sends everywhere. Now a write without room is an error that the node must
+survive, one seed in four keeps a disk full while every call must succeed, and one in four damages a node that has little room beside its old log.
+The tenants are in `FullDisksTest`, on the same simulated disks. Simulated pages still take no room: they fail only when nothing at all is free.
+
+## Who is refused
+
+| Option | Verdict |
+|---|---|
+| A default quota of stored bytes | Any figure is too small for one tenant alone, or too large for twenty. |
+| The catalog's meter marks the largest | It counts 3,200 queues a second, so 19 s a round at 60,000. It needs the catalog, and knows no single node's disk. |
+| Judge each queue or shard by itself | No sums needed, but each further queue of a flooder takes most of what is left. This is the planted bug `tenant-fills-disk`. |
+| Count bytes by tenant at every apply | Exact, but every send and release on every replica pays for it, on disks that are nearly always far from full. |
+| **Sum the tenants on the leader's node, only when room is scarce** | Chosen. Far from full, a send costs one comparison. |
+
+The rule is `FairShare`, as for memory. Unweighted it gives a lone tenant 78%, and a fifth of a disk is too much to keep empty, so bytes count a
+sixteenth: 94%. With `maxDiskMb: 800`, of which 160 are the reserve, a flooder stored 574 MiB, and a second tenant was never refused. That is 90%:
+the log's overhead and dead records count too. *Short of room* had to move up to a twelfth of the log. At 1.5 reserves, 3 GB, a large disk would have
+refused tenants long before it began to give up dead records.
+
+The sums are those of the leader's node, which in a cluster of more than three may not be the full one. A flooder whose data is elsewhere is then
+judged by less than it holds. Notices from each replica would be exact, and were left for the rebuild of flow control.
+
+We considered refusing the largest as soon as *one* sound replica is nearly full, since that keeps three copies for longer. But one small or shared
+disk would then stop a sole tenant, while the same disk completely full would not. The price of the majority rule is that a full replica leaves
+its shard with two copies of new messages. `status`, the alerts and `nodes can-stop` show that.
+
+## The replica that is left behind
+
+Once sends go on, a full follower must stop taking them, or it eats the reserve that its other groups need. It stops at half the reserve. Three equal
+disks fill within moments of each other, and none should be dropped for being first.
+
+That makes a trap: what would free its disk are releases, which lie in the log behind bodies that it cannot take. A snapshot lists what is live, and
+the code to drop the rest before fetching was there. So such a follower is offered a snapshot after 5 s, drops what it can, and if the rest does not
+fit gives that snapshot up for a newer one. Sending it the log without bodies would be cheaper, but would make a voter that acknowledges what it does not hold.
+
+When no majority has room, exhausted followers are fed again if they are level. Entries are then only probes, marks and releases, and without those no purge could commit.
+
+## Another program fills the device
+
+A failed write is not a failed sync: nothing that was written before is in doubt, and the log repeats the same bytes at the same place. RocksDB keeps its
+memtable and resumes by itself; `NoSpaceTest` shows that with table files that are links to `/dev/full`. Java hides the error's number, so a failed write counts
+as *no space* by its text or because under 1 MiB is free. Either alone can be wrong.
+
+Waiting keeps the node alive, but if all nodes share the fate, nothing can be deleted. For that the node needs room of its own.
+
+| Option | Verdict |
+|---|---|
+| Allocate the whole reserve | 2 GB for every idle node. |
+| Keep spare segments written out | The log could go on, but no segment is freed without a checkpoint, which needs new files. |
+| **A ballast of 32 MiB, and segments of 4 MiB while the device is tight** | Chosen. A 64 MiB segment could never be finished and freed in it. |
+
+Three nodes, each on a tmpfs of 1 GB, with 15,000 messages of 2 KB and one client:
+
+| The other program | Result |
+|---|---|
+| Writes until it fails, on all three | In 30 s on a busy host, 4,999 messages were received and deleted, with no failed call, and a purge succeeded. Sends were refused, and resumed 0.5 s after the space. |
+| Takes every free byte again every 3 ms, on one | No call through that node failed, sends included. |
+| The same on all three (with the first version of the ballast) | It got the ballast too. No node exited, but every write timed out for 130 s. All resumed at once, and a restart found no damage. |
+
+So the ballast cannot stand up to a program that never stops. Only a file system of its own can, and the manual says so. The first version deleted the ballast whole, as soon as less than its
+size was free. A program that is still writing then takes all of it, so it now goes in halves, and later.
+
+Small segments have small files. Had we only ended a full-sized file early, each would look mostly dead, and be copied into another such for ever.
+
+## The old log of a damaged node
+
+| Option | Verdict |
+|---|---|
+| Delete it at once | It may be the last copy, if the other two are in trouble too. |
+| Delete it after the refill | The refill is what needs the room. |
+| Adopt its bodies where they lie | The best: nothing to fetch, and it would mend a body that both peers lack. It needs a scan of the whole log and a second kind of address. Not built. |
+| **Delete segments as room is needed, while every group here has a leader** | Chosen. A leader shows that the other two replicas are sound. |
+
+The damaged node above was whole again at the first look, after 17 s, with its disk at 70%, and none of the sends tried was refused. The risk that remains is a body that both peers have silently lost as well.
+The node could not have used its own copy anyway, but a person might have.
+
+The simulator's new refill failed in 6 of 400 seeds at first. In the two that we read, the node's 1.3 MB of pages were more than all the room that we had left it: simulated pages take none, so deleting the
+old ones gave none. The fault now leaves their size free. It also showed a limit that is real: a checkpoint waits for the log, so a burst larger than all the room that is left stalls the node until space comes from outside.
