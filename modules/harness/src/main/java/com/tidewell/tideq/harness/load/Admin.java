@@ -3,6 +3,7 @@ package com.tidewell.tideq.harness.load;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.harness.support.Wait;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Admin {
   private static final JsonMapper JSON =
       JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  /** It reads the whole backlog. */
+  private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(10);
 
   /** The owner of some test queues. */
   public record Tenant(String name, String accountId, Credentials key) {}
@@ -75,7 +79,18 @@ public final class Admin {
 
   public List<BodyCheck> verifyBodies(int shard) {
     var request = Map.of("shard", Integer.toString(shard));
-    return Wait.toGet("the shard's verdict", () -> call(wire.anyNode(), "VerifyShard", request))
+    return Wait.toGet(
+            "the shard's verdict",
+            () ->
+                Wire.resultOf(
+                    "VerifyShard",
+                    wire.call(
+                        wire.anyNode(),
+                        key,
+                        Actions.admin("VerifyShard"),
+                        request,
+                        null,
+                        VERIFY_TIMEOUT)))
         .path("groups")
         .valueStream()
         .flatMap(group -> group.path("bodies").valueStream())

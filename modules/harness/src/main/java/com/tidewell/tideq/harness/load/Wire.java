@@ -146,11 +146,21 @@ public final class Wire implements AutoCloseable {
 
   Outcome call(
       int node, Credentials key, String target, Object request, @Nullable Invocation invocation) {
+    return call(node, key, target, request, invocation, TIMEOUT);
+  }
+
+  Outcome call(
+      int node,
+      Credentials key,
+      String target,
+      Object request,
+      @Nullable Invocation invocation,
+      Duration timeout) {
     byte[] json = JsonMapper.shared().writeValueAsBytes(request);
     Pool pool = requireNonNull(pools.get(node));
     Connection idle = pool.idle().pollFirst();
     Connection connection = idle == null ? client.connection(pool.endpoint()) : idle;
-    Outcome outcome = connection.call(new Call(key, target, json, TIMEOUT, invocation)).join();
+    Outcome outcome = connection.call(new Call(key, target, json, timeout, invocation)).join();
     pool.idle().addFirst(connection);
     if (!(outcome instanceof Outcome.Answered answer && answer.isSuccess())) {
       failures.add(outcome.equals(TIMED_OUT) ? "timed out" : outcome.label());
