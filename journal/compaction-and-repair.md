@@ -24,17 +24,16 @@ hashed nor shipped as they are. That was only reasoned about, as were the altern
 - **Released meanwhile.** A donor may have reclaimed a body that its frozen snapshot lists. It answers
   "released", which is a committed fact that the puller will apply later, so the puller goes on.
 - **Lost everywhere.** Waiting for ever would let one lost body keep a replica out. After three
-  denials by the donor, with no other replica giving it, the snapshot goes on and logs an error. A
+  denials by the donor, with no other replica giving it, the snapshot goes on and [records a gap](missing-bodies.md). A
   timeout never counts as a denial. The message stays listed, reads give "not to be had", and the
-  scrub tries again on its next pass.
+  replica keeps asking.
 - **A full replica that needs a snapshot** may be full of bodies that only the snapshot knows to be
   released. So it prunes against the snapshot before it fetches.
 - **Unrepairable during evacuation.** The damaged record stays and pins its segment. It may be the
   only copy, one bit away from good.
 - **A full follower** cannot refuse entries, so any full member stops new messages on the shard.
 
-The scrub reads one batch (512 KB by default) per stream every 10 s, and rests for an hour between
-passes. By arithmetic, 0.9 TB over 32 shards takes about a week. After a repair it hurries, since
+The scrub's pace [follows the backlog](missing-bodies.md). After a find it hurries, since
 damage comes in stretches.
 
 ## What the tests found

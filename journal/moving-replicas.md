@@ -18,7 +18,7 @@ voters, one of them dead, for the hours that the stream takes. It would need all
 
 So the new node stays a learner until it has caught up in both groups. At first a dead node was then removed before the promotion.
 The simulator showed the price: a node that was merely cut off counted as dead, two voters were left, and one lost disk closed the group for good.
-Now the promotion always comes first. Four voters with one dead last only from one step of the move to the next.
+Promoting first left four voters, two in one zone. Now the two votes are [exchanged](exchanging-voters.md), once [the bodies are checked](missing-bodies.md).
 
 ## Balance
 
