@@ -44,12 +44,11 @@ heap, on a busy machine. One queue must fit in memory, so `cleanup-race` spreads
 2. **A dead letter had two IDs.** A receive gave its original ID, a listing gave the ID of its new
    place, and `GetMessage` said that the first was gone. It was found in the very first run. It had
    been a deliberate shortcut, to spare an index, and each half passed its own tests. Now it has one ID.
-3. **A wrong guess of the checker's: that a refused call has no effect.** Seeds 1 and 3 of `random`
+3. **A refused call had an effect, and we blamed the checker.** Seeds 1 and 3 of `random`
    showed early redelivery. Each time a change to 0 s had been applied, the answer was lost in a
    pause or partition, another worker received the message, and the node's own retry was refused as
-   stale. We could answer 503 whenever a retry is refused, but the SDK's next try would get the same
-   refusal, so an application would see no difference. We changed the checker and stated the edge in
-   `docs/guarantees.md`. A refused change that frees the *next* owner's message is still caught.
+   stale. We loosened the checker and called it an edge. That was wrong: [the product was at fault](refusals-after-a-repeat.md),
+   and the checker is strict again.
 4. **A FIFO delete was refused, and then took effect.** Seed 3 showed a message lost, once the
    workload had bulk in it. The first try had proposed the delete before the timeout ended, and sat
    uncommitted behind a stalled disk. The node's retry found the timeout over and said so after a

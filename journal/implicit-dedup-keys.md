@@ -29,7 +29,7 @@ anyway, so the body is not hashed again. Without the header the gateway makes an
   a resend for a duplicate of a message that died with the old one.
 - **The hash is keyed**, so that a tenant cannot aim at another's keys, or at one bucket of the table.
 - **A stale original** can wait in the socket of a paused node while its retry goes elsewhere, succeeds and ages out of the window.
-  So a request has a deadline in [log time](time-in-the-log.md).
+  So a request has a deadline in [log time](time-in-the-log.md), even on a [suspended machine](suspended-machines.md).
 
 ## The wrong guess: that IDs collide only by chance
 `ff4eea3` trusted every ID. But forked workers of the SDK for C++ draw the same ones in the same second: of 20 acknowledged sends, 5 were stored.
