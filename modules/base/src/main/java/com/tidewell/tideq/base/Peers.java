@@ -5,16 +5,17 @@ import java.util.function.IntConsumer;
 /**
  * One loop's view of the network between nodes, which are numbered from 1.
  *
- * <p>A message may be lost, delayed, duplicated or overtaken, but is never changed. It leaves at
- * the end of the turn with all others for that node. Another thread may encode it by then, so it
- * must be immutable, unless it is for a node-wide service. A node may send to itself. A message for
- * a port on which nothing listens is dropped.
+ * <p>A message may be lost, delayed, duplicated or overtaken, but is never changed. It is encoded
+ * before {@code send} returns, and leaves after the turn with all others for that node. A node may
+ * send to itself, and so to any of its loops. A message for a port on which nothing listens is
+ * dropped.
  */
 public interface Peers {
-  /** Takes the messages for one port, on the loop that asked for them. It may keep the bytes. */
+  /** Takes the messages for one port, on the loop that asked for them. */
   @FunctionalInterface
   interface Receiver {
-    void receive(int fromNode, Bytes message);
+    /** The decoder and its bytes are borrowed: both are reused once this returns. */
+    void receive(int fromNode, Decoder message);
   }
 
   /** The most that one message may hold. */
@@ -22,6 +23,7 @@ public interface Peers {
 
   int self();
 
+  /** The message must not send another while it is being encoded. */
   void send(int node, int port, Encodable message);
 
   /** Sends a small message, such as a heartbeat or a vote, past all waiting bulk traffic. */

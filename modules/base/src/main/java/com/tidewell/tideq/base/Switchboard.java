@@ -26,7 +26,7 @@ public final class Switchboard {
     var listener = ports.get(port);
     if (listener == null) return false;
     if (listener.loop.equals(caller)) {
-      listener.receiver.receive(fromNode, message);
+      listener.receiver.receive(fromNode, new Decoder(message));
       return false;
     }
     listener.loop.execute(() -> deliver(listener.loop, fromNode, port, message));
@@ -52,7 +52,7 @@ public final class Switchboard {
     }
 
     @Override
-    public final void listen(int port, Receiver receiver) {
+    public void listen(int port, Receiver receiver) {
       switchboard.ports.put(port, new Listener(loop, receiver));
     }
 

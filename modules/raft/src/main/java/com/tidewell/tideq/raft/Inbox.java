@@ -1,6 +1,5 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.raft.Message.Append;
@@ -39,10 +38,10 @@ final class Inbox {
     minute = Math.floorDiv(group.loop.nowMillis(), SAVE_TIME_MILLIS);
   }
 
-  void receive(int node, Bytes bytes) {
+  void receive(int node, Decoder in) {
     Message message;
     try {
-      message = Message.decode(new Decoder(bytes));
+      message = Message.decode(in);
     } catch (MalformedException e) {
       LOG.warn("Group {} dropped a message from node {}: {}", group.id, node, e.getMessage());
       return;

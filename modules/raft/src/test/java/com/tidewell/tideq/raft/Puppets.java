@@ -2,7 +2,6 @@ package com.tidewell.tideq.raft;
 
 import static com.tidewell.tideq.raft.Trio.GROUP;
 
-import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.raft.Message.Ack;
 import com.tidewell.tideq.raft.Message.Heartbeat;
@@ -34,8 +33,7 @@ final class Puppets {
               else
                 node.peers()
                     .listen(
-                        Ports.raft(GROUP),
-                        (_, bytes) -> heard.get(node.id()).add(Message.decode(new Decoder(bytes))));
+                        Ports.raft(GROUP), (_, in) -> heard.get(node.id()).add(Message.decode(in)));
               return node;
             });
     simulation = nodes.simulation();

@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Switchboard;
 import com.tidewell.tideq.simkit.SimNetwork.Parcel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +138,19 @@ public final class SimHost {
     @Override
     public int self() {
       return node;
+    }
+
+    /** Overwrites each message once it is delivered, so that a receiver that keeps it fails. */
+    @Override
+    public void listen(int port, Receiver receiver) {
+      super.listen(
+          port,
+          (from, message) -> {
+            byte[] lent = new byte[message.remaining()];
+            System.arraycopy(message.array(), message.position(), lent, 0, lent.length);
+            receiver.receive(from, message.borrow(lent, 0, lent.length));
+            Arrays.fill(lent, (byte) 0xDB);
+          });
     }
 
     @Override

@@ -302,8 +302,8 @@ public final class ReplicatedStream implements Stream {
         .toList();
   }
 
-  private void receive(int node, Bytes message) {
-    switch (BodyMessage.decode(new Decoder(message))) {
+  private void receive(int node, Decoder message) {
+    switch (BodyMessage.decode(message)) {
       case BodyMessage.Request request -> server.serve(node, request);
       case BodyMessage.Reply reply -> fetcher.receive(node, reply);
       case BodyMessage.Crowded crowded -> crowding.peerIsCrowded(node, crowded.level());

@@ -66,8 +66,12 @@ final class LanePeers extends Switchboard.Line {
       return;
     }
     var carrier = carrier(node, port);
-    if (carrier.lane == lane) sendOnOwnLink(node, port, message);
-    else handTo(carrier, () -> carrier.sendOnOwnLink(node, port, message));
+    if (carrier.lane == lane) {
+      sendOnOwnLink(node, port, message);
+      return;
+    }
+    var bytes = message.toBytes();
+    handTo(carrier, () -> carrier.sendOnOwnLink(node, port, out -> out.raw(bytes)));
   }
 
   @Override

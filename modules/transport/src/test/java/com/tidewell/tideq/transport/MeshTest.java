@@ -160,7 +160,7 @@ class MeshTest {
   }
 
   @Test
-  void anOverworkedLoopSendsThroughAnIdleOneUntilItHasRested() throws Exception {
+  void anOverworkedLoopSendsThroughAnIdleOne() throws Exception {
     var two = network.start(2);
     long startNanos = System.nanoTime();
     var restsFromNanos = new AtomicLong(Long.MAX_VALUE);
@@ -168,11 +168,9 @@ class MeshTest {
         () -> Math.min(System.nanoTime() - startNanos, restsFromNanos.get());
     var one = network.start(1);
 
-    do one.sendThreadName(2);
-    while (!two.received.take().equals(Bytes.utf8("loop-0")));
+    while (two.greetedBy.size() < 2) one.assertReaches(two);
     restsFromNanos.set(System.nanoTime() - startNanos);
-    do one.sendThreadName(2);
-    while (!two.received.take().equals(Bytes.utf8("loop-1")));
+    one.assertReaches(two);
 
     assertThat(two.greetedBy).containsExactly(1, 1);
     assertThat(one.lost).isEmpty();

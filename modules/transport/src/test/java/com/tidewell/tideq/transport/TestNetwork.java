@@ -3,7 +3,6 @@ package com.tidewell.tideq.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
@@ -84,7 +83,7 @@ final class TestNetwork implements AutoCloseable {
       running.addAll(loops);
       mesh = new Mesh(security, id, loops, this, addresses::get, idleMillis);
       Peers peers = mesh.peers(lanes - 1);
-      peers.listen(PORT, (_, message) -> received.add(message));
+      peers.listen(PORT, (_, message) -> received.add(message.rest()));
       peers.onLinkLost(lost::add);
       address =
           (InetSocketAddress)
@@ -99,12 +98,6 @@ final class TestNetwork implements AutoCloseable {
 
     void sendFromLane(int lane, int to, Bytes message) {
       loops.get(lane).execute(() -> mesh.peers(lane).send(to, PORT, out -> out.raw(message)));
-    }
-
-    /** Has the last loop send the name of the thread that encodes the message. */
-    void sendThreadName(int to) {
-      Encodable name = out -> out.raw(Bytes.utf8(Thread.currentThread().getName()));
-      loops.getLast().execute(() -> mesh.peers(loops.size() - 1).send(to, PORT, name));
     }
 
     /** Whether the first loop's link to that node is free of congestion, or comes to be in time. */

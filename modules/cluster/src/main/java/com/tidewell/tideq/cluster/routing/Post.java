@@ -57,15 +57,13 @@ public final class Post {
 
   void start(Consumer<FromShard> receiver) {
     router = receiver;
-    peers.listen(
-        Ports.replies(lane), (_, message) -> router.accept(FromShard.decode(new Decoder(message))));
-    if (lane == 0) peers.listen(Ports.RELAY, (_, message) -> relay(new Decoder(message)));
+    peers.listen(Ports.replies(lane), (_, message) -> router.accept(FromShard.decode(message)));
+    if (lane == 0) peers.listen(Ports.RELAY, (_, message) -> relay(message));
   }
 
   void attach(int shard, ShardHost host) {
     hosts.put(shard, host);
-    peers.listen(
-        Ports.shard(shard), (_, message) -> host.receive(ToShard.decode(new Decoder(message))));
+    peers.listen(Ports.shard(shard), (_, message) -> host.receive(ToShard.decode(message)));
   }
 
   void detach(int shard) {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.rpc;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
@@ -102,8 +101,7 @@ public final class Exchange {
     peers.send(node, port, out -> out.u8(code).fixed64(id).value(body));
   }
 
-  private void receive(int from, Bytes message) {
-    var in = new Decoder(message);
+  private void receive(int from, Decoder in) {
     int code = in.u8();
     long id = in.fixed64();
     if (code == ANSWER) {
