@@ -24,7 +24,7 @@ class TimedSetTest {
   void reportsExactlyTheMembersThatAreDue(int sequences) {
     var random = new SplittableRandom(sequences);
     for (long nowMillis = 0; nowMillis < 30_000; nowMillis++) {
-      long sequence = 1 + random.nextInt(sequences);
+      long sequence = 1L + random.nextInt(sequences);
       int choice = random.nextInt(1_000);
       if (choice == 0) {
         set.removeThrough(sequence);
