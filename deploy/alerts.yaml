@@ -92,7 +92,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is full, so its shards refuse sends"
+          summary: "{{ $labels.instance }} is full, so its replicas fall behind or its shards refuse sends"
           runbook: docs/operations.md#tideqdiskisfull
       - alert: TideqDiskStalls
         expr: tideq_log_stall_seconds > 1
