@@ -183,7 +183,7 @@ class KeysAndQuotasTest {
     node.tenants.revokeKey(TENANT.id()).join();
     node.shards.held.getFirst().complete(new Reply.Messages(List.of(claimed)));
 
-    assertThat(socket.read().code()).isEqualTo("InvalidClientTokenId");
+    assertThat(socket.read().body()).contains("ServiceUnavailable", "InvalidClientTokenId");
     assertThat(node.shards.callsOf(Call.ChangeVisibility.class))
         .flatExtracting(Call.ChangeVisibility::changes)
         .containsExactly(new Call.Change(new Receipt(claimed.sequence(), claimed.claim()), 0));

@@ -20,6 +20,10 @@ final class Attempts {
     return inDoubt;
   }
 
+  void markInDoubt() {
+    inDoubt = true;
+  }
+
   /** Takes every call. One part of a wide queue can fail while another succeeds. */
   <R> CompletableFuture<R> watch(Queue queue, Call<?> call, CompletableFuture<R> reply) {
     if (!Effects.mayWrite(call)) return reply;

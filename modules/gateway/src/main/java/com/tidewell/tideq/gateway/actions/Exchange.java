@@ -294,6 +294,8 @@ public final class Exchange implements Queues {
             .map(message -> new Call.Change(new Receipt(message.sequence(), message.claim()), 0))
             .toList();
     if (changes.isEmpty()) return;
+    // Their receive counts have risen, so the answer cannot be a refusal.
+    attempts.markInDoubt();
     var _ = context.backend().queues().call(queue, part, new Call.ChangeVisibility(changes));
   }
 
