@@ -18,6 +18,7 @@ public enum Scenario {
   ROLLING_KILLS(Failovers::rollingKills),
   LOST_MAJORITY(Failovers::lostMajority),
   CLOCK_JUMPS(Leases::clockJumps),
+  RESTORED_CLUSTER(RestoredCluster::run),
   DEDUP_AFTER_PURGE(Failovers::dedupAfterPurge),
   ISOLATED_LEADER(Failovers::isolatedLeader),
   RESTARTED_FOLLOWER(StaleReads::restartedFollower),
