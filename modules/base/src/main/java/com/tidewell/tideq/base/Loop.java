@@ -5,7 +5,8 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread's tasks, timers, clock and randomness. State belongs to one loop and needs no locks.
+ * Tasks that run one at a time, with timers, a clock and randomness. State belongs to one loop and
+ * needs no locks. Loops may share a thread, and change threads between turns.
  *
  * <p>Only {@link #execute} and the clocks may be called from another thread. A task that throws
  * stops the node.
@@ -49,6 +50,22 @@ public interface Loop extends Executor {
 
   /** Runs the task once the input and tasks now waiting are done. This is how work is batched. */
   void atEndOfTurn(Runnable task);
+
+  /**
+   * Runs the task when the turn's output leaves, after the end-of-turn work of every loop that
+   * shares this one's thread. It is for waking another thread, and should start no more work here.
+   */
+  default void afterTurn(Runnable task) {
+    atEndOfTurn(task);
+  }
+
+  /**
+   * Whether the client connection with that {@code hashCode} belongs here. If not, it should move
+   * as soon as it is idle: that is how clients follow the threads that are in use.
+   */
+  default boolean keepsClient(int hash) {
+    return true;
+  }
 
   /** Whether it is busier than the node's other loops, so that clients should go to those. */
   default boolean isAboveItsShare() {
