@@ -153,9 +153,16 @@ final class Core<R> {
     var location = log.window().location(entry.index());
     log.markApplied(entry);
     switch (entry.kind()) {
-      case COMMAND ->
-          proposals.applied(
-              entry, machine.apply(entry.index(), entry.timeMillis(), entry.command(), location));
+      case COMMAND -> {
+        var command = entry.command();
+        machine.apply(
+            entry.index(),
+            entry.timeMillis(),
+            new Decoder().borrow(command.array(), command.offset(), command.length()),
+            location.address(),
+            location.length(),
+            proposals.waiterOf(entry.ticket()));
+      }
       case MEMBERSHIP -> {
         var epoch = entry.epoch();
         if (epoch != null) machine.begin(epoch);

@@ -6,9 +6,7 @@ import com.tidewell.tideq.raft.Message.Refusal;
 import com.tidewell.tideq.raft.Message.Submit;
 import com.tidewell.tideq.raft.Proposal.Failure;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,21 +21,12 @@ final class Proposals<R> {
   /** Leaves room for the framing of a message. */
   private static final long MAX_BYTES = Peers.MAX_MESSAGE_BYTES - (1 << 20);
 
-  private record Batch<R>(
-      long term,
-      long firstTicket,
-      int count,
-      long expiresMillis,
-      List<Proposal<R>> outcomes,
-      Consumer<List<Proposal<R>>> done) {
-    long awaitedTicket() {
-      return firstTicket + outcomes.size();
-    }
-  }
+  private record Batch(
+      long term, long firstTicket, int count, long expiresMillis, @Nullable Waiter waiter) {}
 
   private final Core<R> core;
   private final Group group;
-  private final ArrayDeque<Batch<R>> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
 
   /** The first ticket of this run. It is random, so no other run's tickets are taken for ours. */
   private final long session;
@@ -57,20 +46,9 @@ final class Proposals<R> {
     return bytes;
   }
 
-  void add(
-      List<Bytes> commands,
-      long deadlineMillis,
-      boolean mayForward,
-      Consumer<List<Proposal<R>>> done) {
+  void add(List<Bytes> commands, long deadlineMillis, boolean mayForward, @Nullable Waiter waiter) {
     int count = commands.size();
-    var batch =
-        new Batch<>(
-            core.term(),
-            nextTicket,
-            count,
-            group.requestExpiryMillis(),
-            new ArrayList<>(count),
-            done);
+    var batch = new Batch(core.term(), nextTicket, count, group.requestExpiryMillis(), waiter);
     nextTicket += count;
     var failure =
         count == 0
@@ -80,14 +58,14 @@ final class Proposals<R> {
     else fail(batch, failure);
   }
 
-  void applied(Entry entry, R result) {
-    long ticket = entry.ticket();
-    if (ticket < session || ticket >= nextTicket) return;
-    failWhile(batch -> batch.awaitedTicket() < ticket, Failure.NOT_LEADER);
+  @SuppressWarnings("unchecked")
+  @Nullable R waiterOf(long ticket) {
+    if (ticket < session || ticket >= nextTicket) return null;
+    failWhile(batch -> batch.firstTicket + batch.count <= ticket, Failure.NOT_LEADER);
     var batch = waiting.peek();
-    if (batch == null || batch.awaitedTicket() != ticket) return;
-    batch.outcomes.add(new Proposal.Applied<>(result));
-    if (batch.outcomes.size() == batch.count) waiting.remove().done.accept(batch.outcomes);
+    if (batch == null || batch.firstTicket > ticket) return null;
+    if (ticket == batch.firstTicket + batch.count - 1) waiting.remove();
+    return (R) batch.waiter;
   }
 
   /** An entry of that term has been applied. */
@@ -126,12 +104,12 @@ final class Proposals<R> {
     return null;
   }
 
-  private void failWhile(Predicate<Batch<R>> test, Failure failure) {
+  private void failWhile(Predicate<Batch> test, Failure failure) {
     while (!waiting.isEmpty() && test.test(waiting.element())) fail(waiting.remove(), failure);
   }
 
-  private void fail(Batch<R> batch, Failure failure) {
-    while (batch.outcomes.size() < batch.count) batch.outcomes.add(new Proposal.Failed<>(failure));
-    group.loop.execute(() -> batch.done.accept(batch.outcomes));
+  private void fail(Batch batch, Failure failure) {
+    var waiter = batch.waiter;
+    if (waiter != null) group.loop.execute(() -> waiter.failed(failure));
   }
 }

@@ -1,9 +1,13 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Ports;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,14 +34,34 @@ final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
+  public void propose(Encodable command, long deadlineMillis, @Nullable R waiter) {
+    core.proposals.add(List.of(command.toBytes()), deadlineMillis, false, (Waiter) waiter);
+  }
+
+  @Override
+  public void submit(Encodable command, long deadlineMillis, @Nullable R waiter) {
+    core.proposals.add(List.of(command.toBytes()), deadlineMillis, true, (Waiter) waiter);
+  }
+
+  @Override
+  public void submit(Commands commands, long deadlineMillis, @Nullable R waiter) {
+    var encoded = new ArrayList<Bytes>();
+    for (int i = 0; i < commands.count(); i++) {
+      var out = new Encoder(64);
+      commands.encode(i, out);
+      encoded.add(out.toBytes());
+    }
+    core.proposals.add(encoded, deadlineMillis, true, (Waiter) waiter);
+  }
+
+  @Override
   public void propose(Bytes command, long deadlineMillis, Consumer<Proposal<R>> done) {
-    core.proposals.add(
-        List.of(command), deadlineMillis, false, outcomes -> done.accept(outcomes.getFirst()));
+    core.proposals.add(List.of(command), deadlineMillis, false, Outcomes.ofOne(done));
   }
 
   @Override
   public void submit(List<Bytes> commands, long deadlineMillis, Consumer<List<Proposal<R>>> done) {
-    core.proposals.add(commands, deadlineMillis, true, done);
+    core.proposals.add(commands, deadlineMillis, true, new Outcomes<>(commands.size(), done));
   }
 
   @Override

@@ -2,8 +2,10 @@ package com.tidewell.tideq.raft;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's member of one Raft group. It belongs to the group's loop. Every callback runs there,
@@ -11,6 +13,18 @@ import java.util.function.Consumer;
  */
 public interface Replica<R> {
   long NO_DEADLINE = Long.MAX_VALUE;
+
+  /**
+   * Proposes a command if this replica leads. It is encoded before this returns. The deadline is in
+   * this group's log time. The waiter must be a {@link Waiter}.
+   */
+  void propose(Encodable command, long deadlineMillis, @Nullable R waiter);
+
+  /** Proposes a command through the leader, wherever it is. */
+  void submit(Encodable command, long deadlineMillis, @Nullable R waiter);
+
+  /** Submits consecutive entries, so a later one is never applied without those before it. */
+  void submit(Commands commands, long deadlineMillis, @Nullable R waiter);
 
   /** Proposes a command if this replica leads. The deadline is in this group's log time. */
   void propose(Bytes command, long deadlineMillis, Consumer<Proposal<R>> done);

@@ -1,9 +1,12 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a group replicates. The same entries must yield the same results and pages on every replica.
@@ -19,7 +22,25 @@ public interface StateMachine<R> {
    * @param timeMillis log time, which never falls from one entry to the next
    * @param location the entry's record, whose body is the command; retain it to keep it
    */
-  R apply(long index, long timeMillis, Bytes command, Location location);
+  default R apply(long index, long timeMillis, Bytes command, Location location) {
+    throw Invariant.broken("the machine applies nothing");
+  }
+
+  /**
+   * Applies a committed command, and tells its waiter the result.
+   *
+   * @param timeMillis log time, which never falls from one entry to the next
+   * @param command borrowed; it stays whole if more is proposed meanwhile
+   * @param address of the entry's record, whose body is the command; retain it to keep it
+   * @param length of that record
+   * @param waiter null unless it was proposed on this replica, and is still awaited
+   */
+  @SuppressWarnings("unchecked")
+  default void apply(
+      long index, long timeMillis, Decoder command, long address, int length, @Nullable R waiter) {
+    R result = apply(index, timeMillis, command.rest(), new Location(address, length));
+    if (waiter != null) ((Outcomes<R>) waiter).applied(result);
+  }
 
   /** Applies the start of an epoch, which comes before any command of its term. */
   default void begin(Epoch epoch) {}

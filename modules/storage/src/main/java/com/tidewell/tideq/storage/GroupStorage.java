@@ -1,6 +1,8 @@
 package com.tidewell.tideq.storage;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,36 @@ public interface GroupStorage {
 
   /** The record, if it is recent enough to be in memory. */
   @Nullable LogRecord readCached(Location location);
+
+  /**
+   * Points the decoder at the record's checked body, if it is recent enough to be in memory. The
+   * bytes are borrowed until the next read on this loop.
+   */
+  default boolean readCached(long address, int length, Decoder body) {
+    var record = readCached(new Location(address, length));
+    if (record == null) return false;
+    body.borrow(record.body().array(), record.body().offset(), record.body().length());
+    return true;
+  }
+
+  /**
+   * Adds the record's last bytes to the encoder, if it is recent enough to be in memory. The whole
+   * record is checked. Otherwise it adds nothing.
+   */
+  default boolean readCachedTail(long address, int length, int tailBytes, Encoder out) {
+    var record = readCached(new Location(address, length));
+    if (record == null) return false;
+    out.raw(record.body().slice(record.body().length() - tailBytes, tailBytes));
+    return true;
+  }
+
+  default void retain(long address, int length) {
+    retain(new Location(address, length));
+  }
+
+  default void release(long address, int length) {
+    release(new Location(address, length));
+  }
 
   /** Gives null if the record fails its checksum or has been freed. */
   void read(Location location, Consumer<@Nullable LogRecord> done);

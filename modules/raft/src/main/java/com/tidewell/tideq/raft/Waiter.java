@@ -1,0 +1,11 @@
+package com.tidewell.tideq.raft;
+
+/**
+ * Waits for proposed commands. It is given to {@link StateMachine#apply} with each of them, and the
+ * machine tells it the result. It is free for reuse after the last of those, or after {@link
+ * #failed}.
+ */
+public interface Waiter {
+  /** Called at most once, for all its commands that have not been applied here. */
+  void failed(Proposal.Failure failure);
+}
