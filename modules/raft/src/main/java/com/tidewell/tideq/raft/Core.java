@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
