@@ -62,6 +62,9 @@ That data fills the heap, so the new build must hold it in much less. Each row i
 We had guessed that the second copy was the whole problem. For plain queues, removing it made little difference. Not tried: a node that died of queues which all hold a message.
 Those keep their views, so it may need a larger `memoryMb` until they are deleted.
 
+A test then found another way not to start. A default node took 500 queues with the largest tags in a few seconds, was stopped, and died at its start with 256 MB. The same data
+had loaded when it was written slowly. The difference was the log since the last checkpoint, whose replay holds its pages on the heap. An orderly stop now ends with a checkpoint.
+
 Leaving tags on disk altogether would be better still. But pages belong to one loop, while any loop reads the tables and every change rewrites the whole entry.
 
 ## The size of messages

@@ -26,10 +26,9 @@ class FullCatalogTest {
   void smallNodeStartsOnTagsBeyondItsBudgetAndThenRefusesOnlyTheirTenant() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "2");
         var greedy = cluster.sdk(1).build()) {
-      for (int i = 0; i < QUEUES; i++) {
-        var name = "q" + i;
-        greedy.createQueue(queue -> queue.queueName(name).tags(LARGEST_TAGS));
-      }
+      IntStream.range(0, QUEUES)
+          .parallel()
+          .forEach(i -> greedy.createQueue(queue -> queue.queueName("q" + i).tags(LARGEST_TAGS)));
 
       restartWithLeastMemory(cluster);
 
@@ -38,7 +37,8 @@ class FullCatalogTest {
       assertThat(greedy.listQueueTags(queue -> queue.queueUrl(urls.getLast())).tags())
           .isEqualTo(LARGEST_TAGS);
       greedy.sendMessage(send -> send.queueUrl(urls.getLast()).messageBody("job"));
-      for (var url : urls.subList(0, 130)) greedy.deleteQueue(queue -> queue.queueUrl(url));
+      urls.subList(0, 130).parallelStream()
+          .forEach(url -> greedy.deleteQueue(queue -> queue.queueUrl(url)));
       Tenant.assertRefused("OverLimit", () -> greedy.createQueue(queue -> queue.queueName("more")));
       try (var neighbour = new Tenant(cluster)) {
         assertThat(neighbour.sqs().createQueue(queue -> queue.queueName("jobs")).queueUrl())

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long HAND_OVER_SECONDS = 5;
+  private static final long CHECKPOINT_SECONDS = 5;
   private static final long WIND_DOWN_MILLIS = 1_000;
   private static final int EXIT_FAILED = 70;
 
@@ -44,6 +45,7 @@ public final class NodeProcess {
   private final NodeTls tls;
   private final List<NettyLoop> loops;
   private final Node node;
+  private final NodeStorage storage;
   private final Monitor monitor;
   private final Gateway gateway;
   private final CompletableFuture<Boolean> removed = new CompletableFuture<>();
@@ -54,7 +56,7 @@ public final class NodeProcess {
     tls = new NodeTls(config, nodeDir);
     long memoryBytes = config.memoryBytes();
     var settings = storageSettings(config);
-    var storage =
+    storage =
         NodeStorage.open(
             LocalDisk.open(NodeConfig.dataDir(nodeDir), settings, NodeProcess::fail), settings);
     loops =
@@ -153,8 +155,17 @@ public final class NodeProcess {
     if (clientListener != null) clientListener.close().awaitUninterruptibly();
     gateway.windDown().completeOnTimeout(null, WIND_DOWN_MILLIS, TimeUnit.MILLISECONDS).join();
     // A lead may have been steered back here meanwhile.
+    boolean handedOver = handOver();
+    checkpoint();
     LOG.info(
-        "Node {} stops{}", config.id(), handOver() ? "" : ", though it still leads some groups");
+        "Node {} stops{}", config.id(), handedOver ? "" : ", though it still leads some groups");
+  }
+
+  /** What a start replays waits on the heap, and the next start may have a smaller one. */
+  private void checkpoint() {
+    var saved = new CompletableFuture<Boolean>();
+    storage.checkpoint(() -> saved.complete(true));
+    saved.completeOnTimeout(false, CHECKPOINT_SECONDS, TimeUnit.SECONDS).join();
   }
 
   private boolean handOver() {

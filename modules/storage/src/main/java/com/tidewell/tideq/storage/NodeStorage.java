@@ -157,6 +157,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
         reclaimer.damagedSegments());
   }
 
+  /** Runs the task once a checkpoint that begins after this call is durable. */
+  public void checkpoint(Runnable done) {
+    housekeeper.execute(() -> checkpointer.force(done));
+  }
+
   /** Closes the disk. Stop the groups' loops first. What is not yet synced may be lost. */
   @Override
   public void close() {
