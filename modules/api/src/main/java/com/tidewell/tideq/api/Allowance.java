@@ -1,9 +1,5 @@
 package com.tidewell.tideq.api;
 
-import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Encoder;
-
 /**
  * How much of messages a caller has room for. If a shard has more for it, the shard claims nothing
  * and says how much, so that the caller can find the memory first.
@@ -11,7 +7,7 @@ import com.tidewell.tideq.base.Encoder;
  * @param bytes the most for the sum of {@link #bytesFor} over a reply's messages, decompressed
  * @param takesFewer whether the caller prefers those that fit to asking again
  */
-public record Allowance(int bytes, boolean takesFewer) implements Encodable {
+public record Allowance(int bytes, boolean takesFewer) {
   /** For a caller that keeps no budget. */
   public static final Allowance ANY = new Allowance(Integer.MAX_VALUE, false);
 
@@ -31,15 +27,10 @@ public record Allowance(int bytes, boolean takesFewer) implements Encodable {
 
   /** Whether the caller expects a large answer. */
   public boolean isLarge() {
+    return isLarge(bytes);
+  }
+
+  static boolean isLarge(int bytes) {
     return bytes > SMALL_BYTES && bytes != ANY.bytes;
-  }
-
-  @Override
-  public void encode(Encoder out) {
-    out.number(bytes).bool(takesFewer);
-  }
-
-  static Allowance decode(Decoder in) {
-    return new Allowance(in.smallNumber(), in.bool());
   }
 }

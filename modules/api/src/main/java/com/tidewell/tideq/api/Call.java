@@ -1,20 +1,31 @@
 package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An operation on one part of a queue, and the reply that it has. Every call is safe to repeat. */
-public sealed interface Call<R extends Reply> {
+/**
+ * An operation on one part of a queue, and the reply that it has. Every call is safe to repeat. The
+ * data path makes no such records: it writes and reads the same wire form through the frames, such
+ * as {@link SendFrame}.
+ */
+public sealed interface Call<R extends Reply> extends Encodable {
   /** Appends the messages in order. */
   record Send(List<Outgoing> messages) implements Call<Reply.Sent> {}
 
-  /**
-   * One message to send.
-   *
-   * @param group a keyed hash of the group ID in a FIFO queue, else 0
-   */
-  record Outgoing(DedupKey key, int delaySeconds, long group, Bytes payload) {}
+  /** One message to send, with its {@link SentTag}. */
+  record Outgoing(DedupKey key, long tag, Bytes payload) {
+    public Outgoing(DedupKey key, int delaySeconds, long group, Bytes payload) {
+      this(key, SentTag.of(group, delaySeconds), payload);
+    }
+
+    public int delaySeconds() {
+      return SentTag.delaySeconds(tag);
+    }
+  }
 
   /** A call whose reply carries messages. */
   sealed interface Fetch extends Call<Reply.Messages> {
@@ -144,4 +155,18 @@ public sealed interface Call<R extends Reply> {
 
   /** A message in the engine's own format. */
   record Moved(long number, long tag, Bytes body) {}
+
+  @Override
+  default void encode(Encoder out) {
+    CallCodec.encode(out, this);
+  }
+
+  static Call<?> decode(Decoder in) {
+    return CallCodec.decode(in);
+  }
+
+  /** Reads what follows the head. */
+  static Call<?> decode(CallHead head, Decoder in) {
+    return CallCodec.decode(head, in);
+  }
 }

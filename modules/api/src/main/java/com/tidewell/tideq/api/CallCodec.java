@@ -2,98 +2,85 @@ package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The binary form of a {@link Call}: its kind, then its fields in order. */
+/** Turns {@link Call} records into the wire form and back: a {@link CallHead}, then the rest. */
 final class CallCodec {
-  private enum Kind {
-    SEND,
-    RECEIVE,
-    DELETE,
-    CHANGE_VISIBILITY,
-    COUNT,
-    LIST_MESSAGES,
-    GET,
-    PURGE,
-    CHECK,
-    CONFIGURE,
-    DROP,
-    START_REDRIVE,
-    CANCEL_REDRIVE,
-    LIST_REDRIVES,
-    ADMIT,
-    FIND_DEAD_LETTER,
-    FIND_SENDS,
-    FIND_PURGE,
-    FIND_CLAIM,
-    CROWDED,
-    FIND_ARRIVALS
-  }
-
-  private static final Kind[] KINDS = Kind.values();
-
   private CallCodec() {}
 
   static void encode(Encoder out, Call<?> call) {
     switch (call) {
-      case Call.Send send -> out.choice(Kind.SEND).list(send.messages(), CallCodec::outgoing);
-      case Call.Receive receive -> {
-        out.choice(Kind.RECEIVE).number(receive.max()).number(receive.visibilitySeconds());
-        out.number(receive.waitMillis()).fixed64(receive.attempt()).bool(receive.replay());
-        out.value(receive.allowance());
-      }
-      case Call.Delete delete -> out.choice(Kind.DELETE).list(delete.receipts());
-      case Call.ChangeVisibility change ->
-          out.choice(Kind.CHANGE_VISIBILITY).list(change.changes(), CallCodec::change);
-      case Call.Count _ -> out.choice(Kind.COUNT);
+      case Call.Send send -> send(out, send);
+      case Call.Receive receive ->
+          ReceiveFrame.write(
+              out,
+              receive.max(),
+              receive.visibilitySeconds(),
+              receive.waitMillis(),
+              receive.attempt(),
+              receive.replay(),
+              receive.allowance().bytes(),
+              receive.allowance().takesFewer());
+      case Call.Delete delete -> delete(out, delete);
+      case Call.ChangeVisibility change -> change(out, change);
+      case Call.Count _ -> CallHead.write(out, CallKind.COUNT);
       case Call.ListMessages list ->
-          out.choice(Kind.LIST_MESSAGES).number(list.afterSequence()).number(list.max());
-      case Call.Get get -> out.choice(Kind.GET).number(get.serial()).value(get.allowance());
+          CallHead.write(out, CallKind.LIST_MESSAGES)
+              .number(list.afterSequence())
+              .number(list.max());
+      case Call.Get get -> CallHead.write(out, CallKind.GET, get.allowance()).number(get.serial());
       case Call.FindDeadLetter find ->
-          out.choice(Kind.FIND_DEAD_LETTER)
+          CallHead.write(out, CallKind.FIND_DEAD_LETTER, find.allowance())
               .number(find.idSubject())
-              .number(find.idSequence())
-              .value(find.allowance());
-      case Call.Purge purge -> out.choice(Kind.PURGE).value(purge.key());
-      case Call.FindSends find -> out.choice(Kind.FIND_SENDS).list(find.keys());
-      case Call.FindPurge find -> out.choice(Kind.FIND_PURGE).value(find.key());
-      case Call.FindClaim find -> out.choice(Kind.FIND_CLAIM).fixed64(find.attempt());
-      case Call.Crowded crowded -> out.choice(Kind.CROWDED).signed(crowded.account());
-      case Call.FindArrivals find -> out.choice(Kind.FIND_ARRIVALS).number(find.sourceSubject());
-      case Call.Check _ -> out.choice(Kind.CHECK);
-      case Call.Configure configure -> out.choice(Kind.CONFIGURE).value(configure.rules());
-      case Call.Drop _ -> out.choice(Kind.DROP);
+              .number(find.idSequence());
+      case Call.Purge purge -> CallHead.write(out, CallKind.PURGE).value(purge.key());
+      case Call.FindSends find -> CallHead.write(out, CallKind.FIND_SENDS).list(find.keys());
+      case Call.FindPurge find -> CallHead.write(out, CallKind.FIND_PURGE).value(find.key());
+      case Call.FindClaim find -> CallHead.write(out, CallKind.FIND_CLAIM).fixed64(find.attempt());
+      case Call.Crowded crowded -> CallHead.write(out, CallKind.CROWDED).signed(crowded.account());
+      case Call.FindArrivals find ->
+          CallHead.write(out, CallKind.FIND_ARRIVALS).number(find.sourceSubject());
+      case Call.Check _ -> CallHead.write(out, CallKind.CHECK);
+      case Call.Configure configure ->
+          CallHead.write(out, CallKind.CONFIGURE).value(configure.rules());
+      case Call.Drop _ -> CallHead.write(out, CallKind.DROP);
       case Call.StartRedrive(long id, Part destination, int perSecond, long inAllParts) -> {
-        out.choice(Kind.START_REDRIVE).fixed64(id).bool(destination != null);
+        CallHead.write(out, CallKind.START_REDRIVE).fixed64(id).bool(destination != null);
         if (destination != null) out.value(destination);
         out.number(perSecond).number(inAllParts);
       }
-      case Call.CancelRedrive cancel -> out.choice(Kind.CANCEL_REDRIVE).fixed64(cancel.id());
-      case Call.ListRedrives _ -> out.choice(Kind.LIST_REDRIVES);
+      case Call.CancelRedrive cancel ->
+          CallHead.write(out, CallKind.CANCEL_REDRIVE).fixed64(cancel.id());
+      case Call.ListRedrives _ -> CallHead.write(out, CallKind.LIST_REDRIVES);
       case Call.Admit admit ->
-          out.choice(Kind.ADMIT)
+          CallHead.write(out, CallKind.ADMIT)
               .number(admit.sourceSubject())
               .list(admit.messages(), CallCodec::moved);
     }
   }
 
   static Call<?> decode(Decoder in) {
-    return switch (in.choice(KINDS)) {
-      case SEND -> new Call.Send(in.list(CallCodec::outgoing));
+    return decode(new CallHead().read(in), in);
+  }
+
+  static Call<?> decode(CallHead head, Decoder in) {
+    return switch (head.kind()) {
+      case SEND -> send(head, in);
       case RECEIVE ->
           new Call.Receive(
-              in.smallNumber(),
-              in.smallNumber(),
-              in.smallNumber(),
-              in.fixed64(),
-              in.bool(),
-              Allowance.decode(in));
-      case DELETE -> new Call.Delete(in.list(Receipt::decode));
-      case CHANGE_VISIBILITY -> new Call.ChangeVisibility(in.list(CallCodec::change));
+              head.count(),
+              ReceiveFrame.visibilitySeconds(in),
+              head.waitMillis(),
+              head.attempt(),
+              head.isReplay(),
+              head.allowance());
+      case DELETE -> new Call.Delete(changes(head, in).stream().map(Call.Change::receipt).toList());
+      case CHANGE_VISIBILITY -> new Call.ChangeVisibility(changes(head, in));
       case COUNT -> new Call.Count();
       case LIST_MESSAGES -> new Call.ListMessages(in.number(), in.smallNumber());
-      case GET -> new Call.Get(in.number(), Allowance.decode(in));
-      case FIND_DEAD_LETTER ->
-          new Call.FindDeadLetter(in.number(), in.number(), Allowance.decode(in));
+      case GET -> new Call.Get(in.number(), head.allowance());
+      case FIND_DEAD_LETTER -> new Call.FindDeadLetter(in.number(), in.number(), head.allowance());
       case PURGE -> new Call.Purge(DedupKey.decode(in));
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
@@ -112,21 +99,53 @@ final class CallCodec {
     };
   }
 
-  private static void outgoing(Encoder out, Call.Outgoing message) {
-    out.value(message.key()).number(message.delaySeconds()).number(message.group());
-    out.bytes(message.payload());
+  private static void send(Encoder out, Call.Send send) {
+    var writer = new SendFrame.Writer();
+    writer.begin(out);
+    for (var message : send.messages()) {
+      var key = message.key();
+      writer.add(
+          out,
+          key.high(),
+          key.low(),
+          key.attempt(),
+          message.tag(),
+          to -> to.raw(message.payload()));
+    }
   }
 
-  private static Call.Outgoing outgoing(Decoder in) {
-    return new Call.Outgoing(DedupKey.decode(in), in.smallNumber(), in.number(), in.bytes());
+  private static Call.Send send(CallHead head, Decoder in) {
+    var messages = new ArrayList<Call.Outgoing>();
+    var reader = new SendFrame.Reader().open(head, in);
+    while (reader.next()) messages.add(reader.toRecord());
+    in.skip(in.remaining() - reader.remaining());
+    return new Call.Send(messages);
   }
 
-  private static void change(Encoder out, Call.Change change) {
-    out.value(change.receipt()).number(change.visibilitySeconds());
+  private static void delete(Encoder out, Call.Delete delete) {
+    var writer = new ReceiptsFrame.Writer();
+    writer.beginDelete(out);
+    for (var receipt : delete.receipts())
+      writer.addDelete(out, receipt.sequence(), receipt.claim());
   }
 
-  private static Call.Change change(Decoder in) {
-    return new Call.Change(Receipt.decode(in), in.smallNumber());
+  private static void change(Encoder out, Call.ChangeVisibility call) {
+    var writer = new ReceiptsFrame.Writer();
+    writer.beginChange(out);
+    for (var change : call.changes()) {
+      var receipt = change.receipt();
+      writer.addChange(out, receipt.sequence(), receipt.claim(), change.visibilitySeconds());
+    }
+  }
+
+  private static List<Call.Change> changes(CallHead head, Decoder in) {
+    var changes = new ArrayList<Call.Change>();
+    var reader = new ReceiptsFrame.Reader().open(head);
+    while (reader.next(in)) {
+      var receipt = new Receipt(reader.sequence(), reader.claim());
+      changes.add(new Call.Change(receipt, reader.visibilitySeconds()));
+    }
+    return changes;
   }
 
   private static void moved(Encoder out, Call.Moved message) {

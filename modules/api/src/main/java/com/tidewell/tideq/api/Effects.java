@@ -1,21 +1,26 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.Decoder;
+
 /** What an attempt at a call may have done. */
 public final class Effects {
   private Effects() {}
 
   public static boolean mayWrite(Call<?> call) {
-    return switch (call) {
-      case Call.Receive receive -> !receive.isWatch();
-      case Call.Count _,
-          Call.ListMessages _,
-          Call.Get _,
-          Call.FindDeadLetter _,
-          Call.FindSends _,
-          Call.FindPurge _,
-          Call.FindClaim _,
-          Call.Check _,
-          Call.ListRedrives _ ->
+    return new CallHead().read(new Decoder(call.toBytes())).mayWrite();
+  }
+
+  static boolean mayWrite(CallKind kind) {
+    return switch (kind) {
+      case COUNT,
+          LIST_MESSAGES,
+          GET,
+          FIND_DEAD_LETTER,
+          FIND_SENDS,
+          FIND_PURGE,
+          FIND_CLAIM,
+          CHECK,
+          LIST_REDRIVES ->
           false;
       default -> true;
     };

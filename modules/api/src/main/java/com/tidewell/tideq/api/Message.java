@@ -26,8 +26,7 @@ public record Message(
     long firstReceiveWallMillis,
     @Nullable Origin origin,
     long redrivenWallMillis,
-    long serial)
-    implements Encodable {
+    long serial) {
   /** A message of its stream's first epoch, in which serial and sequence numbers are equal. */
   public Message(
       long sequence,
@@ -85,26 +84,5 @@ public record Message(
     public static Origin decode(Decoder in) {
       return new Origin(in.number(), in.number(), Part.decode(in));
     }
-  }
-
-  @Override
-  public void encode(Encoder out) {
-    out.number(sequence).bytes(payload).choice(state).number(claim).number(receiveCount);
-    out.number(firstReceiveWallMillis).bool(origin != null);
-    if (origin != null) out.value(origin);
-    out.number(redrivenWallMillis).number(serial);
-  }
-
-  public static Message decode(Decoder in) {
-    return new Message(
-        in.number(),
-        in.bytes(),
-        in.choice(State.values()),
-        in.number(),
-        in.smallNumber(),
-        in.number(),
-        in.bool() ? Origin.decode(in) : null,
-        in.number(),
-        in.number());
   }
 }

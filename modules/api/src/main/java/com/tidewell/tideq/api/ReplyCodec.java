@@ -2,70 +2,100 @@ package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 
-/** The binary form of a {@link Reply}: its kind, then its fields in order. */
+/** Turns {@link Reply} records into the wire form and back: a {@link ReplyKind}, then the rest. */
 final class ReplyCodec {
-  private enum Kind {
-    DONE,
-    SENT,
-    MESSAGES,
-    VERDICTS,
-    COUNTS,
-    LISTING,
-    REDRIVES,
-    ADMITTED,
-    REFUSED,
-    RETRY,
-    FOUND,
-    ARRIVALS
-  }
-
-  private static final Kind[] KINDS = Kind.values();
-  private static final Reply.Verdict[] VERDICTS = Reply.Verdict.values();
+  private static final Refusal[] REFUSALS = Refusal.values();
 
   private ReplyCodec() {}
 
   static void encode(Encoder out, Reply reply) {
     switch (reply) {
-      case Reply.Done _ -> out.choice(Kind.DONE);
-      case Reply.Sent sent -> out.choice(Kind.SENT).list(sent.sequences(), Encoder::number);
-      case Reply.Found found -> out.choice(Kind.FOUND).list(found.sequences(), Encoder::signed);
-      case Reply.Messages messages ->
-          out.choice(Kind.MESSAGES).list(messages.messages()).number(messages.neededBytes());
-      case Reply.Verdicts all -> out.choice(Kind.VERDICTS).list(all.verdicts(), Encoder::choice);
+      case Reply.Done _ -> out.choice(ReplyKind.DONE);
+      case Reply.Sent sent -> {
+        SentFrame.begin(out, sent.sequences().size());
+        for (long serial : sent.sequences()) SentFrame.add(out, serial);
+      }
+      case Reply.Found found ->
+          out.choice(ReplyKind.FOUND).list(found.sequences(), Encoder::signed);
+      case Reply.Messages(var messages, int neededBytes) -> {
+        MessagesFrame.begin(out, messages.size(), neededBytes);
+        for (var message : messages) message(out, message);
+      }
+      case Reply.Verdicts(var verdicts) -> {
+        VerdictsFrame.begin(out, verdicts.size());
+        for (var verdict : verdicts) VerdictsFrame.add(out, verdict);
+      }
       case Reply.Counts counts -> {
-        out.choice(Kind.COUNTS).number(counts.visible()).number(counts.inFlight());
+        out.choice(ReplyKind.COUNTS).number(counts.visible()).number(counts.inFlight());
         out.number(counts.delayed()).number(counts.oldestAgeMillis()).number(counts.storedBytes());
       }
       case Reply.Listing page ->
-          out.choice(Kind.LISTING)
+          out.choice(ReplyKind.LISTING)
               .list(page.messages(), ReplyCodec::listed)
               .number(page.resumeAfter());
-      case Reply.Redrives redrives -> out.choice(Kind.REDRIVES).list(redrives.tasks());
-      case Reply.Admitted admitted -> out.choice(Kind.ADMITTED).number(admitted.count());
+      case Reply.Redrives redrives -> out.choice(ReplyKind.REDRIVES).list(redrives.tasks());
+      case Reply.Admitted admitted -> out.choice(ReplyKind.ADMITTED).number(admitted.count());
       case Reply.Arrivals arrivals ->
-          out.choice(Kind.ARRIVALS).number(arrivals.lastNumber()).number(arrivals.streamMillis());
-      case Reply.Refused refused -> out.choice(Kind.REFUSED).choice(refused.refusal());
-      case Reply.Retry retry -> out.choice(Kind.RETRY).number(retry.leader());
+          out.choice(ReplyKind.ARRIVALS)
+              .number(arrivals.lastNumber())
+              .number(arrivals.streamMillis());
+      case Reply.Refused refused -> out.choice(ReplyKind.REFUSED).choice(refused.refusal());
+      case Reply.Retry retry -> out.choice(ReplyKind.RETRY).number(retry.leader());
     }
   }
 
   static Reply decode(Decoder in) {
-    return switch (in.choice(KINDS)) {
+    var kind = ReplyKind.peek(in);
+    if (kind != ReplyKind.SENT && kind != ReplyKind.MESSAGES && kind != ReplyKind.VERDICTS)
+      in.skip(1);
+    return switch (kind) {
       case DONE -> new Reply.Done();
-      case SENT -> new Reply.Sent(in.list(Decoder::number));
+      case SENT -> new Reply.Sent(repeat(SentFrame.open(in), () -> SentFrame.nextSerial(in)));
       case FOUND -> new Reply.Found(in.list(Decoder::signed));
-      case MESSAGES -> new Reply.Messages(in.list(Message::decode), in.smallNumber());
-      case VERDICTS -> new Reply.Verdicts(in.list(each -> each.choice(VERDICTS)));
+      case MESSAGES -> messages(in);
+      case VERDICTS ->
+          new Reply.Verdicts(repeat(VerdictsFrame.open(in), () -> VerdictsFrame.nextVerdict(in)));
       case COUNTS ->
           new Reply.Counts(in.number(), in.number(), in.number(), in.number(), in.number());
       case LISTING -> new Reply.Listing(in.list(ReplyCodec::listed), in.number());
       case REDRIVES -> new Reply.Redrives(in.list(Redrive::decode));
       case ADMITTED -> new Reply.Admitted(in.smallNumber());
       case ARRIVALS -> new Reply.Arrivals(in.number(), in.number());
-      case REFUSED -> new Reply.Refused(in.choice(Refusal.values()));
+      case REFUSED -> new Reply.Refused(in.choice(REFUSALS));
       case RETRY -> new Reply.Retry(in.smallNumber());
     };
+  }
+
+  private static <T> List<T> repeat(int count, Supplier<T> next) {
+    var items = new ArrayList<T>();
+    for (int i = 0; i < count; i++) items.add(next.get());
+    return items;
+  }
+
+  private static void message(Encoder out, Message message) {
+    MessagesFrame.add(
+        out,
+        message.sequence(),
+        message.serial(),
+        message.state(),
+        message.claim(),
+        message.receiveCount(),
+        message.firstReceiveWallMillis(),
+        message.origin(),
+        message.redrivenWallMillis(),
+        new Decoder(message.payload()));
+  }
+
+  private static Reply.Messages messages(Decoder in) {
+    var messages = new ArrayList<Message>();
+    var reader = new MessagesFrame.Reader().open(in);
+    while (reader.next()) messages.add(reader.toRecord());
+    in.skip(in.remaining() - reader.remaining());
+    return new Reply.Messages(messages, reader.neededBytes());
   }
 
   private static void listed(Encoder out, Reply.Listed message) {

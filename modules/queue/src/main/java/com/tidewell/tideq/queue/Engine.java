@@ -1,11 +1,14 @@
 package com.tidewell.tideq.queue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
+import com.tidewell.tideq.base.Decoder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The queues of one shard, on one of its replicas. It belongs to the shard's loop. */
 public interface Engine {
@@ -19,6 +22,30 @@ public interface Engine {
     void call(Part part, Call<?> call, Consumer<Reply> done);
   }
 
+  /** A call that has not been answered. It is another call's once this one has been. */
+  @FunctionalInterface
+  interface Pending {
+    /** The responder is not called from now on. What the call has begun may still take effect. */
+    void cancel();
+  }
+
+  /**
+   * Takes one attempt at a call. It answers exactly once unless cancelled, perhaps inside this
+   * call. A replica that does not lead the state store answers {@code Retry}. A malformed call
+   * throws, and has done nothing. See {@link Request} for the numbers.
+   *
+   * @param call borrowed, from its head to its end
+   * @return null if the call has been answered already
+   */
+  @CanIgnoreReturnValue
+  @Nullable Pending handle(
+      long subject,
+      long version,
+      long streamDeadlineMillis,
+      long stateDeadlineMillis,
+      Decoder call,
+      Responder responder);
+
   /**
    * Answers exactly once unless cancelled, perhaps inside this call. A replica that does not lead
    * the state store answers {@code Retry}.
@@ -29,6 +56,12 @@ public interface Engine {
 
   /** The shard's log clocks, from which callers work out their deadlines. */
   ShardTime time();
+
+  /** The stream's half of {@link #time}. */
+  long streamMillis();
+
+  /** The state store's half of {@link #time}. */
+  long stateMillis();
 
   /** Answers once, perhaps inside this call. It writes nothing, and asks no other node. */
   void census(Consumer<Census> done);

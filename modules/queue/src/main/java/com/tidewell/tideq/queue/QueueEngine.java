@@ -6,10 +6,12 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.ShardTime;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a shard's queues from its stream and its state store. It admits and dispatches calls. */
 public final class QueueEngine implements Engine {
@@ -35,6 +37,41 @@ public final class QueueEngine implements Engine {
     inspection = new Inspection(this.shard);
     management = new Management(this.shard);
     this.shard.start();
+  }
+
+  @Override
+  public @Nullable Pending handle(
+      long subject,
+      long version,
+      long streamDeadlineMillis,
+      long stateDeadlineMillis,
+      Decoder call,
+      Responder responder) {
+    var deadline = new ShardTime(streamDeadlineMillis, stateDeadlineMillis);
+    boolean[] over = {false};
+    var cancel =
+        handle(
+            new Request(subject, version, deadline, Call.decode(call)),
+            reply -> {
+              if (over[0]) return;
+              over[0] = true;
+              responder.reply(reply);
+            });
+    if (over[0]) return null;
+    return () -> {
+      over[0] = true;
+      cancel.run();
+    };
+  }
+
+  @Override
+  public long streamMillis() {
+    return stores.streamMillis();
+  }
+
+  @Override
+  public long stateMillis() {
+    return stores.stateMillis();
   }
 
   @Override

@@ -107,8 +107,7 @@ final class Sends {
       Exchange exchange, Call.Send call, long version, Consumer<List<StreamOutcome>> done) {
     var messages = new ArrayList<Stream.Keyed>(call.messages().size());
     for (var message : call.messages()) {
-      var draft =
-          new Stream.Draft(Tag.ofSent(message.group(), message.delaySeconds()), message.payload());
+      var draft = new Stream.Draft(message.tag(), message.payload());
       messages.add(new Stream.Keyed(streamKey(message.key()), draft));
     }
     var request = exchange.request();

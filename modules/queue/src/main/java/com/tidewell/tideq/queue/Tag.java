@@ -1,10 +1,12 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.SentTag;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * What the engine keeps in a message's stream tag, where it can be read without the body.
+ * What the engine keeps in a message's stream tag, where it can be read without the body. The
+ * gateway writes a sent message's, as a {@link SentTag}.
  *
  * <pre>
  * bits 63-24  FIFO group hash, or 0
@@ -14,20 +16,13 @@ import it.unimi.dsi.fastutil.HashCommon;
  * </pre>
  */
 final class Tag {
-  static final int MAX_DELAY_SECONDS = 900;
+  static final int MAX_DELAY_SECONDS = SentTag.MAX_DELAY_SECONDS;
 
-  private static final long NUMBER_MASK = 0x7FF;
+  private static final long NUMBER_MASK = SentTag.DELAY_MASK;
   private static final long MOVED_BIT = 0x800;
   private static final long ID_MASK = 0xFFF000;
 
-  /** Two groups with the same hash would share one order, which keeps the order of each. */
-  private static final long GROUP_MASK = ~0xFFFFFFL;
-
   private Tag() {}
-
-  static long ofSent(long group, int delaySeconds) {
-    return group(HashCommon.murmurHash3(group)) | Math.clamp(delaySeconds, 0, MAX_DELAY_SECONDS);
-  }
 
   static long ofRedriven(long tag) {
     return group(tag) | MOVED_BIT;
@@ -53,7 +48,7 @@ final class Tag {
   }
 
   static long group(long tag) {
-    return tag & GROUP_MASK;
+    return tag & SentTag.GROUP_MASK;
   }
 
   static boolean isMoved(long tag) {

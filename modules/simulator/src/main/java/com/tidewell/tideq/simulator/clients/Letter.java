@@ -8,13 +8,15 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** A message to send. Its body begins with the key by which the history knows it. */
-record Letter(long key, Call.Outgoing outgoing) {
+record Letter(long key, int group, Call.Outgoing outgoing) {
   static Letter write(long key, DedupKey dedupKey, int group, int delaySeconds, Dice dice) {
     var body = new byte[Long.BYTES + dice.anyScale(dice.oneIn(50) ? 20_000 : 2_000)];
     dice.random().nextBytes(body);
     ByteBuffer.wrap(body).putLong(key);
     return new Letter(
-        key, new Call.Outgoing(dedupKey, delaySeconds, (long) group << 32, Bytes.wrap(body)));
+        key,
+        group,
+        new Call.Outgoing(dedupKey, delaySeconds, (long) group << 32, Bytes.wrap(body)));
   }
 
   static Letter plain(long key, Dice dice) {
@@ -31,9 +33,5 @@ record Letter(long key, Call.Outgoing outgoing) {
 
   Call.Send alone() {
     return new Call.Send(List.of(outgoing));
-  }
-
-  int group() {
-    return (int) (outgoing.group() >>> 32);
   }
 }

@@ -1,0 +1,133 @@
+package com.tidewell.tideq.api;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.MalformedException;
+
+/**
+ * The fixed start of every call, which is all that a router needs of it. One object serves for one
+ * call after another. A field that a kind has no use for is 0.
+ *
+ * <pre>
+ * | kind 1 | flags 1 | count 4 | wait 4 | allowance 4 | a receive's attempt 8 |
+ * </pre>
+ */
+public final class CallHead {
+  private static final int FLAGS_AT = 1;
+  private static final int COUNT_AT = 2;
+  private static final int WAIT_AT = 6;
+  private static final int REPLAY = 1;
+  private static final int TAKES_FEWER = 2;
+
+  private final Decoder peeked = new Decoder();
+  private CallKind kind = CallKind.CHECK;
+  private int flags;
+  private int count;
+  private int waitMillis;
+  private int allowanceBytes;
+  private long attempt;
+
+  /** Reads the head, and leaves the decoder where it was. */
+  @CanIgnoreReturnValue
+  public CallHead peek(Decoder call) {
+    return read(peeked.borrow(call.array(), call.position(), call.remaining()));
+  }
+
+  /** Reads the head, and moves the decoder past it. */
+  @CanIgnoreReturnValue
+  public CallHead read(Decoder call) {
+    kind = call.choice(CallKind.ALL);
+    flags = call.u8();
+    count = call.fixed32();
+    waitMillis = call.fixed32();
+    allowanceBytes = call.fixed32();
+    attempt = kind == CallKind.RECEIVE ? call.fixed64() : 0;
+    if (count < 0) throw new MalformedException("a call with " + count + " items");
+    return this;
+  }
+
+  public CallKind kind() {
+    return kind;
+  }
+
+  /** Of messages to send or of receipts, or the most messages that a receive asks for. */
+  public int count() {
+    return count;
+  }
+
+  public int waitMillis() {
+    return waitMillis;
+  }
+
+  /** See {@link Call.Receive}. */
+  public long attempt() {
+    return attempt;
+  }
+
+  /** See {@link Call.Receive}. */
+  public boolean isReplay() {
+    return (flags & REPLAY) != 0;
+  }
+
+  /** See {@link Call.Receive#watch}. */
+  public boolean isWatch() {
+    return kind == CallKind.RECEIVE && count == 0;
+  }
+
+  /** See {@link Allowance}. */
+  public int allowanceBytes() {
+    return allowanceBytes;
+  }
+
+  /** See {@link Allowance}. */
+  public boolean takesFewer() {
+    return (flags & TAKES_FEWER) != 0;
+  }
+
+  public boolean expectsLargeReply() {
+    return Allowance.isLarge(allowanceBytes);
+  }
+
+  public boolean mayWrite() {
+    return !isWatch() && Effects.mayWrite(kind);
+  }
+
+  /**
+   * Changes an encoded receive for its next attempt, as {@link Call.Receive#again} does a record.
+   *
+   * @param start where the call begins in the encoder
+   */
+  public static void again(Encoder out, int start, int waitLeftMillis, boolean mayHaveClaimed) {
+    out.patch32(start + WAIT_AT, waitLeftMillis);
+    if (mayHaveClaimed) out.array()[start + FLAGS_AT] |= REPLAY;
+  }
+
+  Allowance allowance() {
+    return new Allowance(allowanceBytes, takesFewer());
+  }
+
+  static Encoder write(Encoder out, CallKind kind) {
+    return write(out, kind, 0, 0, false, 0, false);
+  }
+
+  static Encoder write(Encoder out, CallKind kind, Allowance allowance) {
+    return write(out, kind, 0, 0, false, allowance.bytes(), allowance.takesFewer());
+  }
+
+  static Encoder write(
+      Encoder out,
+      CallKind kind,
+      int count,
+      int waitMillis,
+      boolean replay,
+      int allowanceBytes,
+      boolean takesFewer) {
+    out.choice(kind).u8((replay ? REPLAY : 0) | (takesFewer ? TAKES_FEWER : 0));
+    return out.fixed32(count).fixed32(waitMillis).fixed32(allowanceBytes);
+  }
+
+  static void patchCount(Encoder out, int start, int count) {
+    out.patch32(start + COUNT_AT, count);
+  }
+}

@@ -1,0 +1,28 @@
+package com.tidewell.tideq.api;
+
+/** A call's first byte. Each has a record of the same name in {@link Call}. */
+public enum CallKind {
+  SEND,
+  RECEIVE,
+  DELETE,
+  CHANGE_VISIBILITY,
+  COUNT,
+  LIST_MESSAGES,
+  GET,
+  PURGE,
+  CHECK,
+  CONFIGURE,
+  DROP,
+  START_REDRIVE,
+  CANCEL_REDRIVE,
+  LIST_REDRIVES,
+  ADMIT,
+  FIND_DEAD_LETTER,
+  FIND_SENDS,
+  FIND_PURGE,
+  FIND_CLAIM,
+  CROWDED,
+  FIND_ARRIVALS;
+
+  static final CallKind[] ALL = values();
+}

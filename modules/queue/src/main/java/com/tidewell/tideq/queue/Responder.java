@@ -1,0 +1,10 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.base.Encodable;
+
+/** Takes the one reply to a call. */
+@FunctionalInterface
+public interface Responder {
+  /** The reply must be encoded before this returns. It may be encoded more than once. */
+  void reply(Encodable reply);
+}
