@@ -8,6 +8,7 @@ import com.tidewell.tideq.queue.MessageState.History;
 import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.queue.MessageState.Moving;
 import com.tidewell.tideq.state.Revisioned;
+import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,83 @@ final class QueueView {
 
   Rules rules() {
     return profile.rules();
+  }
+
+  boolean serves(long routeVersion) {
+    return profile.serves(routeVersion);
+  }
+
+  boolean isFifo() {
+    return rules().fifo();
+  }
+
+  int maxInFlight() {
+    return rules().maxInFlight();
+  }
+
+  Rules.@Nullable DeadLetter deadLetter() {
+    return rules().deadLetter();
+  }
+
+  boolean isRedriving() {
+    return profile.activeRedrive() != null;
+  }
+
+  /** Whether it has been thrown away, and so no longer follows the stores. */
+  boolean isDiscarded() {
+    return discarded;
+  }
+
+  /** Whether the message is sure to have no record. */
+  boolean isUntouched(long sequence) {
+    return sequence > visible.tailAfter();
+  }
+
+  boolean isVisible(long sequence) {
+    return visible.contains(sequence);
+  }
+
+  /** The lowest that is not below {@code from}. It may be one that has not been sent yet. */
+  long nextVisible(long from) {
+    return visible.next(from);
+  }
+
+  long visibleCount() {
+    return visible.count(lastSequence());
+  }
+
+  long inFlightCount() {
+    return inFlight.count();
+  }
+
+  /**
+   * Fills the list with up to {@code max} messages to deliver. The caller reserves or offers all.
+   */
+  void pick(int max, LongList picked) {
+    picked.clear();
+    picked.addAll(order.pick(max));
+    if (isFifo()) recharge();
+  }
+
+  /** Whether the last pick stopped looking to keep its turn short, so that more may be found. */
+  boolean hasMoreToSearch() {
+    return order.hasMoreToSearch();
+  }
+
+  /** Whether the message may be delivered now, with these others ahead of it in the same reply. */
+  boolean mayFollow(long sequence, long tag, LongList ahead) {
+    return order.mayFollow(sequence, tag, ahead);
+  }
+
+  /** The message was picked and not reserved, and can be picked again. */
+  void offer(long sequence) {
+    order.offered(sequence);
+  }
+
+  /** Fills the list with the messages that a receive attempt may hold, in rising order. */
+  void heldBy(long attempt, LongList found) {
+    found.clear();
+    found.addAll(attempts.of(attempt));
   }
 
   long floor() {

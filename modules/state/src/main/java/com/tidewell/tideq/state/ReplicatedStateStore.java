@@ -1,6 +1,8 @@
 package com.tidewell.tideq.state;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.Epoch;
@@ -58,6 +60,39 @@ public final class ReplicatedStateStore implements StateStore {
     }
     batch.add(write, reliesOn, deadlineMillis, done);
     if (batch.sizeBytes() >= MAX_ENTRY_BYTES) propose();
+  }
+
+  @Override
+  public void put(
+      long space,
+      long key,
+      long revision,
+      Encodable value,
+      boolean pinned,
+      long reliesOn,
+      long deadlineMillis,
+      WriteListener listener) {
+    write(
+        revision == 0
+            ? new Write.Create(space, key, value.toBytes(), pinned)
+            : new Write.Swap(space, key, revision, value.toBytes(), pinned),
+        reliesOn,
+        deadlineMillis,
+        outcome -> {
+          switch (outcome) {
+            case WriteOutcome.Written written -> listener.written(written.revision());
+            case WriteOutcome.Refused refused -> listener.refused(refused);
+            case WriteOutcome.Failed failed -> listener.failed(failed.failure());
+          }
+        });
+  }
+
+  @Override
+  public long read(long space, long key, Decoder value) {
+    var record = get(space, key);
+    if (record == null) return 0;
+    value.borrow(record.value().array(), record.value().offset(), record.value().length());
+    return record.revision();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.state;
 
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.raft.Replica;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
@@ -45,6 +47,28 @@ public interface StateStore {
    * @param deadlineMillis in this group's log time
    */
   void write(Write write, long reliesOn, long deadlineMillis, Consumer<WriteOutcome> done);
+
+  /**
+   * Replaces a record that is still at that revision, and is pinned or above the floor. Revision 0
+   * creates one, under a key that has none, was never retired and is above the floor. The value is
+   * encoded before this returns.
+   */
+  void put(
+      long space,
+      long key,
+      long revision,
+      Encodable value,
+      boolean pinned,
+      long reliesOn,
+      long deadlineMillis,
+      WriteListener listener);
+
+  /**
+   * Points the decoder at a record's value, which is valid until the next call to this store.
+   *
+   * @return its revision, or 0 if there is no record
+   */
+  long read(long space, long key, Decoder value);
 
   /** The highest {@code reliesOn} that has been applied here. */
   long reliedOn();

@@ -1,0 +1,244 @@
+package com.tidewell.tideq.queue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.state.StateStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message's record in the state store, to be used again and again: read a record into it, change
+ * it, and write it back at the {@link #revision} that was read. A message without a record was
+ * never received. Times are the state group's log time unless their names say otherwise.
+ *
+ * <pre>
+ * history:  | tag | receives | first receive's wall time | refused by |
+ * leased:   | 0 | history | claim, or 0 for this revision | claimed | until | attempt, 8 bytes |
+ * moving:   | 1 | history | target | redrive |
+ * finished: | 2 | winning claim | finished |
+ * </pre>
+ */
+final class MessageRecord implements Encodable {
+  private static final int LEASED = 0;
+  private static final int MOVING = 1;
+  private static final int FINISHED = 2;
+  private static final int ABSENT = -1;
+
+  private final Decoder source = new Decoder();
+  private int kind = ABSENT;
+  private long revision;
+  private long tag;
+  private int receives;
+  private long firstReceiveWallMillis;
+  private long refusedBy;
+  private long claim;
+
+  /** When it was claimed, or finished. */
+  private long sinceMillis;
+
+  private long untilMillis;
+  private long attempt;
+  private @Nullable Part target;
+  private boolean redrive;
+
+  /** Returns whether there is a record. If not, this is as after {@code clear(0)}. */
+  @CanIgnoreReturnValue
+  boolean read(StateStore state, long subject, long sequence) {
+    long found = state.read(Spaces.messages(subject), sequence, source);
+    if (found == 0) clear(0);
+    else decode(found, source);
+    return found != 0;
+  }
+
+  @CanIgnoreReturnValue
+  MessageRecord decode(long storedRevision, Decoder in) {
+    revision = storedRevision;
+    kind = in.u8();
+    if (kind == FINISHED) {
+      claim = in.number();
+      sinceMillis = in.number();
+      return this;
+    }
+    tag = in.number();
+    receives = in.smallNumber();
+    firstReceiveWallMillis = in.number();
+    refusedBy = in.number();
+    if (kind == LEASED) {
+      long stored = in.number();
+      claim = stored == 0 ? storedRevision : stored;
+      sinceMillis = in.number();
+      untilMillis = in.number();
+      attempt = in.fixed64();
+    } else {
+      Invariant.check(kind == MOVING, "a message's record is of no known kind");
+      target = Part.decode(in);
+      redrive = in.bool();
+    }
+    return this;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    Invariant.check(kind != ABSENT, "an absent record cannot be written");
+    out.u8(kind);
+    if (kind == FINISHED) {
+      out.number(claim).number(sinceMillis);
+      return;
+    }
+    out.number(tag).number(receives).number(firstReceiveWallMillis).number(refusedBy);
+    if (kind == LEASED) out.number(claim).number(sinceMillis).number(untilMillis).fixed64(attempt);
+    else out.value(target()).bool(redrive);
+  }
+
+  /** Stands for a message with that tag which was never received. */
+  @CanIgnoreReturnValue
+  MessageRecord clear(long messageTag) {
+    kind = ABSENT;
+    revision = 0;
+    tag = messageTag;
+    receives = 0;
+    firstReceiveWallMillis = 0;
+    refusedBy = 0;
+    return this;
+  }
+
+  /** One more receive, under a new claim. */
+  @CanIgnoreReturnValue
+  MessageRecord lease(long nowMillis, long newUntilMillis, long newAttempt, long wallMillis) {
+    if (receives++ == 0) firstReceiveWallMillis = wallMillis;
+    return newClaim(nowMillis).renew(newUntilMillis, newAttempt);
+  }
+
+  /** Changes a lease, which keeps its receipt. */
+  @CanIgnoreReturnValue
+  MessageRecord renew(long newUntilMillis, long newAttempt) {
+    untilMillis = newUntilMillis;
+    attempt = newAttempt;
+    return this;
+  }
+
+  /** Deleted by its lease's receipt or, if it was moving, moved away. */
+  @CanIgnoreReturnValue
+  MessageRecord finish(long nowMillis) {
+    if (kind != LEASED) claim = 0;
+    kind = FINISHED;
+    sinceMillis = nowMillis;
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  MessageRecord move(Part newTarget, boolean isRedrive) {
+    kind = MOVING;
+    target = newTarget;
+    redrive = isRedrive;
+    return this;
+  }
+
+  /** Ends a move: visible at once, under a claim for which nobody has a receipt. */
+  @CanIgnoreReturnValue
+  MessageRecord undoMove(long nowMillis) {
+    return newClaim(nowMillis).renew(nowMillis, 0);
+  }
+
+  /** The same, and never to be moved to that target again. */
+  @CanIgnoreReturnValue
+  MessageRecord sendBack(long nowMillis) {
+    refusedBy = target().subject();
+    return undoMove(nowMillis);
+  }
+
+  /** The revision that was read, or 0 if there was no record. No change here alters it. */
+  long revision() {
+    return revision;
+  }
+
+  boolean isAbsent() {
+    return kind == ABSENT;
+  }
+
+  /** Hidden until {@link #untilMillis}, and then free to be claimed again. */
+  boolean isLeased() {
+    return kind == LEASED;
+  }
+
+  /** On its way to another queue. The record is pinned, and its revision numbers the move. */
+  boolean isMoving() {
+    return kind == MOVING;
+  }
+
+  /** Final. It keeps only {@link #claim} and {@link #finishedMillis}. */
+  boolean isFinished() {
+    return kind == FINISHED;
+  }
+
+  /** Whether it looks like what {@link #undoMove} leaves. */
+  boolean isFromAMove() {
+    return kind == LEASED && attempt == 0 && untilMillis == sinceMillis;
+  }
+
+  /** A copy of the stream's, so that a replica whose stream lags can still follow. */
+  long tag() {
+    return tag;
+  }
+
+  /** In this queue. */
+  int receives() {
+    return receives;
+  }
+
+  int allReceives() {
+    return Tag.earlierReceives(tag) + receives;
+  }
+
+  long firstReceiveWallMillis() {
+    return firstReceiveWallMillis;
+  }
+
+  /** 0, or a deleted subject that would not take the message. */
+  long refusedBy() {
+    return refusedBy;
+  }
+
+  /**
+   * The revision that the valid receipt names. It is 0 for a message that was moved away, and for a
+   * new claim, which cannot know the revision that it will get.
+   */
+  long claim() {
+    return claim;
+  }
+
+  long claimedMillis() {
+    return sinceMillis;
+  }
+
+  long untilMillis() {
+    return untilMillis;
+  }
+
+  /** The receive that may have the lease replayed, or 0. */
+  long attempt() {
+    return attempt;
+  }
+
+  long finishedMillis() {
+    return sinceMillis;
+  }
+
+  Part target() {
+    return Invariant.present(target, "a move's target");
+  }
+
+  boolean isRedrive() {
+    return redrive;
+  }
+
+  private MessageRecord newClaim(long nowMillis) {
+    kind = LEASED;
+    claim = 0;
+    sinceMillis = nowMillis;
+    return this;
+  }
+}
