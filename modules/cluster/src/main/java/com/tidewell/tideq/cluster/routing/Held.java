@@ -116,7 +116,7 @@ final class Held {
     }
     attempts++;
     sentMillis = nowMillis;
-    long waitedMillis = fullWaitMillis - waitMillis;
+    int waitedMillis = fullWaitMillis - waitMillis;
     long ageMillis = Math.max(0, lead.heardMillis - arrivedMillis - waitedMillis);
     return new Request(subject, version, Deadlines.of(lead.time, ageMillis, attempt), attempt);
   }
