@@ -1,6 +1,9 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.LogRecord;
@@ -9,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +27,19 @@ final class BodyStore {
   private final RowCache<LocationPage> pages;
   private final Manifest manifest;
   private final Gaps gaps;
+  private final ArrayPool cells;
+  private final RowWriter rows;
+  private final Decoder cachedRecord = new Decoder();
+  private final CRC32C crc = new CRC32C();
 
   BodyStore(GroupStorage storage, Pages table, long cacheBytes) {
     this.storage = storage;
     this.table = table;
-    pages = new RowCache<>(cacheBytes * 7 / 8, this::load, this::write);
+    pages = new RowCache<>(cacheBytes * 6 / 8, this::load, this::write);
     manifest = new Manifest(table, storage.segmentBytes(), cacheBytes / 8);
     gaps = new Gaps(table);
+    cells = new ArrayPool(cacheBytes / 8);
+    rows = new RowWriter(table);
   }
 
   Gaps gaps() {
@@ -48,13 +58,13 @@ final class BodyStore {
   }
 
   /** Records where a body is, and lets go of any earlier copy. */
-  void place(long subject, long sequence, Location location) {
+  void place(long subject, long sequence, long address, int length) {
     var page = pages.get(subject, PageId.numberOf(sequence));
     int slot = PageId.slotOf(sequence);
     clear(page, 1L << slot);
-    storage.retain(location);
-    manifest.add(page, location);
-    page.put(slot, location);
+    storage.retain(address, length);
+    manifest.add(page, address);
+    page.put(slot, address, length, cells);
     pages.changed(page);
     gaps.fill(subject, sequence);
   }
@@ -64,7 +74,8 @@ final class BodyStore {
    * once a checkpoint covers the switch, and no checkpoint passes the synced log.
    */
   void copy(long subject, long sequence, Bytes body) {
-    place(subject, sequence, storage.append(Bytes.EMPTY, body));
+    var location = storage.append(Bytes.EMPTY, body);
+    place(subject, sequence, location.address(), location.length());
   }
 
   void drop(PageId id, long slots) {
@@ -84,12 +95,29 @@ final class BodyStore {
   /** Gives null unless this node has a true copy. The callback may run inside this call. */
   void read(BodyRef ref, Consumer<@Nullable Bytes> done) {
     var location = locate(ref.subject(), ref.sequence());
-    var cached = location == null ? null : storage.readCached(location);
-    if (location == null || cached != null) {
-      done.accept(ref.takeFrom(cached));
-    } else {
-      storage.read(location, record -> take(ref, location, record, done));
+    if (location == null) {
+      done.accept(null);
+      return;
     }
+    var cached = new Encoder(0);
+    if (readCached(ref.subject(), ref.sequence(), ref.bodyBytes(), ref.checksum(), cached))
+      done.accept(cached.toBytes());
+    else storage.read(location, record -> take(ref, location, record, done));
+  }
+
+  /** Adds the body to the output, if a true copy is in memory. It is the tail of its record. */
+  boolean readCached(long subject, long sequence, int bodyBytes, int checksum, Encoder out) {
+    var page = pages.get(subject, PageId.numberOf(sequence));
+    int slot = PageId.slotOf(sequence);
+    if (!page.has(slot)
+        || !storage.readCached(page.address(slot), page.length(slot), cachedRecord)
+        || cachedRecord.remaining() < bodyBytes) return false;
+    cachedRecord.skip(cachedRecord.remaining() - bodyBytes);
+    crc.reset();
+    crc.update(cachedRecord.array(), cachedRecord.position(), bodyBytes);
+    if ((int) crc.getValue() != checksum) return false;
+    out.raw(cachedRecord, bodyBytes);
+    return true;
   }
 
   /** As {@link #read}, but a good copy in memory does not hide a bad one on the disk. */
@@ -139,11 +167,11 @@ final class BodyStore {
     long held = page.filled() & slots;
     if (held == 0) return;
     for (long rest = held; rest != 0; rest &= rest - 1) {
-      var location = page.location(SlotPage.firstOf(rest));
-      storage.release(location);
-      manifest.remove(location);
+      int slot = SlotPage.firstOf(rest);
+      storage.release(page.address(slot), page.length(slot));
+      manifest.remove(page.address(slot));
     }
-    page.clear(held);
+    page.clear(held, cells);
   }
 
   private LocationPage load(long subject, long number) {
@@ -153,7 +181,7 @@ final class BodyStore {
 
   private void write(LocationPage page) {
     if (!page.isEmpty()) {
-      table.put(RowKind.LOCATIONS.key(page.id()), page.toBytes());
+      rows.put(RowKind.LOCATIONS.key(page.id()), page);
     } else if (page.inTable) {
       table.delete(RowKind.LOCATIONS.key(page.id()));
     }

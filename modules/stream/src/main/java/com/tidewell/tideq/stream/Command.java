@@ -1,6 +1,5 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -10,7 +9,14 @@ import com.tidewell.tideq.stream.Stream.Range;
 import java.util.List;
 
 /** An entry in a stream's log. A body always comes last, so it is the tail of its log record. */
-sealed interface Command extends Encodable {
+sealed interface Command extends Encodable
+    permits Append,
+        Command.AppendOnce,
+        Command.Mark,
+        Command.Fence,
+        Command.Seal,
+        Command.Release,
+        Command.Tick {
   /** The first byte of a command. */
   enum Kind {
     APPEND,
@@ -41,14 +47,6 @@ sealed interface Command extends Encodable {
     }
   }
 
-  record Append(long subject, long version, Stream.Key key, Content content) implements Command {
-    @Override
-    public void encode(Encoder out) {
-      encodeKeyed(out.choice(Kind.APPEND), subject, version, key);
-      content.encode(out);
-    }
-  }
-
   record AppendOnce(long subject, long source, long number, Content content) implements Command {
     @Override
     public void encode(Encoder out) {
@@ -56,18 +54,10 @@ sealed interface Command extends Encodable {
     }
   }
 
-  /** An append without its body, for when a disk is full: it can only find an earlier attempt. */
-  record Probe(long subject, long version, Stream.Key key) implements Command {
-    @Override
-    public void encode(Encoder out) {
-      encodeKeyed(out.choice(Kind.PROBE), subject, version, key);
-    }
-  }
-
   record Mark(long subject, long version, Stream.Key key) implements Command {
     @Override
     public void encode(Encoder out) {
-      encodeKeyed(out.choice(Kind.MARK), subject, version, key);
+      out.choice(Kind.MARK).number(subject).number(version).value(key);
     }
   }
 
@@ -101,25 +91,21 @@ sealed interface Command extends Encodable {
   }
 
   static Command decode(Decoder in) {
-    return switch (in.choice(Kind.ALL)) {
-      case APPEND -> new Append(in.number(), in.number(), decodeKey(in), Content.decode(in));
+    return decode(in, new Append());
+  }
+
+  /** An append is read into the one given, and lasts only as long as the input. */
+  static Command decode(Decoder in, Append reused) {
+    var kind = in.choice(Kind.ALL);
+    return switch (kind) {
+      case APPEND, PROBE -> reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
-      case PROBE -> new Probe(in.number(), in.number(), decodeKey(in));
-      case MARK -> new Mark(in.number(), in.number(), decodeKey(in));
+      case MARK -> new Mark(in.number(), in.number(), Stream.Key.decode(in));
       case FENCE -> new Fence(in.number(), in.number());
       case SEAL -> new Seal(in.number());
       case RELEASE -> new Release(in.number(), in.list(Command::decodeRange));
       case TICK -> new Tick();
     };
-  }
-
-  private static void encodeKeyed(Encoder out, long subject, long version, Stream.Key key) {
-    out.number(subject).number(version);
-    AttemptTag.encode(out.fixed64(key.high()).fixed64(key.low()), key.attempt());
-  }
-
-  private static Stream.Key decodeKey(Decoder in) {
-    return new Stream.Key(in.fixed64(), in.fixed64(), AttemptTag.decode(in));
   }
 
   private static void encodeRange(Encoder out, Range range) {

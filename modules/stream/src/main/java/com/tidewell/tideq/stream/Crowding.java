@@ -39,7 +39,7 @@ final class Crowding {
   }
 
   boolean hasRoomForSends(long subject) {
-    if (notices.isEmpty() && budget.level().isLow()) return true;
+    if (notices.isEmpty() && budget.isLow()) return true;
     long nowMillis = context.loop().nowMillis();
     return levels(nowMillis).stream()
         .allMatch(level -> budget.admitsSend(subject, level, nowMillis));
@@ -51,23 +51,19 @@ final class Crowding {
         .allMatch(level -> budget.admitsMark(subject, level, nowMillis));
   }
 
-  void applied(long index, Command command, StreamOutcome outcome) {
-    if (command instanceof Command.Append append) {
-      if (HashCommon.mix(index) % SAMPLED == 0 && isNew(outcome))
-        budget.countAppends(append.subject(), SAMPLED, context.loop().nowMillis());
-    } else if (command instanceof Command.Mark mark && isNew(outcome)) {
+  void applied(long index, Command command, boolean isNew) {
+    if (command instanceof Append append) {
+      if (HashCommon.mix(index) % SAMPLED == 0 && isNew)
+        budget.countAppends(append.subject, SAMPLED, context.loop().nowMillis());
+    } else if (command instanceof Command.Mark mark && isNew) {
       budget.countMark(mark.subject(), context.loop().nowMillis());
     }
-    if (!budget.level().isLow()) giveNotice();
+    if (!budget.isLow()) giveNotice();
   }
 
   void peerIsCrowded(int node, DedupBudget.Level level) {
     notices.removeIf(notice -> notice.node == node);
     notices.add(new Notice(node, level, context.loop().nowMillis() + NOTICE_LASTS_MILLIS));
-  }
-
-  private static boolean isNew(StreamOutcome outcome) {
-    return outcome instanceof StreamOutcome.Done done && !done.duplicate();
   }
 
   private List<DedupBudget.Level> levels(long nowMillis) {

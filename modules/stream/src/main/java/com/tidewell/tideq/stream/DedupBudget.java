@@ -55,6 +55,12 @@ public final class DedupBudget {
     return usedBytes.get();
   }
 
+  /** As {@link Level#isLow}, with nothing allocated. */
+  boolean isLow() {
+    long used = usedBytes();
+    return FairShare.admits(used, used, limitBytes);
+  }
+
   Level level() {
     return new Level(usedBytes(), limitBytes);
   }

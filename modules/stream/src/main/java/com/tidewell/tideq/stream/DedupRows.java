@@ -72,9 +72,8 @@ final class DedupRows {
     return end - first;
   }
 
-  void add(DedupTable.Scoped key, long sequence, long timeMillis) {
-    openRow.fixed64(key.high()).fixed64(key.low()).number(sequence);
-    AttemptTag.encode(openRow, key.attempt());
+  void add(long high, long low, long attempt, long sequence, long timeMillis) {
+    AttemptTag.encode(openRow.fixed64(high).fixed64(low).number(sequence), attempt);
     openRow.fixed32((int) timeMillis);
     newestMillis = timeMillis;
     changed = true;

@@ -33,14 +33,13 @@ final class DedupTable {
   record Scoped(long high, long low, long attempt) {
     /** The mix is one to one, so one key under two subjects never gives the same result. */
     static Scoped of(Use use, long subject, Stream.Key key) {
-      long high = key.high() ^ HashCommon.murmurHash3(subject);
-      long low = key.low() ^ HashCommon.murmurHash3(subject ^ use.salt);
-      return new Scoped(high, low, key.attempt());
+      return new Scoped(
+          scopedHigh(subject, key.high()), scopedLow(use, subject, key.low()), key.attempt());
     }
 
     /** A key that only this one request has, for a doubtful tag. */
     Scoped ofRequest() {
-      return new Scoped(high, low ^ HashCommon.murmurHash3(attempt), AttemptTag.ANY);
+      return new Scoped(high, lowOfRequest(low, attempt), AttemptTag.ANY);
     }
   }
 
@@ -65,8 +64,22 @@ final class DedupTable {
     rows = new DedupRows(table);
     rows.load((number, entry) -> {
       if (isFull(number)) open(number, rows.end() - number, entry.timeMillis());
-      slices.getLast().add(number, hash(entry.key()));
+      slices.getLast().add(number, hash(entry.key().high, entry.key().low));
     });
+  }
+
+  /**
+   * Adds an append's key if the index alone shows that it is new, as it does for nearly all. If
+   * not, {@link #find} must decide.
+   */
+  boolean addIfSurelyNew(Append append, long sequence, long timeMillis) {
+    long high = scopedHigh(append.subject, append.keyHigh);
+    long low = scopedLow(Use.APPEND, append.subject, append.keyLow);
+    if (findSuspectRows(hash(high, low))) return false;
+    if (AttemptTag.isDoubtful(append.attempt)
+        && findSuspectRows(hash(high, lowOfRequest(low, append.attempt)))) return false;
+    add(high, low, append.attempt, sequence, timeMillis);
+    return true;
   }
 
   /**
@@ -93,14 +106,7 @@ final class DedupTable {
 
   /** The entries in the window that have this key's hash, the newest first. */
   List<DedupRows.Entry> withHash(Scoped key, long nowMillis) {
-    long hash = hash(key);
-    // Each slice costs a cache miss. With no branch between these reads, the misses overlap.
-    int anything = 0;
-    for (int i = 0; i < slices.size(); i++) anything |= slices.get(i).firstSlot(hash);
-    if (anything == 0) return List.of();
-    suspectRows.clear();
-    for (int i = 0; i < slices.size(); i++) slices.get(i).rowsOf(hash, suspectRows);
-    if (suspectRows.isEmpty()) return List.of();
+    if (!findSuspectRows(hash(key.high, key.low))) return List.of();
     var found = new ArrayList<DedupRows.Entry>();
     for (int i = suspectRows.size() - 1; i >= 0; i--) {
       long row = suspectRows.getLong(i);
@@ -126,6 +132,10 @@ final class DedupTable {
 
   /** The table must have been {@linkplain #expire expired} up to this time. */
   void add(Scoped key, long sequence, long timeMillis) {
+    add(key.high, key.low, key.attempt, sequence, timeMillis);
+  }
+
+  private void add(long high, long low, long attempt, long sequence, long timeMillis) {
     long number = rows.end();
     if (isFull(number)) {
       open(number, expectedEntries(timeMillis), timeMillis);
@@ -133,8 +143,8 @@ final class DedupTable {
       // It has outlasted a window, so the rate has fallen. A small slice will tell how far.
       open(number, MIN_SLICE_ENTRIES, timeMillis);
     }
-    slices.getLast().add(number, hash(key));
-    rows.add(key, sequence, timeMillis);
+    slices.getLast().add(number, hash(high, low));
+    rows.add(high, low, attempt, sequence, timeMillis);
   }
 
   void expire(long nowMillis) {
@@ -156,6 +166,17 @@ final class DedupTable {
   void close() {
     slices.forEach(slice -> share.free(slice.memory));
     slices.clear();
+  }
+
+  /** Lists the rows that may hold a key with this hash, and says whether there are any. */
+  private boolean findSuspectRows(long hash) {
+    // Each slice costs a cache miss. With no branch between these reads, the misses overlap.
+    int anything = 0;
+    for (int i = 0; i < slices.size(); i++) anything |= slices.get(i).firstSlot(hash);
+    if (anything == 0) return false;
+    suspectRows.clear();
+    for (int i = 0; i < slices.size(); i++) slices.get(i).rowsOf(hash, suspectRows);
+    return !suspectRows.isEmpty();
   }
 
   private boolean isFull(long number) {
@@ -183,8 +204,20 @@ final class DedupTable {
     return Math.clamp(entries, MIN_SLICE_ENTRIES, DedupSlice.MAX_ENTRIES);
   }
 
+  private static long scopedHigh(long subject, long high) {
+    return high ^ HashCommon.murmurHash3(subject);
+  }
+
+  private static long scopedLow(Use use, long subject, long low) {
+    return low ^ HashCommon.murmurHash3(subject ^ use.salt);
+  }
+
+  private static long lowOfRequest(long low, long attempt) {
+    return low ^ HashCommon.murmurHash3(attempt);
+  }
+
   /** Its high half picks the slot, and its low half is what the slot keeps. */
-  private static long hash(Scoped key) {
-    return HashCommon.murmurHash3(key.high + HashCommon.mix(key.low));
+  private static long hash(long high, long low) {
+    return HashCommon.murmurHash3(high + HashCommon.mix(low));
   }
 }

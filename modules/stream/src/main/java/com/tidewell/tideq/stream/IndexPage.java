@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,12 @@ final class IndexPage extends SlotPage {
     return page;
   }
 
-  void put(int slot, long timeMillis, Command.Content content) {
-    fill(slot);
+  void put(int slot, long timeMillis, long tag, int bodyBytes, int checksum, ArrayPool pool) {
+    fill(slot, pool);
     set(slot, TIME, timeMillis);
-    set(slot, TAG, content.tag());
-    set(slot, SIZE, content.body().length());
-    set(slot, CHECKSUM, content.checksum());
+    set(slot, TAG, tag);
+    set(slot, SIZE, bodyBytes);
+    set(slot, CHECKSUM, checksum);
   }
 
   long timeMillis(int slot) {
@@ -44,8 +45,11 @@ final class IndexPage extends SlotPage {
     return (int) cell(slot, SIZE);
   }
 
+  int checksum(int slot) {
+    return (int) cell(slot, CHECKSUM);
+  }
+
   BodyRef ref(int slot) {
-    int checksum = (int) cell(slot, CHECKSUM);
-    return new BodyRef(id().subject(), id().sequenceOf(slot), bodyBytes(slot), checksum);
+    return new BodyRef(id().subject(), id().sequenceOf(slot), bodyBytes(slot), checksum(slot));
   }
 }

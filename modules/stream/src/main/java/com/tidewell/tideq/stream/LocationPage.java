@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.storage.Location;
@@ -27,13 +28,21 @@ final class LocationPage extends SlotPage {
     return page;
   }
 
-  void put(int slot, Location location) {
-    fill(slot);
-    set(slot, ADDRESS, location.address());
-    set(slot, LENGTH, location.length());
+  void put(int slot, long address, int length, ArrayPool pool) {
+    fill(slot, pool);
+    set(slot, ADDRESS, address);
+    set(slot, LENGTH, length);
+  }
+
+  long address(int slot) {
+    return cell(slot, ADDRESS);
+  }
+
+  int length(int slot) {
+    return (int) cell(slot, LENGTH);
   }
 
   Location location(int slot) {
-    return new Location(cell(slot, ADDRESS), (int) cell(slot, LENGTH));
+    return new Location(address(slot), length(slot));
   }
 }

@@ -4,7 +4,6 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -58,12 +57,11 @@ final class Manifest {
   }
 
   /** Counts a body that is about to be put into the page. */
-  void add(LocationPage page, Location location) {
-    long number = location.address() / segmentBytes;
+  void add(LocationPage page, long address) {
+    long number = address / segmentBytes;
     var segment = segments.get(number, 0);
     segment.bodies++;
-    boolean listed =
-        !page.isEmpty() && page.location(page.lastSlot()).address() / segmentBytes == number;
+    boolean listed = !page.isEmpty() && page.address(page.lastSlot()) / segmentBytes == number;
     if (!listed) {
       segment.unsaved.add(page.id().subject());
       segment.unsaved.add(page.id().number());
@@ -71,10 +69,9 @@ final class Manifest {
     segments.changed(segment);
   }
 
-  void remove(Location location) {
-    var segment = segments.get(location.address() / segmentBytes, 0);
-    Invariant.check(
-        segment.bodies > 0, "segment %d has no body at %d", segment.number, location.address());
+  void remove(long address) {
+    var segment = segments.get(address / segmentBytes, 0);
+    Invariant.check(segment.bodies > 0, "segment %d has no body at %d", segment.number, address);
     if (--segment.bodies == 0) {
       for (int row = 0; row < segment.rows; row++) table.delete(key(segment, row));
       segment.rows = 0;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.Stream.Range;
@@ -20,19 +21,23 @@ final class MessageIndex {
   }
 
   private final Pages table;
+  private final ArrayPool cells;
+  private final RowWriter rows;
   private final RowCache<Subject> subjects;
   private final RowCache<IndexPage> closedPages;
 
   MessageIndex(Pages table, long cacheBytes) {
     this.table = table;
+    cells = new ArrayPool(cacheBytes / 8);
+    rows = new RowWriter(table);
     subjects =
         new RowCache<>(
             cacheBytes / 2,
             (id, _) -> readSubject(table, id),
-            subject -> table.put(RowKind.SUBJECT.key(subject.id, 0), subject.toBytes()));
+            subject -> rows.put(RowKind.SUBJECT.key(subject.id, 0), subject));
     closedPages =
         new RowCache<>(
-            cacheBytes / 2,
+            cacheBytes * 3 / 8,
             (subject, number) -> readPage(table, new PageId(subject, number)),
             this::write);
   }
@@ -50,7 +55,7 @@ final class MessageIndex {
   }
 
   /** Returns the new message's sequence number. */
-  long append(Subject subject, long timeMillis, Command.Content content) {
+  long append(Subject subject, long timeMillis, long tag, int bodyBytes, int checksum) {
     long sequence = ++subject.last;
     if (PageId.slotOf(sequence) == 0) {
       if (!subject.tail.isEmpty()) {
@@ -59,8 +64,8 @@ final class MessageIndex {
       }
       subject.tail = new IndexPage(PageId.of(subject.id, sequence));
     }
-    subject.tail.put(PageId.slotOf(sequence), timeMillis, content);
-    subject.heldBytes += content.body().length();
+    subject.tail.put(PageId.slotOf(sequence), timeMillis, tag, bodyBytes, checksum, cells);
+    subject.heldBytes += bodyBytes;
     subjects.changed(subject);
     return sequence;
   }
@@ -98,12 +103,17 @@ final class MessageIndex {
   }
 
   /** Null if the message is released, or has not been appended. */
-  @Nullable BodyRef find(long subjectId, long sequence) {
+  @Nullable BodyRef find(long subject, long sequence) {
+    var page = pageHolding(subject, sequence);
+    return page == null ? null : page.ref(PageId.slotOf(sequence));
+  }
+
+  /** Likewise. The page is for reading only, and only until the next call. */
+  @Nullable IndexPage pageHolding(long subjectId, long sequence) {
     var subject = subject(subjectId);
     if (sequence <= subject.floor || sequence > subject.last) return null;
     var page = page(subject, PageId.numberOf(sequence));
-    int slot = PageId.slotOf(sequence);
-    return page.has(slot) ? page.ref(slot) : null;
+    return page.has(PageId.slotOf(sequence)) ? page : null;
   }
 
   boolean holds(BodyRef ref) {
@@ -111,7 +121,7 @@ final class MessageIndex {
   }
 
   boolean isReleased(long subject, long sequence) {
-    return sequence <= subject(subject).last && find(subject, sequence) == null;
+    return sequence <= subject(subject).last && pageHolding(subject, sequence) == null;
   }
 
   long heldSlots(PageId id) {
@@ -170,7 +180,7 @@ final class MessageIndex {
     for (long rest = slots; rest != 0; rest &= rest - 1) {
       subject.heldBytes -= page.bodyBytes(SlotPage.firstOf(rest));
     }
-    page.clear(slots);
+    page.clear(slots, cells);
     if (page.id().number() == subject.tailNumber()) return;
     if (page.isEmpty()) {
       table.delete(RowKind.INDEX_PAGE.key(page.id()));
@@ -216,7 +226,7 @@ final class MessageIndex {
   }
 
   private void write(IndexPage page) {
-    table.put(RowKind.INDEX_PAGE.key(page.id()), page.toBytes());
+    rows.put(RowKind.INDEX_PAGE.key(page.id()), page);
   }
 
   private static Subject readSubject(PageReader table, long id) {

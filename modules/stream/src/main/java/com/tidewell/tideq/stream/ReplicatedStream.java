@@ -2,11 +2,12 @@ package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.raft.Commands;
 import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
-import com.tidewell.tideq.stream.StreamOutcome.Done;
 import com.tidewell.tideq.stream.StreamOutcome.Failed;
 import com.tidewell.tideq.stream.StreamOutcome.Refused;
 import java.util.ArrayList;
@@ -30,8 +31,8 @@ public final class ReplicatedStream implements Stream {
   private final Crowding crowding;
 
   private final StreamMachine machine;
-  private final Replica<StreamOutcome> replica;
-  private Admission admission = Admission.WHILE_THERE_IS_ROOM;
+  private final Replica<PendingWrite> replica;
+  private final Appender appender;
 
   public ReplicatedStream(GroupHost host) {
     this(host, StreamSettings.defaults());
@@ -54,6 +55,7 @@ public final class ReplicatedStream implements Stream {
     host.storage().evacuateWith(Evacuation.evacuator(context, reader));
     replica = host.start(machine);
     context.setReplica(replica);
+    appender = new Appender(context, replica, crowding);
 
     host.peers().listen(Ports.bodies(host.group()), this::receive);
     mender.start();
@@ -72,34 +74,18 @@ public final class ReplicatedStream implements Stream {
   }
 
   public void admitBy(Admission rule) {
-    admission = rule;
+    appender.admitBy(rule);
   }
 
   @Override
   public void append(
       long subject,
       long version,
-      List<Keyed> messages,
+      int count,
+      Decoder messages,
       long deadlineMillis,
-      Consumer<List<StreamOutcome>> done) {
-    boolean crowded = !crowding.hasRoomForSends(subject);
-    boolean full = crowded || !admission.admits(subject, replica.roomBytes());
-    var commands = new ArrayList<Bytes>(messages.size());
-    var keys = new ArrayList<Key>(messages.size());
-    for (var message : messages) {
-      Command command =
-          full
-              ? new Command.Probe(subject, version, message.key())
-              : new Command.Append(
-                  subject, version, message.key(), Command.Content.of(message.draft()));
-      commands.add(command.toBytes());
-      keys.add(message.key());
-    }
-    submit(
-        commands,
-        deadlineMillis,
-        outcomes ->
-            answerRetries(subject, keys, crowded ? blamingWindow(outcomes) : outcomes, done));
+      AppendListener listener) {
+    appender.append(subject, version, count, messages, deadlineMillis, listener);
   }
 
   @Override
@@ -109,16 +95,16 @@ public final class ReplicatedStream implements Stream {
       List<Numbered> messages,
       long deadlineMillis,
       Consumer<List<StreamOutcome>> done) {
-    if (!admission.admits(subject, replica.roomBytes())) {
+    if (!appender.hasDiskRoomFor(subject)) {
       context
           .loop()
           .execute(() -> done.accept(Collections.nCopies(messages.size(), Refused.DISK_FULL)));
       return;
     }
-    var commands = new ArrayList<Bytes>(messages.size());
+    var commands = new ArrayList<Command>(messages.size());
     for (var message : messages) {
       var content = Command.Content.of(message.draft());
-      commands.add(new Command.AppendOnce(subject, source, message.number(), content).toBytes());
+      commands.add(new Command.AppendOnce(subject, source, message.number(), content));
     }
     submit(commands, deadlineMillis, done);
   }
@@ -165,13 +151,12 @@ public final class ReplicatedStream implements Stream {
 
   @Override
   public long serial(long subject, long sequence) {
-    return context.index().subject(subject).serials.of(sequence);
+    return context.index().subject(subject).serial(sequence);
   }
 
   @Override
   public long sequenceOf(long subject, long serial) {
-    var row = context.index().subject(subject);
-    return row.serials.sequenceOf(serial, row.last);
+    return context.index().subject(subject).sequenceOf(serial);
   }
 
   @Override
@@ -197,6 +182,27 @@ public final class ReplicatedStream implements Stream {
   @Override
   public long lastBefore(long subject, long timeMillis) {
     return context.index().lastBefore(subject, timeMillis);
+  }
+
+  @Override
+  public boolean find(long subject, long sequence, Meta into) {
+    var page = context.index().pageHolding(subject, sequence);
+    if (page == null) return false;
+    int slot = PageId.slotOf(sequence);
+    into.timeMillis = page.timeMillis(slot);
+    into.tag = page.tag(slot);
+    into.bodyBytes = page.bodyBytes(slot);
+    return true;
+  }
+
+  @Override
+  public boolean readCached(long subject, long sequence, Encoder out) {
+    var page = context.isClosed() ? null : context.index().pageHolding(subject, sequence);
+    int slot = PageId.slotOf(sequence);
+    return page != null
+        && context
+            .bodies()
+            .readCached(subject, sequence, page.bodyBytes(slot), page.checksum(slot), out);
   }
 
   @Override
@@ -240,66 +246,27 @@ public final class ReplicatedStream implements Stream {
   }
 
   private void submit(Command command, long deadlineMillis, Consumer<StreamOutcome> done) {
-    submit(
-        List.of(command.toBytes()), deadlineMillis, outcomes -> done.accept(outcomes.getFirst()));
+    submit(List.of(command), deadlineMillis, outcomes -> done.accept(outcomes.getFirst()));
   }
 
   private void submit(
-      List<Bytes> commands, long deadlineMillis, Consumer<List<StreamOutcome>> done) {
-    if (commands.isEmpty()) {
-      context.loop().execute(() -> done.accept(List.of()));
-      return;
-    }
-    replica.submit(
-        commands,
-        deadlineMillis,
-        proposals -> {
-          var outcomes = new ArrayList<StreamOutcome>(proposals.size());
-          for (var proposal : proposals) {
-            outcomes.add(
-                switch (proposal) {
-                  case Proposal.Applied<StreamOutcome> applied -> applied.result();
-                  case Proposal.Failed<StreamOutcome> failed -> new Failed(failed.failure());
-                });
-          }
-          done.accept(outcomes);
-        });
+      List<Command> commands, long deadlineMillis, Consumer<List<StreamOutcome>> done) {
+    if (commands.isEmpty()) context.loop().execute(() -> done.accept(List.of()));
+    else
+      replica.submit(
+          new Several(commands), deadlineMillis, new GatheredOutcomes(commands.size(), done));
   }
 
-  /**
-   * A retry needs no room in the log. Answering it even when the leader is too busy to take entries
-   * is what lets a storm of retries die down.
-   */
-  private void answerRetries(
-      long subject,
-      List<Key> keys,
-      List<StreamOutcome> outcomes,
-      Consumer<List<StreamOutcome>> done) {
-    if (!outcomes.contains(BUSY) || withOriginals(subject, keys, outcomes).equals(outcomes)) {
-      done.accept(outcomes);
-    } else {
-      replica.barrier(
-          current -> done.accept(current ? withOriginals(subject, keys, outcomes) : outcomes));
+  private record Several(List<Command> commands) implements Commands {
+    @Override
+    public int count() {
+      return commands.size();
     }
-  }
 
-  private List<StreamOutcome> withOriginals(
-      long subject, List<Key> keys, List<StreamOutcome> outcomes) {
-    var answered = new ArrayList<>(outcomes);
-    for (int i = 0; i < keys.size(); i++) {
-      var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, subject, keys.get(i));
-      var original = context.state().dedup().find(key, replica.timeMillis());
-      if (outcomes.get(i).equals(BUSY) && original.isPresent())
-        answered.set(i, new Done(original.getAsLong(), true));
+    @Override
+    public void encode(int position, Encoder out) {
+      commands.get(position).encode(out);
     }
-    return answered;
-  }
-
-  /** The log does not say why an append went as a probe, but its proposer knows. */
-  private static List<StreamOutcome> blamingWindow(List<StreamOutcome> outcomes) {
-    return outcomes.stream()
-        .map(outcome -> outcome == Refused.DISK_FULL ? Refused.WINDOW_FULL : outcome)
-        .toList();
   }
 
   private void receive(int node, Decoder message) {
@@ -315,7 +282,7 @@ public final class ReplicatedStream implements Stream {
     if (replica.isLeader()
         && !context.state().dedup().isEmpty()
         && replica.timeMillis() - replica.appliedTimeMillis() >= TICK_MILLIS) {
-      replica.propose(new Command.Tick().toBytes(), Replica.NO_DEADLINE, _ -> {});
+      replica.propose(new Command.Tick(), Replica.NO_DEADLINE, null);
     }
     context.later(TICK_MILLIS, this::tick);
   }

@@ -1,25 +1,29 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * A few numbers for each of up to 64 consecutive messages. Memory covers only the span of the slots
- * that are filled, so the page of a quiet subject is small.
+ * that are filled, so the page of a quiet subject is small. An emptied page gives its memory to a
+ * pool, where the next page to be filled finds it still in the processor's cache.
  */
 abstract class SlotPage extends RowCache.Row implements Encodable {
-  private static final long[] NO_CELLS = {};
-
-  /** An emptied page keeps this much room, so that a quiet subject's messages allocate nothing. */
-  private static final int KEPT_SLOTS = 2;
+  private static final VarHandle CELLS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final byte[] NO_CELLS = {};
 
   private final long subject;
   private final long number;
   private final int columns;
   private long filled;
   private int firstSlot;
-  private long[] cells = NO_CELLS;
+  private byte[] cells = NO_CELLS;
 
   SlotPage(PageId id, int columns) {
     this.subject = id.subject();
@@ -47,9 +51,9 @@ abstract class SlotPage extends RowCache.Row implements Encodable {
     return lastOf(filled);
   }
 
-  final void clear(long slots) {
+  final void clear(long slots, ArrayPool pool) {
     filled &= ~slots;
-    if (filled == 0 && cells.length > KEPT_SLOTS * columns) cells = NO_CELLS;
+    if (filled == 0) replaceCells(NO_CELLS, pool);
   }
 
   /** The filled slots, then their cells, each as its difference from the slot before. */
@@ -69,7 +73,8 @@ abstract class SlotPage extends RowCache.Row implements Encodable {
   final void readFrom(Decoder in) {
     long slots = in.fixed64();
     if (slots == 0) return;
-    cover(firstOf(slots), lastOf(slots) + 1);
+    firstSlot = firstOf(slots);
+    cells = new byte[ArrayPool.capacityFor(offset(lastOf(slots) + 1, 0))];
     filled = slots;
     int previous = -1;
     for (long rest = slots; rest != 0; rest &= rest - 1) {
@@ -83,26 +88,23 @@ abstract class SlotPage extends RowCache.Row implements Encodable {
 
   @Override
   final int heapBytes() {
-    return cells.length * Long.BYTES;
+    return cells.length;
   }
 
   /** Makes room for the slot, whose cells must then be set. */
-  final void fill(int slot) {
+  final void fill(int slot, ArrayPool pool) {
     if (filled == 0) firstSlot = slot;
     long slots = filled | 1L << slot;
-    if (slot < firstSlot || (slot - firstSlot) * columns >= cells.length) {
-      int first = firstOf(slots);
-      cover(first, Math.min(PageId.SLOTS, first + 2 * (lastOf(slots) - first + 1)));
-    }
+    if (slot < firstSlot || offset(slot, 0) >= cells.length) cover(slots, pool);
     filled = slots;
   }
 
   final long cell(int slot, int column) {
-    return cells[(slot - firstSlot) * columns + column];
+    return (long) CELLS.get(cells, offset(slot, column));
   }
 
   final void set(int slot, int column, long value) {
-    cells[(slot - firstSlot) * columns + column] = value;
+    CELLS.set(cells, offset(slot, column), value);
   }
 
   static int firstOf(long slots) {
@@ -113,15 +115,25 @@ abstract class SlotPage extends RowCache.Row implements Encodable {
     return PageId.SLOTS - 1 - Long.numberOfLeadingZeros(slots);
   }
 
-  private void cover(int fromSlot, int toSlot) {
-    var wider = new long[(toSlot - fromSlot) * columns];
+  private int offset(int slot, int column) {
+    return ((slot - firstSlot) * columns + column) * Long.BYTES;
+  }
+
+  /** Sizes are powers of two, so a page that grows slot by slot is copied only a few times. */
+  private void cover(long slots, ArrayPool pool) {
+    int slotBytes = columns * Long.BYTES;
+    byte[] wider = pool.take((lastOf(slots) - firstOf(slots) + 1) * slotBytes);
     if (filled != 0) {
       int first = firstOf(filled);
-      int count = (lastSlot() - first + 1) * columns;
-      System.arraycopy(
-          cells, (first - firstSlot) * columns, wider, (first - fromSlot) * columns, count);
+      int count = (lastSlot() - first + 1) * slotBytes;
+      System.arraycopy(cells, offset(first, 0), wider, (first - firstOf(slots)) * slotBytes, count);
     }
-    cells = wider;
-    firstSlot = fromSlot;
+    replaceCells(wider, pool);
+    firstSlot = firstOf(slots);
+  }
+
+  private void replaceCells(byte[] next, ArrayPool pool) {
+    if (cells.length > 0) pool.giveBack(cells);
+    cells = next;
   }
 }

@@ -3,6 +3,9 @@ package com.tidewell.tideq.stream;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.Replica;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,17 +28,64 @@ public interface Stream {
    *
    * @param attempt an {@link AttemptTag}
    */
-  record Key(long high, long low, long attempt) {}
+  record Key(long high, long low, long attempt) implements Encodable {
+    static void encode(Encoder out, long high, long low, long attempt) {
+      AttemptTag.encode(out.fixed64(high).fixed64(low), attempt);
+    }
+
+    static Key decode(Decoder in) {
+      return new Key(in.fixed64(), in.fixed64(), AttemptTag.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      encode(out, high, low, attempt);
+    }
+  }
 
   /** A message to store. The tag is opaque, and can be scanned without reading the body. */
   record Draft(long tag, Bytes body) {}
 
-  record Keyed(Key key, Draft draft) {}
+  /** Encodes itself as {@link #append} takes it. */
+  record Keyed(Key key, Draft draft) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.value(key).signed(draft.tag).fixed32(BodyRef.checksumOf(draft.body));
+      out.fixed32(draft.body.length()).raw(draft.body);
+    }
+  }
 
   record Numbered(long number, Draft draft) {}
 
   /** The sequence numbers from {@code first} to {@code last}, both included. */
   record Range(long subject, long first, long last) {}
+
+  /** What is known of a message without reading its body. It is filled again and again. */
+  final class Meta {
+    long timeMillis;
+    long tag;
+    int bodyBytes;
+
+    public long timeMillis() {
+      return timeMillis;
+    }
+
+    public long tag() {
+      return tag;
+    }
+
+    public int bodyBytes() {
+      return bodyBytes;
+    }
+  }
+
+  /** Gets one call for each message of an append, in order, and none inside that append. */
+  interface AppendListener {
+    void stored(long sequence, boolean duplicate);
+
+    /** The outcome is a refusal or a failure. */
+    void notStored(StreamOutcome why);
+  }
 
   @FunctionalInterface
   interface Visitor {
@@ -58,13 +108,30 @@ public interface Stream {
   /**
    * Appends in order, with an outcome for each. A key that is in the window gives the original's
    * sequence number and stores nothing. A version below the subject's fence is refused.
+   *
+   * @param messages borrowed. Each is {@code | key | tag, signed | CRC32C of the body, 4 bytes |
+   *     length, 4 bytes | body |}.
    */
   void append(
       long subject,
       long version,
+      int count,
+      Decoder messages,
+      long deadlineMillis,
+      AppendListener listener);
+
+  /** The same, for callers that can afford objects. */
+  default void append(
+      long subject,
+      long version,
       List<Keyed> messages,
       long deadlineMillis,
-      Consumer<List<StreamOutcome>> done);
+      Consumer<List<StreamOutcome>> done) {
+    var out = new Encoder(64);
+    messages.forEach(out::value);
+    var outcomes = new GatheredOutcomes(messages.size(), done);
+    append(subject, version, messages.size(), new Decoder().borrow(out), deadlineMillis, outcomes);
+  }
 
   /**
    * Appends each message whose number is above the highest yet taken from this source, which is
@@ -129,6 +196,12 @@ public interface Stream {
 
   /** The last sequence number appended before that time; released messages count as older. */
   long lastBefore(long subject, long timeMillis);
+
+  /** False if the message is released, or has not reached this replica. */
+  boolean find(long subject, long sequence, Meta into);
+
+  /** Adds a body to the output if a true copy is in memory. If not, {@link #read} can get it. */
+  boolean readCached(long subject, long sequence, Encoder out);
 
   /** Visits the unreleased messages after that sequence number, in order. */
   void scan(long subject, long afterSequence, Visitor visitor);

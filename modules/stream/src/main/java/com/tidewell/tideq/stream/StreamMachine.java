@@ -1,22 +1,22 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.StateMachine;
-import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the replicated state to Raft, and to this node's bodies when a snapshot replaces it. */
-final class StreamMachine implements StateMachine<StreamOutcome> {
+final class StreamMachine implements StateMachine<PendingWrite> {
   private final StreamContext context;
   private final BodyFetcher fetcher;
   private final Mender mender;
   private final Crowding crowding;
   private final Pruner pruner;
+  private final Append append = new Append();
   private final List<Stream.Listener> listeners = new ArrayList<>();
 
   StreamMachine(StreamContext context, BodyFetcher fetcher, Mender mender, Crowding crowding) {
@@ -48,11 +48,22 @@ final class StreamMachine implements StateMachine<StreamOutcome> {
   }
 
   @Override
-  public StreamOutcome apply(long index, long timeMillis, Bytes command, Location location) {
-    var decoded = Command.decode(new Decoder(command));
-    var outcome = context.state().apply(decoded, timeMillis, location);
-    crowding.applied(index, decoded, outcome);
-    return outcome;
+  public void apply(
+      long index,
+      long timeMillis,
+      Decoder bytes,
+      long address,
+      int length,
+      @Nullable PendingWrite waiter) {
+    var command = Command.decode(bytes, append);
+    var outcome = context.state().apply(command, timeMillis, address, length);
+    crowding.applied(
+        index,
+        command,
+        outcome == null || (outcome instanceof StreamOutcome.Done done && !done.duplicate()));
+    if (waiter == null) return;
+    if (outcome == null) waiter.stored(context.index().subject(append.subject).last, false);
+    else waiter.decided(outcome);
   }
 
   @Override

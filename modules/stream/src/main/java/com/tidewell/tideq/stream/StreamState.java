@@ -5,7 +5,6 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.Epoch;
-import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.stream.StreamOutcome.Done;
@@ -24,6 +23,7 @@ final class StreamState {
   private final List<Stream.Listener> listeners;
   private final MessageIndex index;
   private final DedupTable dedup;
+  private final MessageIndex.ReleaseListener dropBodies;
   private long reliedOn;
   private long savedReliedOn;
 
@@ -39,6 +39,7 @@ final class StreamState {
     this.table = table;
     this.bodies = bodies;
     this.listeners = listeners;
+    dropBodies = bodies::drop;
     index = new MessageIndex(table, cacheBytes);
     dedup = new DedupTable(table, dedupShare);
     var row = table.get(RowKind.RELIED_ON.key());
@@ -64,12 +65,12 @@ final class StreamState {
     return reliedOn;
   }
 
-  StreamOutcome apply(Command command, long timeMillis, Location location) {
+  /** Null stands for the usual outcome: an append has been stored as its subject's last message. */
+  @Nullable StreamOutcome apply(Command command, long timeMillis, long address, int length) {
     dedup.expire(timeMillis);
     return switch (command) {
-      case Command.Append append -> append(append, timeMillis, location);
-      case Command.AppendOnce append -> appendOnce(append, timeMillis, location);
-      case Command.Probe probe -> probe(probe, timeMillis);
+      case Append append -> append(append, timeMillis, address, length);
+      case Command.AppendOnce append -> appendOnce(append, timeMillis, address, length);
       case Command.Mark mark -> mark(mark, timeMillis);
       case Command.Fence(long id, long version) -> {
         var subject = index.subject(id);
@@ -82,7 +83,7 @@ final class StreamState {
         yield new Done(subject.last, false);
       }
       case Command.Release release -> {
-        for (var range : release.ranges()) index.release(range, bodies::drop);
+        for (var range : release.ranges()) index.release(range, dropBodies);
         reliedOn = Math.max(reliedOn, release.reliesOn());
         yield new Done(0, false);
       }
@@ -102,19 +103,18 @@ final class StreamState {
     savedReliedOn = reliedOn;
   }
 
-  private StreamOutcome append(Command.Append append, long timeMillis, Location location) {
-    var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, append.subject(), append.key());
-    var subject = index.subject(append.subject());
-    var settled = settledOutcome(subject, append.version(), key, timeMillis);
-    if (settled != null) return settled;
-    dedup.add(dedup.placeFor(key, timeMillis), subject.last + 1, timeMillis);
-    return store(subject, append.content(), timeMillis, location);
-  }
-
-  private StreamOutcome probe(Command.Probe probe, long timeMillis) {
-    var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, probe.subject(), probe.key());
-    var settled = settledOutcome(index.subject(probe.subject()), probe.version(), key, timeMillis);
-    return settled != null ? settled : Refused.DISK_FULL;
+  private @Nullable StreamOutcome append(Append append, long timeMillis, long address, int length) {
+    var subject = index.subject(append.subject);
+    boolean mayStore = !append.isProbe && obstacle(subject, append.version) == null;
+    if (!mayStore || !dedup.addIfSurelyNew(append, subject.last + 1, timeMillis)) {
+      var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, append.subject, append.key());
+      var settled = settledOutcome(subject, append.version, key, timeMillis);
+      if (settled != null) return settled;
+      if (append.isProbe) return Refused.DISK_FULL;
+      dedup.add(dedup.placeFor(key, timeMillis), subject.last + 1, timeMillis);
+    }
+    store(subject, append.tag, append.bodyBytes(), append.checksum, timeMillis, address, length);
+    return null;
   }
 
   private StreamOutcome mark(Command.Mark mark, long timeMillis) {
@@ -168,7 +168,8 @@ final class StreamState {
     return row == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(row).number());
   }
 
-  private StreamOutcome appendOnce(Command.AppendOnce append, long timeMillis, Location location) {
+  private StreamOutcome appendOnce(
+      Command.AppendOnce append, long timeMillis, long address, int length) {
     var highest = lastNumber(append.subject(), append.source());
     if (highest.isPresent() && append.number() <= highest.getAsLong()) {
       return new Done(0, true);
@@ -176,17 +177,26 @@ final class StreamState {
     var subject = index.subject(append.subject());
     if (subject.sealed) return Refused.SEALED;
     table.put(RowKind.SOURCE.key(append.subject(), append.source()), numberRow(append.number()));
-    return store(subject, append.content(), timeMillis, location);
+    var content = append.content();
+    long sequence = subject.last + 1;
+    int bodyBytes = content.body().length();
+    store(subject, content.tag(), bodyBytes, content.checksum(), timeMillis, address, length);
+    return new Done(sequence, false);
   }
 
-  private Done store(Subject subject, Command.Content content, long timeMillis, Location location) {
-    subject.serials = subject.serials.with(subject.last + 1, serialBase, timeMillis, subject.floor);
-    long sequence = index.append(subject, timeMillis, content);
-    bodies.place(subject.id, sequence, location);
-    for (var listener : listeners) {
-      listener.appended(subject.id, sequence, timeMillis, content.tag(), content.body().length());
-    }
-    return new Done(sequence, false);
+  private void store(
+      Subject subject,
+      long tag,
+      int bodyBytes,
+      int checksum,
+      long timeMillis,
+      long address,
+      int length) {
+    subject.useSerialBase(serialBase, timeMillis);
+    long sequence = index.append(subject, timeMillis, tag, bodyBytes, checksum);
+    bodies.place(subject.id, sequence, address, length);
+    for (int i = 0; i < listeners.size(); i++)
+      listeners.get(i).appended(subject.id, sequence, timeMillis, tag, bodyBytes);
   }
 
   private static Bytes numberRow(long value) {

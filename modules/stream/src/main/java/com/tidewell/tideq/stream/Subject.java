@@ -21,7 +21,12 @@ final class Subject extends RowCache.Row implements Encodable {
   /** The page of {@link #last}. */
   IndexPage tail;
 
-  Serials serials = Serials.NONE;
+  private Serials serials = Serials.NONE;
+
+  /** The newest span of the serials, kept here so that most messages need no look at them. */
+  private long spanFirst;
+
+  private long spanBase;
 
   private Subject(long id) {
     this.id = id;
@@ -39,7 +44,7 @@ final class Subject extends RowCache.Row implements Encodable {
     subject.sealed = in.bool();
     subject.tail = new IndexPage(PageId.of(id, subject.last));
     subject.tail.readFrom(in);
-    subject.serials = Serials.decode(in);
+    subject.setSerials(Serials.decode(in));
     return subject;
   }
 
@@ -47,6 +52,19 @@ final class Subject extends RowCache.Row implements Encodable {
   public void encode(Encoder out) {
     out.number(last).number(last - floor).number(heldBytes).number(fencedVersion).bool(sealed);
     out.value(tail).value(serials);
+  }
+
+  long serial(long sequence) {
+    return sequence >= spanFirst ? spanBase + sequence : serials.of(sequence);
+  }
+
+  long sequenceOf(long serial) {
+    return serials.sequenceOf(serial, last);
+  }
+
+  /** Says which base the next message's serial number has. */
+  void useSerialBase(long base, long timeMillis) {
+    if (base != spanBase) setSerials(serials.with(last + 1, base, timeMillis, floor));
   }
 
   boolean holdsMessages() {
@@ -59,6 +77,13 @@ final class Subject extends RowCache.Row implements Encodable {
 
   @Override
   int heapBytes() {
-    return 96 + tail.heapBytes() + serials.heapBytes();
+    return 112 + tail.heapBytes() + (spanFirst == 0 ? 0 : serials.heapBytes());
+  }
+
+  private void setSerials(Serials next) {
+    serials = next;
+    if (next.spans().isEmpty()) return;
+    spanFirst = next.spans().getLast().first();
+    spanBase = next.spans().getLast().base();
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.raft.Garbage;
 import com.tidewell.tideq.stream.Stream.Draft;
@@ -14,9 +16,17 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
+  /** An append is a view with no equality of its own, so commands are compared as written. */
+  private record Written(Bytes bytes) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.raw(bytes);
+    }
+  }
+
   @Test
   void noiseIsReadBackOrRefusedAsMalformed() {
-    Garbage.assertReadBackOrRefused(Command::decode);
+    Garbage.assertReadBackOrRefused(in -> new Written(Command.decode(in).toBytes()));
     Garbage.assertReadBackOrRefused(BodyMessage::decode);
   }
 
@@ -27,9 +37,7 @@ class CodecTest {
     var content = Command.Content.of(new Draft(a, Bytes.wrap(body)));
     var commands =
         List.of(
-            new Command.Append(a, b, key, content),
             new Command.AppendOnce(a, b, c, content),
-            new Command.Probe(a, b, key),
             new Command.Mark(a, b, key),
             new Command.Fence(a, b),
             new Command.Seal(a),
@@ -55,6 +63,28 @@ class CodecTest {
     } catch (MalformedException expected) {
       return;
     }
-    assertThat(Command.decode(new Decoder(command.toBytes()))).isEqualTo(command);
+    assertThat(Command.decode(new Decoder(command.toBytes())).toBytes())
+        .isEqualTo(command.toBytes());
+  }
+
+  @Property
+  void aCallersMessageBecomesACommandThatEndsWithItsBody(
+      @ForAll long a, @ForAll long b, @ForAll int c, @ForAll byte[] body, @ForAll boolean isProbe) {
+    var key = new Stream.Key(a, b, c);
+    var sent = new Append();
+    sent.subject = a;
+    sent.version = b;
+    sent.isProbe = isProbe;
+    sent.readMessage(new Decoder(new Stream.Keyed(key, new Draft(b, Bytes.wrap(body))).toBytes()));
+
+    var logged = sent.toBytes();
+    var applied = (Append) Command.decode(new Decoder(logged));
+
+    assertThat(List.of(applied.subject, applied.version, applied.key(), applied.isProbe))
+        .containsExactly(a, b, key, isProbe);
+    if (isProbe) return;
+    assertThat(applied.tag).isEqualTo(b);
+    var ref = new BodyRef(a, 1, applied.bodyBytes(), applied.checksum);
+    assertThat(ref.matches(logged.slice(logged.length() - body.length, body.length))).isTrue();
   }
 }

@@ -3,10 +3,8 @@ package com.tidewell.tideq.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.raft.MemoryPages;
 import com.tidewell.tideq.storage.PageReader;
-import com.tidewell.tideq.stream.Stream.Draft;
 import com.tidewell.tideq.stream.Stream.Range;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -119,9 +117,7 @@ class MessageIndexTest {
   }
 
   private static void append(MessageIndex index, long subject, Message message) {
-    var content =
-        Command.Content.of(new Draft(message.tag, Bytes.wrap(new byte[message.bodyBytes])));
-    index.append(index.subject(subject), message.timeMillis, content);
+    index.append(index.subject(subject), message.timeMillis, message.tag, message.bodyBytes, 0);
   }
 
   @CanIgnoreReturnValue

@@ -128,7 +128,7 @@ public final class StreamBenchmark {
     return new Shard() {
       @Override
       public void apply(Command command, long timeMillis, Location location) {
-        state.apply(command, timeMillis, location);
+        var _ = state.apply(command, timeMillis, location.address(), location.length());
       }
 
       @Override
@@ -147,10 +147,11 @@ public final class StreamBenchmark {
             int subject = (int) Math.pow(SUBJECTS, random.nextDouble());
             var key = new Stream.Key(random.nextLong(), random.nextLong(), 0);
             appended[subject]++;
-            apply(
-                subject % SHARDS,
-                new Command.Append(
-                    subject, 1, key, new Command.Content(0, random.nextInt(), BODY)));
+            var append = new Append();
+            append.subject = subject;
+            append.readMessage(
+                new Decoder(new Stream.Keyed(key, new Stream.Draft(0, BODY)).toBytes()));
+            apply(subject % SHARDS, append);
             count++;
           }
         });
@@ -223,17 +224,14 @@ public final class StreamBenchmark {
 
     @Override
     public void apply(Command command, long timeMillis, Location location) {
-      if (command instanceof Command.Append append) {
+      if (command instanceof Append append) {
         var key = RowKind.DEDUP_ENTRIES.key(append.key().high(), append.key().low());
         if (table.get(key) != null) return;
-        long sequence = ++last[(int) append.subject()];
+        long sequence = ++last[(int) append.subject];
         table.put(key, new Encoder(24).number(sequence).number(timeMillis).toBytes());
         var row =
-            new Encoder(48)
-                .number(location.address())
-                .number(timeMillis)
-                .fixed32(append.content().checksum());
-        table.put(RowKind.INDEX_PAGE.key(append.subject(), sequence), row.toBytes());
+            new Encoder(48).number(location.address()).number(timeMillis).fixed32(append.checksum);
+        table.put(RowKind.INDEX_PAGE.key(append.subject, sequence), row.toBytes());
         group.retain(location);
       } else if (command instanceof Command.Release release) {
         release.ranges().forEach(this::release);

@@ -1,0 +1,157 @@
+package com.tidewell.tideq.stream;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Pool;
+import com.tidewell.tideq.raft.Commands;
+import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.stream.Stream.AppendListener;
+import com.tidewell.tideq.stream.StreamOutcome.Refused;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Proposes keyed appends, with nothing allocated unless one fails. */
+final class Appender {
+  private static final int MAX_SPARES = 256;
+  private static final int LONGS_PER_KEY = 3;
+
+  private final StreamContext context;
+  private final Replica<PendingWrite> replica;
+  private final Crowding crowding;
+  private final Pool<Pending> spares = new Pool<>(MAX_SPARES, Pending::new);
+  private final Batch batch = new Batch();
+  private Admission admission = Admission.WHILE_THERE_IS_ROOM;
+
+  Appender(StreamContext context, Replica<PendingWrite> replica, Crowding crowding) {
+    this.context = context;
+    this.replica = replica;
+    this.crowding = crowding;
+  }
+
+  void admitBy(Admission rule) {
+    admission = rule;
+  }
+
+  boolean hasDiskRoomFor(long subject) {
+    return admission.admits(subject, replica.roomBytes());
+  }
+
+  /** See {@link Stream#append}. */
+  void append(
+      long subject,
+      long version,
+      int count,
+      Decoder messages,
+      long deadlineMillis,
+      AppendListener listener) {
+    Invariant.check(count > 0, "an append to subject %d is empty", subject);
+    var pending = spares.take();
+    pending.listener = listener;
+    pending.subject = subject;
+    pending.untold = count;
+    pending.crowded = !crowding.hasRoomForSends(subject);
+    pending.keys.clear();
+    int start = messages.position();
+    int length = messages.remaining();
+    // Read twice, so that a malformed message is found before any is in the log.
+    for (int i = 0; i < count; i++) {
+      batch.append.readMessage(messages);
+      pending.keys.add(batch.append.keyHigh);
+      pending.keys.add(batch.append.keyLow);
+      pending.keys.add(batch.append.attempt);
+    }
+    batch.count = count;
+    batch.messages.borrow(messages.array(), start, length);
+    batch.append.subject = subject;
+    batch.append.version = version;
+    batch.append.isProbe = pending.crowded || !hasDiskRoomFor(subject);
+    replica.submit(batch, deadlineMillis, pending);
+  }
+
+  /** One caller's messages, while Raft copies them. */
+  private static final class Batch implements Commands {
+    final Decoder messages = new Decoder();
+    final Append append = new Append();
+    int count;
+
+    @Override
+    public int count() {
+      return count;
+    }
+
+    @Override
+    public void encode(int position, Encoder out) {
+      append.readMessage(messages);
+      append.encode(out);
+    }
+  }
+
+  private final class Pending implements PendingWrite {
+    final LongArrayList keys = new LongArrayList(LONGS_PER_KEY);
+    @Nullable AppendListener listener;
+    long subject;
+    int untold;
+    boolean crowded;
+
+    @Override
+    public void stored(long sequence, boolean duplicate) {
+      tell().stored(sequence, duplicate);
+    }
+
+    /** The log does not say why an append went as a probe, but its proposer knows. */
+    @Override
+    public void notStored(StreamOutcome why) {
+      var cause = crowded && why == Refused.DISK_FULL ? Refused.WINDOW_FULL : why;
+      tell().notStored(cause);
+    }
+
+    /**
+     * A retry needs no room in the log. Answering it even when the leader is too busy to take
+     * entries is what lets a storm of retries die down.
+     */
+    @Override
+    public void failed(Proposal.Failure failure) {
+      if (failure == Proposal.Failure.BUSY
+          && originals().stream().anyMatch(OptionalLong::isPresent))
+        replica.barrier(current -> end(current ? originals() : List.of(), failure));
+      else end(List.of(), failure);
+    }
+
+    private void end(List<OptionalLong> originals, Proposal.Failure failure) {
+      var failed = new StreamOutcome.Failed(failure);
+      for (int i = 0, count = untold; i < count; i++) {
+        if (i < originals.size() && originals.get(i).isPresent())
+          stored(originals.get(i).getAsLong(), true);
+        else notStored(failed);
+      }
+    }
+
+    /** Of the messages whose outcomes have not been told. */
+    private List<OptionalLong> originals() {
+      int count = keys.size() / LONGS_PER_KEY;
+      return IntStream.range(count - untold, count).mapToObj(this::original).toList();
+    }
+
+    private OptionalLong original(int position) {
+      int at = position * LONGS_PER_KEY;
+      var key = new Stream.Key(keys.getLong(at), keys.getLong(at + 1), keys.getLong(at + 2));
+      var scoped = DedupTable.Scoped.of(DedupTable.Use.APPEND, subject, key);
+      return context.state().dedup().find(scoped, replica.timeMillis());
+    }
+
+    /** Counts one outcome as told. After the last, this may be in use for another append. */
+    private AppendListener tell() {
+      var waiting = Invariant.present(listener, "the listener of an append");
+      if (--untold == 0) {
+        listener = null;
+        spares.giveBack(this);
+      }
+      return waiting;
+    }
+  }
+}
