@@ -20,7 +20,7 @@ final class WaitingRooms {
   /** About how long a notified gateway takes to come for its message. Then the next is told. */
   private static final long NOTICE_MILLIS = 5;
 
-  private static final class Room {
+  static final class Room {
     final long subject;
     final QueueMemory.Charge charge;
 
