@@ -39,6 +39,10 @@ if every seed passes. The check named is the commonest among the failures.
 | `lapsed-without-swap` | 3 of 1,000 | `EXACT_COUNTS`, `NOTHING_LOST` |
 | `loader-misses-changes` | 8 of 100 | `EXACT_COUNTS`, `GONE_STAYS_GONE` |
 | `leases-without-budget` | 10 of 20, from 8,000,000 | `hostile growth` |
+| `one-full-disk-stops-sends` | 13 of 34 | `KEEPS_SERVING` |
+| `old-log-starves-refill` | 11 of 167 | no progress: the refill fits |
+| `no-space-stops-node` | 5 of 300 | a node stopped |
+| `tenant-fills-disk`, `purged-move-arrives-late`, `arrived-move-undone` | not swept | `FullDisksTest`, `PurgeAndMovesTest`, `MovesTest` |
 | `deleted-stays-delayed` | none | `ViewTest` |
 | `late-visibility-change` | none | `FailoverTest` |
 | `two-voters` | none | `FailoverTest` |
