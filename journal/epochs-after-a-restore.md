@@ -53,6 +53,10 @@ Revisions now take 9 bytes where they took 3 to 5. The cost of that was not meas
   plain rolling restart began epochs. That was harmless, and a test found it.
 - The catalog was to skip at once, like the state store. After an accepted loss it would then have looked newer than the copies that restore it.
   It skips at its next write.
+- We wrote that right clocks at the restore put new numbers above the forgotten ones. Seed 419 of `a81ad59` showed otherwise: an earlier epoch had begun
+  under a clock 4.8 days fast, so the backup's counter was ahead of every right clock, and two restores drew their skips at random. No rule can order
+  them then. Adding a multiple of the time to the counter would, but only if the forgotten run had no second epoch. The numbers stayed distinct. The manual now
+  states the condition, and the check demands the order whenever it holds.
 
 ## Why 100,000 seeds missed it
 

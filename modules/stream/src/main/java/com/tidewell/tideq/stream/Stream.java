@@ -24,6 +24,11 @@ public interface Stream {
   long DEDUP_WINDOW_MILLIS = 300_000 + CallLimits.UNDER_WAY_MILLIS;
 
   /**
+   * How fast {@linkplain #serial serial numbers} skip: no subject takes a million a millisecond.
+   */
+  int SERIAL_BITS_PER_MILLI = 20;
+
+  /**
    * A 128-bit hash that is the same for every attempt at one write.
    *
    * @param attempt an {@link AttemptTag}

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state, as loaded from one table, and the rules by which commands change it. */
 final class StreamState {
-  /** No subject takes a million messages in a millisecond. */
-  private static final int SERIAL_BITS_PER_MILLI = 20;
-
   private final Pages table;
   private final BodyStore bodies;
   private final List<Stream.Listener> listeners;
@@ -92,7 +89,7 @@ final class StreamState {
   }
 
   void begin(Epoch epoch) {
-    serialBase = epoch.skipFrom(serialBase, SERIAL_BITS_PER_MILLI);
+    serialBase = epoch.skipFrom(serialBase, Stream.SERIAL_BITS_PER_MILLI);
     table.put(RowKind.EPOCH.key(), numberRow(serialBase));
   }
 

@@ -6,7 +6,9 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.simulator.world.World;
+import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,7 +74,7 @@ public final class Handouts {
     var forgottenReceipts = List.copyOf(recentReceipts);
     recentIds.clear();
     recentReceipts.clear();
-    if (!clocksAreRight) lastSerial = storedSerial;
+    if (!clocksAreRight || isBackupFromTheFuture()) lastSerial = storedSerial;
 
     require(send(stored) == storedSerial, "a stored dedup key keeps its message's ID");
     sendSome();
@@ -94,6 +96,12 @@ public final class Handouts {
     require(deletes(held), "a receipt that the backup holds stays valid");
     sendToDeadLetters(received.getLast());
     create("restored-" + subjects.size(), Tenant.rules(false, null));
+  }
+
+  /** Whether an epoch before the backup began under a clock that was ahead of the time now. */
+  private boolean isBackupFromTheFuture() {
+    long wallMillis = world.machines().getFirst().boot().node().backend(0).loop().wallMillis();
+    return storedSerial > new Epoch(wallMillis, 0).skipFrom(0, Stream.SERIAL_BITS_PER_MILLI);
   }
 
   private void sendToDeadLetters(Receipt receipt) {
