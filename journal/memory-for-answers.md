@@ -47,7 +47,8 @@ Only the last was built. The others fell to arithmetic.
 ## Cost
 
 A small receive gains two atomic additions, one stage of a future and a look at each payload's head. A large one gains a call that writes nothing, or two.
-`tideq bench` with 300 messages of 200 KB a second had no failed attempt and no empty receive. The host was too busy to show a difference in CPU.
+`tideq bench` with 300 messages of 200 KB a second had no failed attempt and no empty receive. The main job at 2,000 a second took 1,807 µs of CPU a message
+against 1,769 for 0.1.0, with the same median latency. That is one run each on a shared host, and includes every other change since.
 
 ## What is not exact
 
