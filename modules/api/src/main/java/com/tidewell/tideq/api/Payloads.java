@@ -19,12 +19,17 @@ public final class Payloads {
 
   /** What the message counts as in an {@link Allowance}. */
   public static int allowanceFor(Bytes payload) {
+    return allowanceFor(new Decoder(payload));
+  }
+
+  /** The same, for all that is left in the decoder, which it moves. */
+  public static int allowanceFor(Decoder payload) {
     return Allowance.bytesFor(expandedBytes(payload));
   }
 
-  private static int expandedBytes(Bytes payload) {
-    var in = new Decoder(payload);
-    if (payload.length() == 0 || in.u8() != COMPRESSED) return payload.length();
+  private static int expandedBytes(Decoder in) {
+    int length = in.remaining();
+    if (length == 0 || in.u8() != COMPRESSED) return length;
     try {
       in.skip(MD5_BYTES);
       var _ = in.number();
@@ -32,10 +37,10 @@ public final class Payloads {
       skipFields(in, TEXTS);
       skipFields(in, FIELDS_PER_ATTRIBUTE * in.number());
       int bodyBytes = Math.clamp(in.number(), 0, MAX_BODY_BYTES);
-      return payload.length() + Math.max(0, bodyBytes - in.remaining());
+      return length + Math.max(0, bodyBytes - in.remaining());
     } catch (MalformedException _) {
       // No gateway will expand it either.
-      return payload.length();
+      return length;
     }
   }
 

@@ -36,6 +36,11 @@ public final class Encoder {
     array = NONE;
   }
 
+  /** The memory that an empty, pooled encoder takes to {@link #reserve} that many bytes. */
+  public static int pooledCapacityFor(int count) {
+    return ArrayPool.capacityFor(count + SLACK_BYTES);
+  }
+
   public Encoder u8(int value) {
     reserve(1);
     array[size++] = (byte) value;

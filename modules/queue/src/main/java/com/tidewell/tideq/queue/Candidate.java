@@ -1,35 +1,45 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.queue.MessageState.History;
-import com.tidewell.tideq.queue.MessageState.Leased;
-import com.tidewell.tideq.state.Revisioned;
+import com.tidewell.tideq.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A message that is about to be claimed or moved, as it was when it was chosen.
- *
- * @param seen the record that the write will name; null if the message was never received
- */
-record Candidate(Stores.Entry entry, @Nullable Revisioned seen, @Nullable Leased lease) {
-  /** Null if this replica's stream does not hold the message. */
+/** A message that is about to be claimed or moved, as it was when it was chosen. */
+sealed class Candidate permits Claim {
+  /** Absent or leased. The write will name its revision. */
+  final MessageRecord record = new MessageRecord();
+
+  private final Stream.Meta meta = new Stream.Meta();
+  private long sequence;
+
+  /** Null if {@link #load} is false. */
   static @Nullable Candidate of(Stores stores, QueueView view, long sequence) {
-    var entry = stores.entry(view.subject(), sequence);
-    if (entry == null) return null;
-    boolean untouched = sequence > view.visible().tailAfter();
-    var seen = untouched ? null : stores.record(view.subject(), sequence);
-    if (seen == null) return new Candidate(entry, null, null);
-    return MessageState.of(seen) instanceof Leased lease ? new Candidate(entry, seen, lease) : null;
+    var candidate = new Candidate();
+    return candidate.load(stores, view, sequence) ? candidate : null;
   }
 
-  long sequence() {
-    return entry.sequence();
+  /** False if this replica's stream does not hold the message, or it is moving or finished. */
+  final boolean load(Stores stores, QueueView view, long chosen) {
+    sequence = chosen;
+    if (!stores.stream().find(view.subject(), sequence, meta)) return false;
+    if (!view.isUntouched(sequence) && stores.read(view.subject(), sequence, record))
+      return record.isLeased();
+    record.clear(meta.tag());
+    return true;
   }
 
-  long tag() {
-    return entry.tag();
+  final long sequence() {
+    return sequence;
   }
 
-  History history() {
-    return lease == null ? History.none(entry.tag()) : lease.history();
+  final long tag() {
+    return meta.tag();
+  }
+
+  final int bodyBytes() {
+    return meta.bodyBytes();
+  }
+
+  final Stores.Entry entry() {
+    return new Stores.Entry(sequence, meta.timeMillis(), meta.tag(), meta.bodyBytes());
   }
 }

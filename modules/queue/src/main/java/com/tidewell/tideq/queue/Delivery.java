@@ -1,29 +1,24 @@
 package com.tidewell.tideq.queue;
 
-import com.google.common.collect.Lists;
 import com.tidewell.tideq.api.Allowance;
-import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Gather;
-import com.tidewell.tideq.queue.MessageState.Leased;
+import com.tidewell.tideq.base.ArrayPool;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Proposal;
-import com.tidewell.tideq.state.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages of one reply. It reserves them, reads their bodies, claims them and answers, in that
- * order, so that no message is hidden whose body could not be had, or for which the caller has no
- * room.
+ * The messages of one reply, and then that reply. It reserves them, reads their bodies, claims them
+ * and answers, in that order, so that no message is hidden whose body could not be had, or for
+ * which the caller has no room.
  */
-final class Delivery {
+final class Delivery implements Encodable {
   /** No message is added past this size, so a reply stays far below a peer message's limit. */
   private static final int REPLY_BYTES = 4 << 20;
 
@@ -31,190 +26,263 @@ final class Delivery {
   private static final long ASIDE_MILLIS = 1000;
 
   private final Shard shard;
-  private final Stores stores;
-  private final Exchange exchange;
-  private final Call.Receive call;
-  private final QueueView view;
-  private final Runnable startOver;
-  private final List<Candidate> candidates = new ArrayList<>();
-  private final LongList sequences = new LongArrayList();
-  private boolean replay;
-  private long bodyBytes;
+  private final Encoder bodies;
+  private @Nullable Receive receive;
+  private @Nullable QueueView view;
+  private @Nullable Claim first;
+  private @Nullable Claim last;
+  private int size;
+  private int bodyBytes;
 
-  /** What the candidates count as in an allowance, until their bodies show more. */
+  /** What the messages count as in an allowance, until their bodies show more. */
   private int storedBytes;
 
-  private record Claim(Candidate candidate, Bytes body, Leased lease) {}
+  private boolean replay;
 
-  Delivery(Shard shard, Exchange exchange, Call.Receive call, QueueView view, Runnable startOver) {
+  /** Reads or writes that have not ended, and one more while they are being started. */
+  private int awaited;
+
+  private Proposal.@Nullable Failure failure;
+  private int delivered;
+
+  Delivery(Shard shard, ArrayPool arrays) {
     this.shard = shard;
-    this.stores = shard.stores();
-    this.exchange = exchange;
-    this.call = call;
-    this.view = view;
-    this.startOver = startOver;
-    shard.offers().end(call.attempt());
+    bodies = new Encoder(arrays);
   }
 
-  boolean isEmpty() {
-    return candidates.isEmpty();
+  /**
+   * The caller adds its messages within this step, and then calls {@link #claim} or {@link #end}.
+   */
+  Delivery begin(Receive call, QueueView from) {
+    call.hold();
+    receive = call;
+    view = from;
+    size = 0;
+    bodyBytes = 0;
+    storedBytes = 0;
+    replay = false;
+    failure = null;
+    shard.workspace().ahead.clear();
+    return this;
   }
 
   int size() {
-    return candidates.size();
+    return size;
   }
 
   boolean mayAdd(Candidate candidate) {
-    int moreBytes = Allowance.bytesFor(candidate.entry().bodyBytes());
-    boolean fits =
-        !call.allowance().takesFewer() || storedBytes + moreBytes <= call.allowance().bytes();
+    int moreBytes = Allowance.bytesFor(candidate.bodyBytes());
+    boolean fits = !receive().takesFewer() || storedBytes + moreBytes <= receive().allowanceBytes();
     return bodyBytes < REPLY_BYTES
-        && (fits || isEmpty())
-        && view.order().mayFollow(candidate.sequence(), candidate.tag(), sequences);
+        && (fits || size == 0)
+        && view().mayFollow(candidate.sequence(), candidate.tag(), shard.workspace().ahead);
   }
 
-  void add(Candidate candidate) {
-    view.reserve(candidate.sequence());
-    candidates.add(candidate);
-    sequences.add(candidate.sequence());
-    bodyBytes += candidate.entry().bodyBytes();
-    storedBytes += Allowance.bytesFor(candidate.entry().bodyBytes());
+  void add(Claim claim) {
+    view().reserve(claim.sequence());
+    shard.workspace().ahead.add(claim.sequence());
+    claim.join(this);
+    if (last == null) first = claim;
+    else last.next = claim;
+    last = claim;
+    size++;
+    bodyBytes += claim.bodyBytes();
+    storedBytes += Allowance.bytesFor(claim.bodyBytes());
   }
 
   /** Its timeout starts again, and it keeps its receipt. */
-  void addReplay(Candidate candidate) {
+  void addReplay(Claim claim) {
     replay = true;
-    add(candidate);
+    add(claim);
   }
 
   void setAside(long sequence) {
-    view.reserve(sequence);
-    stores.loop().schedule(ASIDE_MILLIS, () -> shard.unreserve(view, sequence));
+    var reservedIn = view();
+    reservedIn.reserve(sequence);
+    shard.stores().loop().schedule(ASIDE_MILLIS, () -> shard.unreserve(reservedIn, sequence));
   }
 
   void claim() {
-    if (storedBytes > call.allowance().bytes()) {
+    if (storedBytes > receive().allowanceBytes()) {
       askForRoom(storedBytes);
-    } else if (!shard.bodyBytes().hasRoom(view.subject(), bodyBytes)) {
+    } else if (!shard.bodyBytes().hasRoom(view().subject(), heldBytes())) {
       unreserve();
-      exchange.refuse(Refusal.OVERLOADED);
+      receive().refuse(Refusal.OVERLOADED);
+      end();
     } else {
-      shard.bodyBytes().take(view.subject(), bodyBytes);
-      stores.readBodies(
-          view.subject(),
-          Lists.transform(candidates, Candidate::entry),
-          bodies -> claimWhatFits(stillWanted() ? readable(bodies) : List.of()));
+      shard.bodyBytes().take(view().subject(), heldBytes());
+      bodies.reserve(bodyBytes);
+      awaited = 1;
+      for (var claim = first; claim != null; claim = claim.next) readBody(claim);
+      readEnded();
     }
   }
 
-  private void claimWhatFits(List<Claim> claims) {
-    var allowance = call.allowance();
-    int neededBytes = 0;
-    int fitting = 0;
-    for (var claim : claims) {
-      neededBytes +=
-          Payloads.allowanceFor(Envelope.open(claim.candidate.tag(), claim.body).payload());
-      if (neededBytes <= allowance.bytes()) fitting++;
-      else if (allowance.takesFewer()) break;
+  void writeFailed(Proposal.Failure why) {
+    failure = Operation.worse(failure, why);
+    writeEnded();
+  }
+
+  void writeEnded() {
+    if (--awaited > 0) return;
+    shard.bodyBytes().giveBack(view().subject(), heldBytes());
+    unreserve();
+    delivered = dropThoseOutOfOrder();
+    if (delivered > 0) receive().reply(this);
+    else if (failure != null) receive().fail(failure);
+    else if (replay) receive().retry();
+    else receive().resumeSoon();
+    end();
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    var stream = shard.stores().stream();
+    MessagesFrame.begin(out, delivered, 0);
+    for (var claim = first; claim != null; claim = claim.next) {
+      if (!claim.included) continue;
+      long serial = stream.serial(view().subject(), claim.sequence());
+      claim.encode(out, serial, claim.payload(bodies, shard.workspace().payload));
     }
-    if (fitting == claims.size()) {
-      write(claims);
-    } else if (fitting > 0 && allowance.takesFewer()) {
-      write(claims.subList(0, fitting));
+  }
+
+  /** Gives back its claims, its memory and itself. */
+  void end() {
+    var work = shard.workspace();
+    while (first != null) {
+      var claim = first;
+      first = claim.next;
+      claim.clear();
+      work.claims.giveBack(claim);
+    }
+    last = null;
+    bodies.release();
+    receive().release();
+    receive = null;
+    view = null;
+    work.deliveries.giveBack(this);
+  }
+
+  private int heldBytes() {
+    return Encoder.pooledCapacityFor(bodyBytes);
+  }
+
+  private void readBody(Claim claim) {
+    var stream = shard.stores().stream();
+    int start = bodies.size();
+    if (stream.readCached(view().subject(), claim.sequence(), bodies)) {
+      claim.foundBody(bodies, start);
+      return;
+    }
+    awaited++;
+    stream.read(
+        view().subject(),
+        claim.sequence(),
+        body -> {
+          if (body != null) claim.foundBody(bodies.raw(body), bodies.size() - body.length());
+          readEnded();
+        });
+  }
+
+  private void readEnded() {
+    if (--awaited > 0) return;
+    boolean wanted = isStillWanted();
+    for (var claim = first; claim != null; claim = claim.next) {
+      claim.included = wanted && claim.hasBody();
+      if (wanted && !claim.hasBody()) setAside(claim.sequence());
+    }
+    var _ = dropThoseOutOfOrder();
+    claimWhatFits();
+  }
+
+  /** A cold body takes time to read, and much can change meanwhile. */
+  private boolean isStillWanted() {
+    return receive().isOpen() && !view().isDiscarded() && view().serves(receive().version());
+  }
+
+  /**
+   * A message that drops out takes the rest of its FIFO group with it. Returns how many are left.
+   */
+  private int dropThoseOutOfOrder() {
+    var ahead = shard.workspace().ahead;
+    ahead.clear();
+    for (var claim = first; claim != null; claim = claim.next) {
+      claim.included =
+          claim.included
+              && claim.sequence() > view().floor()
+              && view().mayFollow(claim.sequence(), claim.tag(), ahead);
+      if (claim.included) ahead.add(claim.sequence());
+    }
+    return ahead.size();
+  }
+
+  private void claimWhatFits() {
+    int allowedBytes = receive().allowanceBytes();
+    boolean takesFewer = receive().takesFewer();
+    int neededBytes = 0;
+    for (var claim = first; claim != null; claim = claim.next) {
+      if (!claim.included) continue;
+      int moreBytes = Payloads.allowanceFor(claim.payload(bodies, shard.workspace().payload));
+      if (takesFewer && neededBytes > 0 && neededBytes + moreBytes > allowedBytes) {
+        dropFrom(claim);
+        break;
+      }
+      neededBytes += moreBytes;
+    }
+    if (neededBytes <= allowedBytes) {
+      write();
     } else {
-      shard.bodyBytes().giveBack(view.subject(), bodyBytes);
+      shard.bodyBytes().giveBack(view().subject(), heldBytes());
       askForRoom(neededBytes);
     }
   }
 
-  private void askForRoom(int neededBytes) {
-    if (call.waitMillis() > 0 && !replay) shard.offers().hold(call.attempt(), this::unreserve);
-    else unreserve();
-    exchange.answer(Reply.Messages.needing(neededBytes));
+  private static void dropFrom(Claim from) {
+    for (var claim = from; claim != null; claim = claim.next) claim.included = false;
   }
 
-  private void write(List<Claim> claims) {
-    var outcomes = new Gather<WriteOutcome>(claims.size(), all -> finish(claims, all));
-    long deadlineMillis = exchange.request().deadline().stateMillis();
-    for (int i = 0; i < claims.size(); i++) {
-      var claim = claims.get(i);
-      var candidate = claim.candidate;
-      stores.put(
-          view.subject(),
-          candidate.sequence(),
-          candidate.seen(),
-          claim.lease,
-          deadlineMillis,
-          outcomes.slot(i));
+  private void write() {
+    var stores = shard.stores();
+    var call = receive();
+    long nowMillis = stores.stateMillis();
+    long untilMillis = nowMillis + call.visibilitySeconds() * 1000L;
+    long wallMillis = stores.loop().wallMillis();
+    awaited = 1;
+    for (var claim = first; claim != null; claim = claim.next) {
+      if (!claim.included) continue;
+      if (replay) claim.record.renew(untilMillis, call.attempt());
+      else claim.record.lease(nowMillis, untilMillis, call.attempt(), wallMillis);
+      awaited++;
+      stores.put(call.subject(), claim.sequence(), claim.record, call.stateDeadlineMillis(), claim);
     }
+    writeEnded();
+  }
+
+  private void askForRoom(int neededBytes) {
+    if (receive().waits() && !replay) shard.offers().hold(receive().attempt(), unreserveLater());
+    else unreserve();
+    receive().reply(Reply.Messages.needing(neededBytes));
+    end();
   }
 
   private void unreserve() {
-    for (var candidate : candidates) shard.unreserve(view, candidate.sequence());
+    for (var claim = first; claim != null; claim = claim.next)
+      shard.unreserve(view(), claim.sequence());
   }
 
-  /** A cold body takes time to read, and much can change meanwhile. */
-  private boolean stillWanted() {
-    return exchange.isOpen()
-        && shard.views().isCurrent(view)
-        && view.profile().serves(exchange.request().version());
+  /** It outlives this delivery. */
+  private Runnable unreserveLater() {
+    var reservedIn = view();
+    var sequences = new LongArrayList(size);
+    for (var claim = first; claim != null; claim = claim.next) sequences.add(claim.sequence());
+    return () -> sequences.forEach(sequence -> shard.unreserve(reservedIn, sequence));
   }
 
-  private List<Claim> readable(List<@Nullable Bytes> bodies) {
-    var claims = new ArrayList<Claim>(candidates.size());
-    sequences.clear();
-    for (int i = 0; i < candidates.size(); i++) {
-      var candidate = candidates.get(i);
-      var body = bodies.get(i);
-      if (body == null) {
-        setAside(candidate.sequence());
-      } else if (keepsOrder(candidate)) {
-        claims.add(new Claim(candidate, body, leaseFor(candidate)));
-      }
-    }
-    return claims;
+  private Receive receive() {
+    return Invariant.present(receive, "the call of a delivery");
   }
 
-  private Leased leaseFor(Candidate candidate) {
-    long nowMillis = stores.stateMillis();
-    long untilMillis = nowMillis + call.visibilitySeconds() * 1000L;
-    var held = candidate.lease();
-    if (replay && held != null) return held.renewed(untilMillis, call.attempt());
-    var history = candidate.history().receivedAgain(stores.loop().wallMillis());
-    return new Leased(history, 0, nowMillis, untilMillis, call.attempt());
-  }
-
-  private void finish(List<Claim> claims, List<WriteOutcome> outcomes) {
-    shard.bodyBytes().giveBack(view.subject(), bodyBytes);
-    unreserve();
-    var messages = new ArrayList<Message>(claims.size());
-    Proposal.Failure failure = null;
-    sequences.clear();
-    for (int i = 0; i < claims.size(); i++) {
-      var claim = claims.get(i);
-      var outcome = outcomes.get(i);
-      if (outcome instanceof WriteOutcome.Failed failed) failure = failed.failure();
-      if (outcome instanceof WriteOutcome.Written written && keepsOrder(claim.candidate)) {
-        messages.add(message(claim, written.revision()));
-      }
-    }
-    if (!messages.isEmpty()) exchange.answer(new Reply.Messages(messages));
-    else if (failure != null) exchange.fail(failure);
-    else if (replay) exchange.retry();
-    else stores.loop().execute(startOver);
-  }
-
-  /** A message that drops out of the reply takes the rest of its FIFO group with it. */
-  private boolean keepsOrder(Candidate candidate) {
-    return candidate.sequence() > view.floor()
-        && view.order().mayFollow(candidate.sequence(), candidate.tag(), sequences)
-        && sequences.add(candidate.sequence());
-  }
-
-  private static Message message(Claim claim, long revision) {
-    long receipt = claim.lease.claim() == 0 ? revision : claim.lease.claim();
-    return Envelope.open(claim.candidate.tag(), claim.body)
-        .toMessage(
-            claim.candidate.sequence(), Message.State.IN_FLIGHT, receipt, claim.lease.history());
+  private QueueView view() {
+    return Invariant.present(view, "the view of a delivery");
   }
 }

@@ -52,10 +52,30 @@ public interface Engine {
    *
    * @return what ends the call if it is a receive that is still waiting
    */
-  Runnable handle(Request request, Consumer<Reply> done);
+  default Runnable handle(Request request, Consumer<Reply> done) {
+    boolean[] over = {false};
+    var pending =
+        handle(
+            request.subject(),
+            request.version(),
+            request.deadline().streamMillis(),
+            request.deadline().stateMillis(),
+            new Decoder(request.call().toBytes()),
+            reply -> {
+              over[0] = true;
+              done.accept(Reply.decode(new Decoder(reply.toBytes())));
+            });
+    return () -> {
+      if (over[0] || pending == null || !(request.call() instanceof Call.Receive)) return;
+      over[0] = true;
+      pending.cancel();
+    };
+  }
 
   /** The shard's log clocks, from which callers work out their deadlines. */
-  ShardTime time();
+  default ShardTime time() {
+    return new ShardTime(streamMillis(), stateMillis());
+  }
 
   /** The stream's half of {@link #time}. */
   long streamMillis();

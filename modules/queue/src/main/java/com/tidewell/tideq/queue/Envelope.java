@@ -5,7 +5,6 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
-import com.tidewell.tideq.queue.MessageState.History;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,9 @@ record Envelope(
 
   private static final Message.Origin NO_ORIGIN = new Message.Origin(0, 0, new Part(0, 0));
 
+  /** What every message that was sent directly has, besides its payload. */
+  static final Envelope NO_PAST = new Envelope(null, 0, 0, Bytes.EMPTY);
+
   static Envelope open(long tag, Bytes body) {
     if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, body);
     var in = new Decoder(body);
@@ -36,12 +38,12 @@ record Envelope(
   }
 
   /** A dead letter keeps the ID that it had. */
-  Envelope deadLettered(Part source, long serial, History history) {
+  Envelope deadLettered(Part source, long serial, MessageRecord record) {
     var past =
         origin == null
             ? new Message.Origin(source.subject(), serial, source)
             : new Message.Origin(origin.idSubject(), origin.idSequence(), source);
-    return new Envelope(past, firstReceive(history), redrivenWallMillis, payload);
+    return new Envelope(past, firstReceive(record), redrivenWallMillis, payload);
   }
 
   Envelope redriven(long wallMillis) {
@@ -56,19 +58,19 @@ record Envelope(
     return out.fixed64(firstReceiveWallMillis).fixed64(redrivenWallMillis).raw(payload).toBytes();
   }
 
-  Message toMessage(long sequence, Message.State state, long claim, History history) {
+  Message toMessage(long sequence, Message.State state, MessageRecord record) {
     return new Message(
         sequence,
         payload,
         state,
-        claim,
-        history.allReceives(),
-        firstReceive(history),
+        record.isLeased() ? record.claim() : 0,
+        record.allReceives(),
+        firstReceive(record),
         origin,
         redrivenWallMillis);
   }
 
-  private long firstReceive(History history) {
-    return firstReceiveWallMillis != 0 ? firstReceiveWallMillis : history.firstReceiveWallMillis();
+  long firstReceive(MessageRecord record) {
+    return firstReceiveWallMillis != 0 ? firstReceiveWallMillis : record.firstReceiveWallMillis();
   }
 }

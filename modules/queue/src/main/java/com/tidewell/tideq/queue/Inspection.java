@@ -7,9 +7,6 @@ import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.queue.MessageState.History;
-import com.tidewell.tideq.queue.MessageState.Leased;
-import com.tidewell.tideq.queue.MessageState.Moving;
 import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,8 +42,8 @@ final class Inspection {
               oldest == null ? 0 : Math.max(0, stores.streamMillis() - oldest.timeMillis());
           exchange.answer(
               new Reply.Counts(
-                  view.visible().count(view.lastSequence()),
-                  view.inFlight().count(),
+                  view.visibleCount(),
+                  view.inFlightCount(),
                   view.delayedCount(),
                   ageMillis,
                   stores.stream().heldBytes(view.subject())));
@@ -142,16 +139,14 @@ final class Inspection {
       return;
     }
     if (!fits(exchange, allowance, Allowance.bytesFor(entry.bodyBytes()))) return;
-    var record = state(view, entry.sequence());
-    long claim = record instanceof Leased lease ? lease.claim() : 0;
-    var history = history(record, entry.tag());
+    var record = record(view, entry.sequence(), entry.tag());
     readBodies(
         exchange,
         List.of(entry),
         bodies -> {
           var envelope = Envelope.open(entry.tag(), bodies.getFirst());
           if (fits(exchange, allowance, Payloads.allowanceFor(envelope.payload())))
-            done.accept(List.of(envelope.toMessage(entry.sequence(), state, claim, history)));
+            done.accept(List.of(envelope.toMessage(entry.sequence(), state, record)));
         });
   }
 
@@ -186,18 +181,10 @@ final class Inspection {
     exchange.enter(_ -> exchange.confirmBoth(next));
   }
 
-  private @Nullable MessageState state(QueueView view, long sequence) {
-    var record =
-        sequence > view.visible().tailAfter() ? null : stores.record(view.subject(), sequence);
-    return record == null ? null : MessageState.of(record);
-  }
-
-  private static History history(@Nullable MessageState state, long tag) {
-    return switch (state) {
-      case Leased lease -> lease.history();
-      case Moving move -> move.history();
-      case null, default -> History.none(tag);
-    };
+  private MessageRecord record(QueueView view, long sequence, long tag) {
+    var record = new MessageRecord();
+    boolean found = !view.isUntouched(sequence) && stores.read(view.subject(), sequence, record);
+    return found && !record.isFinished() ? record : record.clear(tag);
   }
 
   private final class Page implements Stream.Visitor {
@@ -223,12 +210,11 @@ final class Inspection {
         return false;
       }
       if (state == null) return true;
-      var record = state(view, sequence);
+      var record = record(view, sequence, tag);
       long hiddenMillis =
           switch (state) {
             case VISIBLE -> 0;
-            case IN_FLIGHT ->
-                record instanceof Leased lease ? lease.untilMillis() - stores.stateMillis() : 0;
+            case IN_FLIGHT -> record.isLeased() ? record.untilMillis() - stores.stateMillis() : 0;
             case DELAYED -> timeMillis + Tag.delaySeconds(tag) * 1000L - stores.streamMillis();
           };
       listed.add(
@@ -236,7 +222,7 @@ final class Inspection {
               sequence,
               state,
               Math.max(0, hiddenMillis),
-              history(record, tag).allReceives(),
+              record.allReceives(),
               Envelope.payloadBytes(tag, bodyBytes),
               null));
       if (Tag.isDeadLetter(tag)) {

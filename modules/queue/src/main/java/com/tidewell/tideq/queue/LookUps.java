@@ -1,11 +1,13 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -24,11 +26,13 @@ final class LookUps {
     this.stream = stream;
   }
 
+  static Stream.Key streamKey(DedupKey key) {
+    return new Stream.Key(key.high(), key.low(), key.attempt());
+  }
+
   void findSends(Exchange exchange, Call.FindSends call) {
     var keys =
-        call.keys().stream()
-            .map(key -> new Stream.Keyed(Sends.streamKey(key), NO_MESSAGE))
-            .toList();
+        call.keys().stream().map(key -> new Stream.Keyed(streamKey(key), NO_MESSAGE)).toList();
     onceFenced(
         exchange,
         deadlineMillis ->
@@ -47,7 +51,7 @@ final class LookUps {
             stream.mark(
                 exchange.subject(),
                 BELOW_EVERY_FENCE,
-                Sends.streamKey(call.key()),
+                streamKey(call.key()),
                 deadlineMillis,
                 outcome -> answer(exchange, List.of(outcome))));
   }
@@ -69,7 +73,8 @@ final class LookUps {
   static void findClaim(Exchange exchange, Call.FindClaim call) {
     exchange.awaitEarlierClaims(() ->
         exchange.enter(view -> {
-          var held = view.attempts().of(call.attempt());
+          var held = new LongArrayList();
+          view.heldBy(call.attempt(), held);
           long first = held.isEmpty() ? Reply.Found.NOTHING : held.getLong(0);
           exchange.answer(new Reply.Found(List.of(first)));
         }));
@@ -77,7 +82,7 @@ final class LookUps {
 
   /** A subject has a view only after its fence has committed. */
   private static void onceFenced(Exchange exchange, LongConsumer write) {
-    exchange.enterWithoutExpiry(_ -> write.accept(exchange.request().deadline().streamMillis()));
+    exchange.enterWithoutExpiry(_ -> write.accept(exchange.streamDeadlineMillis()));
   }
 
   private static void answer(Exchange exchange, List<StreamOutcome> outcomes) {

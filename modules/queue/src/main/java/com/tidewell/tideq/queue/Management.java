@@ -25,7 +25,7 @@ final class Management {
 
   void configure(Exchange exchange, Call.Configure call) {
     long subject = exchange.subject();
-    long version = exchange.request().version();
+    long version = exchange.version();
     Runnable save =
         () ->
             stores.updateProfile(
@@ -56,24 +56,23 @@ final class Management {
 
   /** The mark is kept under the call's key, so that a late retry cannot take newer sends. */
   void purge(Exchange exchange, Call.Purge call) {
-    var request = exchange.request();
     exchange.enterWithoutExpiry(_ ->
         stores.stream()
             .mark(
-                request.subject(),
-                request.version(),
-                Sends.streamKey(call.key()),
-                request.deadline().streamMillis(),
+                exchange.subject(),
+                exchange.version(),
+                LookUps.streamKey(call.key()),
+                exchange.streamDeadlineMillis(),
                 exchange.ifDone(last ->
                     stores.raiseFloor(
-                        request.subject(),
+                        exchange.subject(),
                         last,
                         exchange.ifSure(() -> awaitMoves(exchange, last, MOVES_POLLS))))));
   }
 
   void startRedrive(Exchange exchange, Call.StartRedrive call) {
     exchange.confirmBoth(view -> {
-      long toMove = view.visible().count(view.lastSequence());
+      long toMove = view.visibleCount();
       var task =
           new Redrive(
               call.id(),

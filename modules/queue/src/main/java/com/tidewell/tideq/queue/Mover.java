@@ -10,24 +10,22 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.queue.MessageState.Finished;
-import com.tidewell.tideq.queue.MessageState.Moving;
 import com.tidewell.tideq.raft.Replica;
-import com.tidewell.tideq.state.Revisioned;
+import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries messages to other queues, exactly once: for dead letters and for redrives.
  *
- * <p>A move begins with a swap to {@link Moving}, whose revision numbers it. Moves are sent to each
+ * <p>A move begins with a swap to <i>moving</i>, whose revision numbers it. Moves are sent to each
  * target strictly in that order, and the target keeps the highest number that it has taken from us.
  * So a batch may be sent again after any failure, by any leader, however much later.
  *
@@ -66,7 +64,7 @@ final class Mover {
 
   private record Asked(long term, long targetMillis) {}
 
-  private record Move(Stores.Entry entry, Revisioned record, Moving state) {}
+  private record Move(Stores.Entry entry, MessageRecord record) {}
 
   private final int shard;
   private final Stores stores;
@@ -88,18 +86,10 @@ final class Mover {
       Part target,
       boolean redrive,
       Consumer<WriteOutcome> done) {
-    var moving = new Moving(candidate.history(), target, redrive);
-    Runnable swap =
-        () ->
-            stores.put(
-                view.subject(),
-                candidate.sequence(),
-                candidate.seen(),
-                moving,
-                Replica.NO_DEADLINE,
-                done);
-    var lease = candidate.lease();
-    if (redrive || lease == null || !lease.isFromAMove()) {
+    boolean cameBack = candidate.record.isFromAMove();
+    var moving = candidate.record.move(target, redrive);
+    Runnable swap = () -> put(view.subject(), candidate.sequence(), moving, done);
+    if (redrive || !cameBack) {
       swap.run();
       return;
     }
@@ -158,7 +148,7 @@ final class Mover {
     long untilQuietMillis = lane.triedMillis + QUIET_MILLIS - stores.loop().nowMillis();
     if (purged.isEmpty()) read(lane, batch(lane, waiting));
     else if (untilQuietMillis > 0) stores.loop().schedule(untilQuietMillis, () -> step(lane));
-    else replace(lane, purged, _ -> new Finished(0, stores.stateMillis()));
+    else replace(lane, purged, (record, _) -> record.finish(stores.stateMillis()));
   }
 
   private List<Move> batch(Lane lane, Iterable<Long> sequences) {
@@ -167,8 +157,10 @@ final class Mover {
     for (long sequence : sequences) {
       var entry = stores.entry(lane.subject, sequence);
       if (entry == null || moves.size() == BATCH_MESSAGES || bytes >= BATCH_BYTES) break;
-      var record = Invariant.present(stores.record(lane.subject, sequence), "a move's record");
-      moves.add(new Move(entry, record, (Moving) MessageState.of(record)));
+      var record = new MessageRecord();
+      stores.read(lane.subject, sequence, record);
+      Invariant.check(record.isMoving(), "a departure has no move's record");
+      moves.add(new Move(entry, record));
       bytes += entry.bodyBytes();
     }
     return moves;
@@ -238,7 +230,7 @@ final class Mover {
             .mapToObj(moves::get)
             .toList();
     if (unreadable.isEmpty()) retryLater(lane);
-    else replace(lane, unreadable, i -> unreadable.get(i).state.undone(stores.stateMillis()));
+    else replace(lane, unreadable, (record, _) -> record.undoMove(stores.stateMillis()));
   }
 
   private long term() {
@@ -267,26 +259,27 @@ final class Mover {
 
   /** Another leader may have come and gone while the bodies were read. */
   private boolean isUnchanged(Lane lane, Move move) {
-    var record = stores.isLeader() ? stores.record(lane.subject, move.entry.sequence()) : null;
-    return record != null && record.revision() == move.record.revision();
+    var record = new MessageRecord();
+    return stores.isLeader()
+        && stores.read(lane.subject, move.entry.sequence(), record)
+        && record.revision() == move.record.revision();
   }
 
   private Call.Moved pack(Lane lane, Move move, Bytes body) {
     var entry = move.entry;
-    var history = move.state.history();
     var envelope = Envelope.open(entry.tag(), body);
     var next =
-        move.state.redrive()
+        move.record.isRedrive()
             ? envelope.redriven(stores.loop().wallMillis())
             : envelope.deadLettered(
                 new Part(shard, lane.subject),
                 stores.stream().serial(lane.subject, entry.sequence()),
-                history);
+                move.record);
     var origin = next.origin();
     long tag =
         origin == null
             ? Tag.ofRedriven(entry.tag())
-            : Tag.ofDeadLetter(entry.tag(), origin, history.allReceives());
+            : Tag.ofDeadLetter(entry.tag(), origin, move.record.allReceives());
     return new Call.Moved(move.record.revision(), tag, next.toBody());
   }
 
@@ -295,16 +288,19 @@ final class Mover {
     lane.failing = false;
     long nowMillis = stores.stateMillis();
     long refusedRedrives =
-        moves.stream().skip(admitted).filter(move -> move.state.redrive()).count();
+        moves.stream().skip(admitted).filter(move -> move.record.isRedrive()).count();
     if (refusedRedrives > 0) failRedrive(lane, refusedRedrives);
     replace(
         lane,
         moves,
-        i -> i < admitted ? new Finished(0, nowMillis) : moves.get(i).state.sentBack(nowMillis));
+        (record, i) -> {
+          if (i < admitted) record.finish(nowMillis);
+          else record.sendBack(nowMillis);
+        });
   }
 
-  /** Gives each move the state for its index, and goes on with the lane. */
-  private void replace(Lane lane, List<Move> moves, IntFunction<MessageState> next) {
+  /** Changes each move's record, given its index, and goes on with the lane. */
+  private void replace(Lane lane, List<Move> moves, ObjIntConsumer<MessageRecord> change) {
     var outcomes =
         new Gather<WriteOutcome>(
             moves.size(),
@@ -314,14 +310,13 @@ final class Mover {
             });
     for (int i = 0; i < moves.size(); i++) {
       var move = moves.get(i);
-      stores.put(
-          lane.subject,
-          move.entry.sequence(),
-          move.record,
-          next.apply(i),
-          Replica.NO_DEADLINE,
-          outcomes.slot(i));
+      change.accept(move.record, i);
+      put(lane.subject, move.entry.sequence(), move.record, outcomes.slot(i));
     }
+  }
+
+  private void put(long subject, long sequence, MessageRecord next, Consumer<WriteOutcome> done) {
+    stores.put(subject, sequence, next, Replica.NO_DEADLINE, WriteListener.of(done));
   }
 
   private void failRedrive(Lane lane, long refused) {

@@ -1,12 +1,12 @@
 package com.tidewell.tideq.queue;
 
-import com.google.common.util.concurrent.Runnables;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallHead;
+import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Request;
-import com.tidewell.tideq.api.ShardTime;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
@@ -17,11 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueueEngine implements Engine {
   private final Stores stores;
   private final Shard shard;
-  private final Quota receives;
-  private final Quota otherCalls;
-  private final Sends sends;
+  private final CallHead head = new CallHead();
+  private final Arrivals arrivals;
   private final LookUps lookUps;
-  private final Receipts receipts;
   private final Inspection inspection;
   private final Management management;
 
@@ -29,11 +27,8 @@ public final class QueueEngine implements Engine {
       int shard, Loop loop, Stream stream, StateStore state, Courier courier, EngineLimits limits) {
     stores = new Stores(loop, stream, state);
     this.shard = new Shard(shard, stores, courier, limits);
-    receives = new Quota(limits.receives());
-    otherCalls = new Quota(limits.otherCalls());
-    sends = new Sends(stores, this.shard.views(), this.shard.admission());
+    arrivals = new Arrivals(stores, this.shard.views());
     lookUps = new LookUps(stream);
-    receipts = new Receipts(this.shard);
     inspection = new Inspection(this.shard);
     management = new Management(this.shard);
     this.shard.start();
@@ -47,21 +42,30 @@ public final class QueueEngine implements Engine {
       long stateDeadlineMillis,
       Decoder call,
       Responder responder) {
-    var deadline = new ShardTime(streamDeadlineMillis, stateDeadlineMillis);
-    boolean[] over = {false};
-    var cancel =
-        handle(
-            new Request(subject, version, deadline, Call.decode(call)),
-            reply -> {
-              if (over[0]) return;
-              over[0] = true;
-              responder.reply(reply);
-            });
-    if (over[0]) return null;
-    return () -> {
-      over[0] = true;
-      cancel.run();
-    };
+    var work = shard.workspace();
+    var quota =
+        head.read(call).kind() == CallKind.RECEIVE ? work.openReceives : work.openOtherCalls;
+    if (!shard.leads()) {
+      responder.reply(new Reply.Retry(stores.state().replica().leader()));
+      return null;
+    }
+    if (quota.isSpent()) {
+      responder.reply(new Reply.Refused(Refusal.OVERLOADED));
+      return null;
+    }
+    Operation operation =
+        switch (head.kind()) {
+          case SEND -> work.sends.take().read(head, call);
+          case RECEIVE -> work.receives.take().read(head, call);
+          case DELETE, CHANGE_VISIBILITY -> work.receipts.take().read(head, call);
+          default -> {
+            var rare = Call.decode(head, call);
+            yield new Exchange(shard, quota, exchange -> dispatch(exchange, rare));
+          }
+        };
+    return operation.run(subject, version, streamDeadlineMillis, stateDeadlineMillis, responder)
+        ? operation
+        : null;
   }
 
   @Override
@@ -75,25 +79,6 @@ public final class QueueEngine implements Engine {
   }
 
   @Override
-  public Runnable handle(Request request, Consumer<Reply> done) {
-    var quota = request.call() instanceof Call.Receive ? receives : otherCalls;
-    if (!shard.leads()) {
-      done.accept(new Reply.Retry(stores.state().replica().leader()));
-    } else if (quota.isSpent()) {
-      done.accept(new Reply.Refused(Refusal.OVERLOADED));
-    } else {
-      quota.take(1);
-      return dispatch(new Exchange(shard, request, quota, done));
-    }
-    return Runnables.doNothing();
-  }
-
-  @Override
-  public ShardTime time() {
-    return new ShardTime(stores.streamMillis(), stores.stateMillis());
-  }
-
-  @Override
   public void census(Consumer<Census> done) {
     new CensusTaker(shard, done).proceed();
   }
@@ -103,21 +88,15 @@ public final class QueueEngine implements Engine {
     shard.close();
   }
 
-  private Runnable dispatch(Exchange exchange) {
-    switch (exchange.request().call()) {
-      case Call.Receive call -> {
-        var receive = new Receive(shard, exchange, call);
-        receive.start();
-        return receive::cancel;
-      }
-      case Call.Send call -> sends.send(exchange, call);
-      case Call.Admit call -> exchange.unlessLoading(() -> sends.admit(exchange, call));
+  private void dispatch(Exchange exchange, Call<?> rare) {
+    switch (rare) {
+      case Call.Send _, Call.Receive _, Call.Delete _, Call.ChangeVisibility _ ->
+          throw Invariant.broken("a common call was read as a record");
+      case Call.Admit call -> arrivals.admit(exchange, call);
       case Call.FindSends call -> lookUps.findSends(exchange, call);
       case Call.FindArrivals call -> lookUps.findArrivals(exchange, call);
       case Call.FindPurge call -> lookUps.findPurge(exchange, call);
       case Call.FindClaim call -> LookUps.findClaim(exchange, call);
-      case Call.Delete call -> receipts.delete(exchange, call);
-      case Call.ChangeVisibility call -> receipts.changeVisibility(exchange, call);
       case Call.Count _ -> inspection.count(exchange);
       case Call.ListMessages call -> inspection.list(exchange, call);
       case Call.Get call -> inspection.get(exchange, call);
@@ -134,6 +113,5 @@ public final class QueueEngine implements Engine {
       case Call.CancelRedrive call -> management.cancelRedrive(exchange, call);
       case Call.ListRedrives _ -> management.listRedrives(exchange);
     }
-    return Runnables.doNothing();
   }
 }

@@ -1,143 +1,157 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Receipt;
-import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.CallHead;
+import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Reply.Verdict;
-import com.tidewell.tideq.base.Gather;
-import com.tidewell.tideq.queue.MessageState.Finished;
-import com.tidewell.tideq.queue.MessageState.Leased;
-import com.tidewell.tideq.state.Revisioned;
-import com.tidewell.tideq.state.WriteOutcome;
-import java.util.function.Consumer;
+import com.tidewell.tideq.api.VerdictsFrame;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.raft.Proposal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes and visibility changes. The latest receipt leads straight to a swap, whose commit proves
- * the verdict. Any other is judged on a read, and so only after a barrier.
+ * One delete or visibility change, and then its own reply. The latest receipt leads straight to a
+ * swap, whose commit proves the verdict. Any other is judged on a read, and so only after a
+ * barrier. The call goes in rounds, each over the receipts that are still undecided.
  */
-final class Receipts {
-  private static final long MAX_HIDDEN_MILLIS = 43_200_000;
+final class Receipts extends Operation implements Encodable {
+  private @Nullable ReceiptUse first;
+  private int count;
+  private int undecided;
 
-  /** Stands for a delete where a visibility timeout would be. */
-  private static final int DELETE = -1;
+  /** Whether an earlier swap has committed, so that the call can no longer be refused. */
+  private boolean tookEffect;
 
-  private final Shard shard;
-  private final Stores stores;
+  // Of this round.
+  private @Nullable QueueView reservedIn;
+  private int swapsUnderWay;
+  private boolean lostRace;
+  private Proposal.@Nullable Failure failure;
 
-  Receipts(Shard shard) {
-    this.shard = shard;
-    this.stores = shard.stores();
+  Receipts(Shard shard, Quota quota) {
+    super(shard, quota);
   }
 
-  void delete(Exchange exchange, Call.Delete call) {
-    var verdicts = verdicts(exchange, call.receipts().size());
-    for (int i = 0; i < call.receipts().size(); i++) {
-      new Use(exchange, call.receipts().get(i), DELETE, verdicts.slot(i)).start();
+  Receipts read(CallHead head, Decoder call) {
+    var work = shard.workspace();
+    boolean deletes = head.kind() == CallKind.DELETE;
+    ReceiptUse last = null;
+    for (var reader = work.receiptsReader.open(head); reader.next(call); ) {
+      int seconds = deletes ? ReceiptUse.DELETE : Math.max(0, reader.visibilitySeconds());
+      var use = work.receiptUses.take().set(this, reader.sequence(), reader.claim(), seconds);
+      if (last == null) first = use;
+      else last.next = use;
+      last = use;
     }
+    count = head.count();
+    undecided = count;
+    tookEffect = false;
+    return this;
   }
 
-  void changeVisibility(Exchange exchange, Call.ChangeVisibility call) {
-    var verdicts = verdicts(exchange, call.changes().size());
-    for (int i = 0; i < call.changes().size(); i++) {
-      var change = call.changes().get(i);
-      new Use(exchange, change.receipt(), Math.max(0, change.visibilitySeconds()), verdicts.slot(i))
-          .start();
-    }
+  @Override
+  void start() {
+    enter();
   }
 
-  private static Gather<Verdict> verdicts(Exchange exchange, int count) {
-    return new Gather<>(count, all -> exchange.answer(new Reply.Verdicts(all)));
+  @Override
+  void entered(QueueView view) {
+    decide(view, /* confirmed= */ false);
   }
 
-  /** One use of one receipt. */
-  private final class Use {
-    private final Exchange exchange;
-    private final Receipt receipt;
-    private final int visibilitySeconds;
-    private final Consumer<Verdict> done;
+  @Override
+  void confirmed(QueueView view) {
+    decide(view, /* confirmed= */ true);
+  }
 
-    Use(Exchange exchange, Receipt receipt, int visibilitySeconds, Consumer<Verdict> done) {
-      this.exchange = exchange;
-      this.receipt = receipt;
-      this.visibilitySeconds = visibilitySeconds;
-      this.done = done;
-    }
+  void swapWritten(ReceiptUse use) {
+    tookEffect = true;
+    settle(use);
+    swapEnded(use);
+  }
 
-    void start() {
-      exchange.enter(view -> decide(view, false));
-    }
+  void swapRefused(ReceiptUse use) {
+    use.verdict = null;
+    lostRace = true;
+    swapEnded(use);
+  }
 
-    private void decide(QueueView view, boolean confirmed) {
-      var seen = receipt.sequence() < 1 ? null : stores.record(view.subject(), receipt.sequence());
-      var state = seen == null ? null : MessageState.of(seen);
-      var verdict = judge(view, state);
-      if (verdict != Verdict.STALE_RECEIPT && state instanceof Leased lease)
-        swap(view, seen, lease, verdict);
-      else if (confirmed) answer(view, verdict);
-      else exchange.confirmState(current -> decide(current, true));
-    }
+  void swapFailed(ReceiptUse use, Proposal.Failure why) {
+    failure = worse(failure, why);
+    swapEnded(use);
+  }
 
-    private Verdict judge(QueueView view, @Nullable MessageState state) {
-      return switch (state) {
-        case Finished finished
-            when finished.winner() != 0 && finished.winner() == receipt.claim() ->
-            visibilitySeconds == DELETE ? Verdict.OK : Verdict.ALREADY_DELETED;
-        case Leased lease
-            when lease.claim() == receipt.claim() && receipt.sequence() > view.floor() ->
-            judge(view, lease);
-        case null -> Verdict.FORGOTTEN;
-        default -> Verdict.STALE_RECEIPT;
-      };
-    }
+  @Override
+  public void encode(Encoder out) {
+    VerdictsFrame.begin(out, count);
+    for (var use = first; use != null; use = use.next)
+      VerdictsFrame.add(out, Invariant.present(use.verdict, "a verdict"));
+  }
 
-    private Verdict judge(QueueView view, Leased lease) {
-      if (view.rules().fifo() && lease.untilMillis() <= stores.stateMillis()) return Verdict.LAPSED;
-      boolean tooLong =
-          visibilitySeconds > 0 && untilMillis() > lease.claimedMillis() + MAX_HIDDEN_MILLIS;
-      return tooLong ? Verdict.PAST_LIMIT : Verdict.OK;
+  @Override
+  void recycle() {
+    var work = shard.workspace();
+    while (first != null) {
+      var use = first;
+      first = use.next;
+      use.clear();
+      work.receiptUses.giveBack(use);
     }
+    reservedIn = null;
+    work.receipts.giveBack(this);
+  }
 
-    /**
-     * A refusal that rests on the time swaps too, and ends any replay. An earlier attempt, made
-     * while there was still time, may not have committed yet, and must not win after all.
-     */
-    private MessageState next(Leased lease, Verdict verdict) {
-      if (verdict != Verdict.OK) return lease.renewed(lease.untilMillis(), 0);
-      return visibilitySeconds == DELETE
-          ? new Finished(lease.claim(), stores.stateMillis())
-          : lease.renewed(untilMillis(), 0);
+  private void decide(QueueView view, boolean confirmed) {
+    reservedIn = view;
+    lostRace = false;
+    failure = null;
+    var stores = shard.stores();
+    var record = shard.workspace().record;
+    long nowMillis = stores.stateMillis();
+    for (var use = first; use != null; use = use.next) {
+      if (use.verdict != null) continue;
+      stores.read(subject(), use.sequence(), record);
+      var verdict = use.judge(view, record, nowMillis);
+      if (verdict != Verdict.STALE_RECEIPT && record.isLeased()) {
+        use.verdict = verdict;
+        use.applyTo(record, nowMillis);
+        swap(view, use, record);
+      } else if (confirmed) {
+        use.verdict = verdict;
+        settle(use);
+      }
     }
+    if (swapsUnderWay == 0) endRound();
+  }
 
-    private void swap(QueueView view, @Nullable Revisioned seen, Leased lease, Verdict verdict) {
-      long deadlineMillis = exchange.request().deadline().stateMillis();
-      exchange.markWritten();
-      view.reserve(receipt.sequence());
-      stores.put(
-          view.subject(),
-          receipt.sequence(),
-          seen,
-          next(lease, verdict),
-          deadlineMillis,
-          outcome -> {
-            shard.unreserve(view, receipt.sequence());
-            switch (outcome) {
-              case WriteOutcome.Written _ -> answer(view, verdict);
-              case WriteOutcome.Refused _ -> start();
-              case WriteOutcome.Failed failed -> exchange.fail(failed.failure());
-            }
-          });
-    }
+  private void swap(QueueView view, ReceiptUse use, MessageRecord next) {
+    markWritten();
+    hold();
+    swapsUnderWay++;
+    view.reserve(use.sequence());
+    shard.stores().put(subject(), use.sequence(), next, stateDeadlineMillis(), use);
+  }
 
-    private void answer(QueueView view, Verdict verdict) {
-      if (verdict == Verdict.STALE_RECEIPT
-          || verdict == Verdict.FORGOTTEN
-          || verdict == Verdict.LAPSED) stores.mishaps().refusedReceipts.count(view.subject());
-      done.accept(verdict);
-    }
+  private void swapEnded(ReceiptUse use) {
+    shard.unreserve(Invariant.present(reservedIn, "the view of a swap"), use.sequence());
+    if (--swapsUnderWay == 0) endRound();
+    release();
+  }
 
-    private long untilMillis() {
-      return stores.stateMillis() + visibilitySeconds * 1000L;
-    }
+  private void settle(ReceiptUse use) {
+    undecided--;
+    if (use.verdict == Verdict.STALE_RECEIPT
+        || use.verdict == Verdict.FORGOTTEN
+        || use.verdict == Verdict.LAPSED) shard.stores().mishaps().refusedReceipts.count(subject());
+  }
+
+  private void endRound() {
+    if (undecided == 0) reply(this);
+    else if (failure != null && tookEffect) retry();
+    else if (failure != null) fail(failure);
+    else if (lostRace) enter();
+    else confirmState();
   }
 }

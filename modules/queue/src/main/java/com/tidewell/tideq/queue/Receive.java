@@ -1,17 +1,20 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallHead;
+import com.tidewell.tideq.api.MessagesFrame;
+import com.tidewell.tideq.api.ReceiveFrame;
 import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.queue.MessageState.History;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.List;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** One receive, from its arrival until it has messages to claim or has waited long enough. */
-final class Receive {
+/**
+ * One receive, from its arrival until it has messages for a {@link Delivery} or has waited long
+ * enough. This object is all that the engine keeps for a long poll.
+ */
+final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   private static final long REPLAY_WINDOW_MILLIS = 300_000;
 
   /** How often one turn picks again because all that it picked went to the dead-letter queue. */
@@ -25,41 +28,66 @@ final class Receive {
   /** Long waits end together, a little late, and so share their barriers, writes and wake-ups. */
   private static final long LONG_WAIT_MILLIS = 4_000;
 
-  private final Shard shard;
-  private final Stores stores;
-  private final Exchange exchange;
-  private final Call.Receive call;
-  private final long waitUntilMillis;
-  private Loop.@Nullable Timer timer;
+  private static final Encodable NO_MESSAGES = out -> MessagesFrame.begin(out, 0, 0);
+
+  // Its place while it waits, which WaitingRooms keeps.
+  WaitingRooms.@Nullable Room room;
+  @Nullable Receive previous;
+  @Nullable Receive next;
+  private int timerIndex = TimerHeap.NOT_SET;
+
+  private int max;
+  private int visibilitySeconds;
+  private int allowanceBytes;
+  private boolean takesFewer;
+  private boolean replay;
+  private boolean waits;
+  private long attempt;
+  private long waitUntilMillis;
   private boolean searching;
   private long lastMoved;
 
-  Receive(Shard shard, Exchange exchange, Call.Receive call) {
-    this.shard = shard;
-    this.stores = shard.stores();
-    this.exchange = exchange;
-    this.call = call;
-    this.waitUntilMillis = stores.loop().nowMillis() + call.waitMillis();
+  Receive(Shard shard, Quota quota) {
+    super(shard, quota);
   }
 
-  void start() {
-    if (shard.bodyBytes().isSpent()) exchange.refuse(Refusal.OVERLOADED);
-    else if (call.replay()) exchange.awaitEarlierClaims(this::resume);
-    else resume();
+  Receive read(CallHead head, Decoder call) {
+    visibilitySeconds = ReceiveFrame.visibilitySeconds(call);
+    max = head.count();
+    allowanceBytes = head.allowanceBytes();
+    takesFewer = head.takesFewer();
+    replay = head.isReplay();
+    waits = head.waitMillis() > 0;
+    attempt = head.attempt();
+    waitUntilMillis = nowMillis() + head.waitMillis();
+    searching = false;
+    lastMoved = 0;
+    return this;
   }
 
-  /** Starts over, with every check. */
-  void resume() {
-    stopTimer();
-    exchange.enter(view -> {
-      if (!tryToClaim(view)) waitOrEnd(view);
-    });
+  int visibilitySeconds() {
+    return visibilitySeconds;
   }
 
-  void cancel() {
-    stopTimer();
-    shard.waitingRooms().leave(exchange.subject(), this);
-    exchange.abandon();
+  int allowanceBytes() {
+    return allowanceBytes;
+  }
+
+  boolean takesFewer() {
+    return takesFewer;
+  }
+
+  /** Whether it is a long poll. */
+  boolean waits() {
+    return waits;
+  }
+
+  long attempt() {
+    return attempt;
+  }
+
+  boolean isWatch() {
+    return max == 0;
   }
 
   /** Whether its last try gave up to keep the turn short. */
@@ -67,75 +95,150 @@ final class Receive {
     return searching;
   }
 
-  /** Returns whether it has found messages. If their claims fail, it comes back by itself. */
+  @Override
+  void start() {
+    if (shard.bodyBytes().isSpent()) refuse(Refusal.OVERLOADED);
+    else if (replay) awaitEarlierClaims(this::enter);
+    else enter();
+  }
+
+  @Override
+  void entered(QueueView view) {
+    if (!tryToClaim(view) && (isPastShare(view) || !tryToWait(view))) confirmBoth();
+  }
+
+  @Override
+  void confirmed(QueueView view) {
+    if (tryToClaim(view)) return;
+    if (isPastShare(view)) {
+      refuse(Refusal.MEMORY_SHARE_SPENT);
+    } else if (!tryToWait(view)) {
+      boolean full = view.inFlightCount() >= view.maxInFlight();
+      if (full && !view.isFifo() && !waits) refuse(Refusal.TOO_MANY_IN_FLIGHT);
+      else reply(NO_MESSAGES);
+    }
+  }
+
+  /** Starts over in a task of its own, with every check. */
+  void resumeSoon() {
+    hold();
+    shard.stores().loop().execute(this);
+  }
+
+  /** The task of {@link #resumeSoon}. */
+  @Override
+  public void run() {
+    enter();
+    release();
+  }
+
+  /** Its wait is over. */
+  @Override
+  public void due() {
+    shard.waitingRooms().leave(this);
+    hold();
+    run();
+  }
+
+  @Override
+  public int timerIndex() {
+    return timerIndex;
+  }
+
+  @Override
+  public void setTimerIndex(int index) {
+    timerIndex = index;
+  }
+
+  @Override
+  public void cancel() {
+    shard.waitingRooms().leave(this);
+    super.cancel();
+  }
+
+  @Override
+  void recycle() {
+    Invariant.check(room == null, "a receive has ended in its waiting room");
+    shard.workspace().receives.giveBack(this);
+  }
+
+  /**
+   * Returns whether it has found messages. It has then left its waiting room, and may have ended.
+   * If their claims fail, it comes back by itself.
+   */
   boolean tryToClaim(QueueView view) {
     view.catchUpWithTime();
-    if (call.isWatch()) return tryToNotify(view);
-    var delivery = new Delivery(shard, exchange, call, view, this::resume);
-    if (call.replay()) findReplays(view, delivery);
+    if (isWatch()) return tryToNotify(view);
+    shard.offers().end(attempt);
+    var delivery = shard.workspace().deliveries.take().begin(this, view);
+    if (replay) findReplays(view, delivery);
     searching = false;
-    if (delivery.isEmpty()) pick(view, delivery);
-    if (delivery.isEmpty()) return false;
-    stopTimer();
+    if (delivery.size() == 0) pick(view, delivery);
+    if (delivery.size() == 0) {
+      delivery.end();
+      return false;
+    }
+    shard.waitingRooms().leave(this);
     delivery.claim();
     return true;
   }
 
-  boolean isWatch() {
-    return call.isWatch();
-  }
-
   /** The answer says nothing that a client sees, so it needs no barrier. */
   private boolean tryToNotify(QueueView view) {
-    var picked = roomInFlight(view) > 0 ? view.order().pick(1) : LongList.of();
+    if (roomInFlight(view) <= 0) return false;
+    var picked = shard.workspace().picked;
+    view.pick(1, picked);
     if (picked.isEmpty()) return false;
-    view.order().offered(picked.getLong(0));
-    stopTimer();
-    exchange.answer(new Reply.Messages(List.of()));
+    view.offer(picked.getLong(0));
+    shard.waitingRooms().leave(this);
+    reply(NO_MESSAGES);
     return true;
   }
 
   /** One message in flight takes no memory, so a tenant past its share can still empty a queue. */
   private long roomInFlight(QueueView view) {
-    int most = view.rules().maxInFlight();
+    int most = view.maxInFlight();
     return (shard.admission().mayGrow(view) ? most : Math.min(most, 1)) - taken(view);
   }
 
   private static long taken(QueueView view) {
-    return view.inFlight().count() + view.reservedCount();
+    return view.inFlightCount() + view.reservedCount();
   }
 
   /** A receive that has moved a dead letter has had an effect, and so is not refused. */
   private boolean isPastShare(QueueView view) {
     if (lastMoved != 0 || shard.admission().mayGrow(view)) return false;
-    boolean heldBack = taken(view) > 0 && view.visible().next(1) <= view.lastSequence();
-    boolean wouldWait = waitUntilMillis > stores.loop().nowMillis();
-    return heldBack || (wouldWait && shard.waitingRooms().isOccupied(view.subject()));
+    boolean heldBack = taken(view) > 0 && view.nextVisible(1) <= view.lastSequence();
+    return heldBack || (waitUntilMillis > nowMillis() && shard.waitingRooms().isOccupied(view));
   }
 
   private void findReplays(QueueView view, Delivery delivery) {
-    long earliestMillis = stores.stateMillis() - REPLAY_WINDOW_MILLIS;
-    for (long sequence : view.attempts().of(call.attempt())) {
-      var candidate = Candidate.of(stores, view, sequence);
-      var lease = candidate == null ? null : candidate.lease();
-      if (candidate == null || lease == null || delivery.size() == call.max()) continue;
-      if (lease.attempt() == call.attempt()
-          && lease.claimedMillis() >= earliestMillis
-          && delivery.mayAdd(candidate)) {
-        delivery.addReplay(candidate);
+    var work = shard.workspace();
+    long earliestMillis = shard.stores().stateMillis() - REPLAY_WINDOW_MILLIS;
+    view.heldBy(attempt, work.picked);
+    for (int i = 0; i < work.picked.size() && delivery.size() < max; i++) {
+      var claim = work.claims.take();
+      if (claim.load(shard.stores(), view, work.picked.getLong(i))
+          && claim.record.isLeased()
+          && claim.record.attempt() == attempt
+          && claim.record.claimedMillis() >= earliestMillis
+          && delivery.mayAdd(claim)) {
+        delivery.addReplay(claim);
+      } else {
+        work.claims.giveBack(claim);
       }
     }
   }
 
   private void pick(QueueView view, Delivery delivery) {
+    var picked = shard.workspace().picked;
     for (int round = 0; round < PICKS_PER_TURN; round++) {
-      long max = Math.min(call.max(), roomInFlight(view));
-      if (max <= 0) return;
-      var picked = view.order().pick((int) max);
-      if (view.rules().fifo()) view.recharge();
+      long wanted = Math.min(max, roomInFlight(view));
+      if (wanted <= 0) return;
+      view.pick((int) wanted, picked);
       for (int i = 0; i < picked.size(); i++) consider(view, picked.getLong(i), delivery);
-      if (picked.isEmpty() || !delivery.isEmpty()) {
-        searching = picked.isEmpty() && view.order().hasMoreToSearch();
+      if (picked.isEmpty() || delivery.size() > 0) {
+        searching = picked.isEmpty() && view.hasMoreToSearch();
         return;
       }
     }
@@ -143,59 +246,57 @@ final class Receive {
   }
 
   private void consider(QueueView view, long sequence, Delivery delivery) {
-    var candidate = Candidate.of(stores, view, sequence);
-    var deadLetter = view.rules().deadLetter();
-    if (candidate == null) {
+    var claims = shard.workspace().claims;
+    var claim = claims.take();
+    if (!claim.load(shard.stores(), view, sequence)) {
       delivery.setAside(sequence);
-    } else if (deadLetter != null && isExhausted(candidate.history(), deadLetter)) {
-      lastMoved = sequence;
-      view.reserve(sequence);
-      shard
-          .mover()
-          .begin(view, candidate, deadLetter.target(), false, _ -> shard.unreserve(view, sequence));
-    } else if (delivery.mayAdd(candidate)) {
-      delivery.add(candidate);
+      claims.giveBack(claim);
+      return;
+    }
+    var deadLetter = claim.record.isAbsent() ? null : view.deadLetter();
+    if (deadLetter != null && isExhausted(claim.record, deadLetter)) {
+      move(view, claim, deadLetter);
+    } else if (delivery.mayAdd(claim)) {
+      delivery.add(claim);
     } else {
-      view.order().offered(sequence);
+      view.offer(sequence);
+      claims.giveBack(claim);
     }
   }
 
-  private static boolean isExhausted(History history, Rules.DeadLetter deadLetter) {
-    return history.receives() >= deadLetter.maxReceiveCount()
-        && history.refusedBy() != deadLetter.target().subject();
+  private static boolean isExhausted(MessageRecord record, Rules.DeadLetter deadLetter) {
+    return record.receives() >= deadLetter.maxReceiveCount()
+        && record.refusedBy() != deadLetter.target().subject();
   }
 
-  private void waitOrEnd(QueueView view) {
-    if (!isPastShare(view) && tryToWait(view)) return;
-    exchange.confirmBoth(confirmed -> {
-      if (tryToClaim(confirmed)) return;
-      if (isPastShare(confirmed)) {
-        exchange.refuse(Refusal.MEMORY_SHARE_SPENT);
-        return;
-      }
-      if (tryToWait(confirmed)) return;
-      boolean full = confirmed.inFlight().count() >= confirmed.rules().maxInFlight();
-      if (full && !confirmed.rules().fifo() && call.waitMillis() == 0) {
-        exchange.refuse(Refusal.TOO_MANY_IN_FLIGHT);
-      } else {
-        exchange.answer(new Reply.Messages(List.of()));
-      }
-    });
+  /** The mover keeps the candidate, so it never goes back to its pool. */
+  private void move(QueueView view, Candidate candidate, Rules.DeadLetter deadLetter) {
+    long sequence = candidate.sequence();
+    lastMoved = sequence;
+    view.reserve(sequence);
+    shard
+        .mover()
+        .begin(view, candidate, deadLetter.target(), false, _ -> shard.unreserve(view, sequence));
   }
 
   private boolean tryToWait(QueueView view) {
-    long leftMillis = waitUntilMillis - stores.loop().nowMillis();
+    long nowMillis = nowMillis();
+    long leftMillis = waitUntilMillis - nowMillis;
+    long dueMillis = waitUntilMillis;
     if (leftMillis <= 0) {
-      boolean moving = view.isReserved(lastMoved) || view.nextDeparture(lastMoved) == lastMoved;
-      if (leftMillis < -OVERTIME_MILLIS || !(searching || moving)) return false;
-      leftMillis = OVERTIME_STEP_MILLIS;
+      if (leftMillis < -OVERTIME_MILLIS || !(searching || isMoving(view))) return false;
+      dueMillis = nowMillis + OVERTIME_STEP_MILLIS;
+    } else if (leftMillis >= LONG_WAIT_MILLIS) {
+      long beatMillis = beatMillis(leftMillis);
+      dueMillis += beatMillis - Math.floorMod(dueMillis, beatMillis);
     }
-    timer =
-        leftMillis >= LONG_WAIT_MILLIS
-            ? stores.loop().onBeatAfter(leftMillis, beatMillis(leftMillis), this::stopWaiting)
-            : stores.loop().schedule(leftMillis, this::stopWaiting);
-    shard.waitingRooms().enter(view, this);
+    shard.waitingRooms().enter(view, this, dueMillis);
     return true;
+  }
+
+  private boolean isMoving(QueueView view) {
+    return lastMoved != 0
+        && (view.isReserved(lastMoved) || view.nextDeparture(lastMoved) == lastMoved);
   }
 
   /** At most a twentieth of the wait, and well short of the router's resend. */
@@ -203,13 +304,7 @@ final class Receive {
     return waitMillis >= 10_000 ? 500 : 200;
   }
 
-  private void stopWaiting() {
-    shard.waitingRooms().leave(exchange.subject(), this);
-    resume();
-  }
-
-  void stopTimer() {
-    if (timer != null) timer.cancel();
-    timer = null;
+  private long nowMillis() {
+    return shard.stores().loop().nowMillis();
   }
 }

@@ -8,7 +8,7 @@ import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.state.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +40,9 @@ final class Redriver {
     this.mover = mover;
   }
 
+  /** Takes a queue that has an active task. */
   void notice(QueueView view) {
-    if (view.profile().activeRedrive() != null && !pickedMillis.containsKey(view.subject())) {
+    if (!pickedMillis.containsKey(view.subject())) {
       pickedMillis.put(view.subject(), stores.loop().nowMillis());
       stepAfter(0, view.subject());
     }
@@ -76,9 +77,10 @@ final class Redriver {
   private void pickBatch(QueueView view, Redrive task) {
     view.catchUpWithTime();
     long max = Math.min(task.toMove() - task.moved(), takeAllowance(view.subject(), task));
-    var picked = max <= 0 ? LongList.of() : view.order().pick((int) max);
+    var picked = new LongArrayList();
+    if (max > 0) view.pick((int) max, picked);
     if (picked.isEmpty()) {
-      boolean more = max > 0 && view.order().hasMoreToSearch();
+      boolean more = max > 0 && view.hasMoreToSearch();
       save(view.subject(), task, more ? null : Status.COMPLETED, 0);
       return;
     }
@@ -89,7 +91,7 @@ final class Redriver {
       var candidate = Candidate.of(stores, view, sequence);
       if (candidate == null || bytes >= BATCH_BYTES) break;
       candidates.add(candidate);
-      bytes += candidate.entry().bodyBytes();
+      bytes += candidate.bodyBytes();
     }
     var entries = candidates.stream().map(Candidate::entry).toList();
     stores.readBodies(

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Gives a reply its serial numbers as it leaves. The engine itself counts in sequence numbers,
+ * Gives a rare reply its serial numbers as it leaves. The engine itself counts in sequence numbers,
  * which are dense, and which a restored cluster therefore uses again.
  */
 final class SerialNumbers {
@@ -16,7 +16,6 @@ final class SerialNumbers {
   static Reply addTo(Reply reply, Stream stream, long subject) {
     UnaryOperator<Long> serial = sequence -> stream.serial(subject, sequence);
     return switch (reply) {
-      case Reply.Sent(var sequences) -> new Reply.Sent(map(sequences, serial));
       case Reply.Found(var found) ->
           new Reply.Found(map(found, each -> each > 0 ? serial.apply(each) : each));
       case Reply.Messages(var messages, int neededBytes) ->

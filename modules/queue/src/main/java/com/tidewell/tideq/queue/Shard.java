@@ -9,6 +9,7 @@ final class Shard implements Views.Observer {
   private final Offers offers;
   private final Admission admission;
   private final WaitingRooms waitingRooms;
+  private final Workspace workspace;
   private final Sweeper sweeper;
   private final Mover mover;
   private final Redriver redriver;
@@ -22,7 +23,8 @@ final class Shard implements Views.Observer {
     admission = new Admission(id, stores.loop(), courier, limits.memory());
     views = new Views(stores, this, limits);
     retention = new Retention(stores);
-    waitingRooms = new WaitingRooms(stores.loop(), views, retention, bodyBytes, limits.memory());
+    waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, limits.memory());
+    workspace = new Workspace(this, limits);
     sweeper = new Sweeper(stores, views, retention);
     mover = new Mover(id, stores, views, courier);
     redriver = new Redriver(stores, views, mover);
@@ -73,6 +75,10 @@ final class Shard implements Views.Observer {
     return waitingRooms;
   }
 
+  Workspace workspace() {
+    return workspace;
+  }
+
   Mover mover() {
     return mover;
   }
@@ -80,7 +86,7 @@ final class Shard implements Views.Observer {
   /** Ends a reservation. If the message is still visible, a waiting receive can now have it. */
   void unreserve(QueueView view, long sequence) {
     view.unreserve(sequence);
-    waitingRooms.stir(view.subject());
+    waitingRooms.stir(view);
   }
 
   @Override
@@ -90,21 +96,21 @@ final class Shard implements Views.Observer {
       admission.watch(view);
       return;
     }
-    waitingRooms.stir(view.subject());
+    waitingRooms.stir(view);
     mover.notice(view);
-    redriver.notice(view);
+    if (view.isRedriving()) redriver.notice(view);
   }
 
   @Override
   public void rerouted(long subject) {
-    waitingRooms.dismiss(subject);
+    var view = views.ifLoaded(subject);
+    if (view != null) waitingRooms.dismiss(view);
   }
 
   @Override
   public void discarded(QueueView view) {
     stores.mishaps().forget(view.subject());
-
-    waitingRooms.dismiss(view.subject());
+    waitingRooms.dismiss(view);
   }
 
   private void leaderChanged() {

@@ -1,15 +1,16 @@
 package com.tidewell.tideq.queue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.queue.MessageState.Leased;
-import com.tidewell.tideq.queue.MessageState.Moving;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.state.Write;
+import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
@@ -57,8 +58,9 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
 
   /** Null if the message is released, or has not reached this replica. */
   @Nullable Entry entry(long subject, long sequence) {
-    var entry = entryAfter(subject, sequence - 1);
-    return entry != null && entry.sequence == sequence ? entry : null;
+    var meta = new Stream.Meta();
+    if (!stream.find(subject, sequence, meta)) return null;
+    return new Entry(sequence, meta.timeMillis(), meta.tag(), meta.bodyBytes());
   }
 
   /** Gives each body, or null for one that is not to be had just now. */
@@ -94,16 +96,30 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     state.write(write, position(stream.replica()), deadlineMillis, done);
   }
 
-  /** Replaces the record that was seen, or creates one if none was. */
+  /** Returns whether the message has a record. */
+  @CanIgnoreReturnValue
+  boolean read(long subject, long sequence, MessageRecord into) {
+    if (sequence >= 1) return into.read(state, subject, sequence);
+    into.clear(0);
+    return false;
+  }
+
+  /** Replaces the record at the revision that was read, or creates one if none was. */
   void put(
       long subject,
       long sequence,
-      @Nullable Revisioned seen,
-      MessageState next,
+      MessageRecord next,
       long deadlineMillis,
-      Consumer<WriteOutcome> done) {
-    var write = replacing(Spaces.messages(subject), sequence, seen, next, next instanceof Moving);
-    write(write, deadlineMillis, done);
+      WriteListener listener) {
+    state.put(
+        Spaces.messages(subject),
+        sequence,
+        next.revision(),
+        next,
+        next.isMoving(),
+        position(stream.replica()),
+        deadlineMillis,
+        listener);
   }
 
   /** Applies the change to the profile, again if it loses a race. False means "not known". */

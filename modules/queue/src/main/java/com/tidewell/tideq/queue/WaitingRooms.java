@@ -1,13 +1,11 @@
 package com.tidewell.tideq.queue;
 
-import com.google.common.math.LongMath;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import com.tidewell.tideq.base.Pool;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,156 +18,203 @@ final class WaitingRooms {
   /** About how long a notified gateway takes to come for its message. Then the next is told. */
   private static final long NOTICE_MILLIS = 5;
 
-  static final class Room {
-    final long subject;
-    final QueueMemory.Charge charge;
+  private static final int MAX_SPARE_ROOMS = 256;
 
-    /** The longest waiting first. It and the watches are never both empty. */
-    final LinkedHashSet<Receive> waiting = LinkedHashSet.newLinkedHashSet(2);
+  /**
+   * A queue has one while a receive waits on it. They are in one list: those that claim, the
+   * longest waiting first, and behind them the watches in the same order. Its timer is the queue's
+   * alarm.
+   */
+  final class Room implements TimerHeap.Entry {
+    private @Nullable QueueView view;
+    private @Nullable Receive first;
+    private @Nullable Receive lastClaimer;
+    private @Nullable Receive last;
+    private QueueMemory.@Nullable Charge charge;
+    private int count;
+    private int timerIndex = TimerHeap.NOT_SET;
+    private boolean isStirred;
 
-    final LinkedHashSet<Receive> watches = LinkedHashSet.newLinkedHashSet(0);
+    /** No wait here ends later. */
+    private long emptyByMillis;
 
-    Loop.@Nullable Timer alarm;
-    long alarmMillis = Long.MAX_VALUE;
-    boolean stirred;
+    @Override
+    public int timerIndex() {
+      return timerIndex;
+    }
 
-    Room(long subject, QueueMemory.Charge charge) {
-      this.subject = subject;
-      this.charge = charge;
+    @Override
+    public void setTimerIndex(int index) {
+      timerIndex = index;
+    }
+
+    @Override
+    public void due() {
+      stir(view());
+    }
+
+    private QueueView view() {
+      return Invariant.present(view, "the queue of a waiting room");
+    }
+
+    private void add(Receive receive) {
+      var previous = receive.isWatch() ? last : lastClaimer;
+      var next = previous == null ? first : previous.next;
+      link(previous, receive);
+      link(receive, next);
+      if (!receive.isWatch()) lastClaimer = receive;
+      receive.room = this;
+      if (++count > 1) recharge();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A receive is equal only to itself.
+    private void remove(Receive receive) {
+      if (receive == lastClaimer) lastClaimer = receive.previous;
+      link(receive.previous, receive.next);
+      receive.previous = null;
+      receive.next = null;
+      receive.room = null;
+      if (--count > 0) recharge();
+    }
+
+    private void link(@Nullable Receive previous, @Nullable Receive next) {
+      if (previous == null) first = next;
+      else previous.next = next;
+      if (next == null) last = previous;
+      else next.previous = previous;
     }
 
     /** The first is not charged, so that every queue can have one. */
-    void recharge() {
-      int count = waiting.size() + watches.size();
-      charge.set(Math.max(0, count - 1L) * EngineLimits.WAITING_RECEIVE_BYTES);
-    }
-
-    Set<Receive> lineOf(Receive receive) {
-      return receive.isWatch() ? watches : waiting;
-    }
-
-    boolean isEmpty() {
-      return waiting.isEmpty() && watches.isEmpty();
+    private void recharge() {
+      Invariant.present(charge, "a charge").set((count - 1L) * EngineLimits.WAITING_RECEIVE_BYTES);
     }
   }
 
   private final Loop loop;
-  private final Views views;
   private final Retention retention;
   private final BodyBudget bodyBytes;
+  private final TimerHeap timers;
   private final QueueMemory memory;
-  private final Long2ObjectMap<Room> rooms = new Long2ObjectOpenHashMap<>();
-  private final ArrayDeque<Room> stirred = new ArrayDeque<>();
+  private final Map<QueueView, Room> rooms = new IdentityHashMap<>();
+  private final Pool<Room> spareRooms = new Pool<>(MAX_SPARE_ROOMS, Room::new);
+  private final ArrayDeque<QueueView> stirred = new ArrayDeque<>();
+  private final Runnable serveStirred = this::serveStirred;
 
-  WaitingRooms(
-      Loop loop, Views views, Retention retention, BodyBudget bodyBytes, QueueMemory memory) {
+  WaitingRooms(Loop loop, Retention retention, BodyBudget bodyBytes, QueueMemory memory) {
     this.memory = memory;
     this.loop = loop;
-    this.views = views;
     this.retention = retention;
     this.bodyBytes = bodyBytes;
+    timers = new TimerHeap(loop);
   }
 
-  boolean isOccupied(long subject) {
-    return rooms.containsKey(subject);
+  boolean isOccupied(QueueView view) {
+    return rooms.get(view) != null;
   }
 
-  void enter(QueueView view, Receive receive) {
-    var room =
-        rooms.computeIfAbsent(
-            view.subject(), subject -> new Room(subject, memory.newCharge(subject)));
-    room.lineOf(receive).add(receive);
-    room.recharge();
-    setAlarm(room, receive.isSearching() ? SOON_MILLIS : view.millisUntilTimed());
+  /** The receive is told when that time of the loop's has come, unless it has left. */
+  void enter(QueueView view, Receive receive, long dueMillis) {
+    var room = rooms.get(view) == null ? open(view) : rooms.get(view);
+    room.add(receive);
+    room.emptyByMillis = Math.max(room.emptyByMillis, dueMillis);
+    timers.setNoLaterThan(receive, dueMillis);
+    setAlarm(view, receive.isSearching() ? SOON_MILLIS : view.millisUntilTimed());
   }
 
-  void leave(long subject, Receive receive) {
-    var room = rooms.get(subject);
-    if (room == null || !room.lineOf(receive).remove(receive)) return;
-    if (room.isEmpty()) close(room);
-    else room.recharge();
+  /** Does nothing if the receive is not waiting. */
+  void leave(Receive receive) {
+    var room = receive.room;
+    if (room == null) return;
+    timers.cancel(receive);
+    room.remove(receive);
+    if (room.count == 0) close(room);
   }
 
   /** Waits for the end of the turn, so that a batch of sends goes into one reply. */
-  void stir(long subject) {
-    var room = rooms.get(subject);
-    if (room == null || room.stirred) return;
-    room.stirred = true;
-    if (stirred.isEmpty()) loop.atEndOfTurn(this::serveStirred);
-    stirred.add(room);
+  void stir(QueueView view) {
+    var room = rooms.get(view);
+    if (room == null || room.isStirred) return;
+    room.isStirred = true;
+    if (stirred.isEmpty()) loop.atEndOfTurn(serveStirred);
+    stirred.add(view);
   }
 
   /** Has each receive start over, which tells it of a new route or a new leader. */
-  void dismiss(long subject) {
-    var room = rooms.get(subject);
-    if (room == null) return;
-    var receives = new ArrayList<>(room.waiting);
-    receives.addAll(room.watches);
-    close(room);
-    receives.forEach(Receive::stopTimer);
-    loop.execute(() -> receives.forEach(Receive::resume));
+  void dismiss(QueueView view) {
+    for (var receive = first(view); receive != null; receive = first(view)) {
+      leave(receive);
+      receive.resumeSoon();
+    }
   }
 
   void dismissAll() {
-    for (long subject : rooms.keySet().toLongArray()) dismiss(subject);
+    for (var entry : timers.entries()) {
+      if (entry instanceof Receive receive && receive.room != null) dismiss(receive.room.view());
+    }
   }
 
   private void serveStirred() {
-    for (var room = stirred.poll(); room != null; room = stirred.poll()) {
-      room.stirred = false;
-      var view = views.get(room.subject);
-      if (view == null || room.isEmpty()) continue;
-      if (retention.isDue(view)) dismiss(room.subject);
-      else serve(room, view);
+    for (var view = stirred.poll(); view != null; view = stirred.poll()) {
+      if (rooms.get(view) == null) continue;
+      rooms.get(view).isStirred = false;
+      if (retention.isDue(view)) dismiss(view);
+      else serve(view);
     }
   }
 
-  private void serve(Room room, QueueView view) {
-    while (!room.waiting.isEmpty()) {
-      var first = room.waiting.getFirst();
-      if (bodyBytes.isSpent() || !first.tryToClaim(view)) {
-        boolean soon = bodyBytes.isSpent() || first.isSearching();
-        setAlarm(room, soon ? SOON_MILLIS : view.millisUntilTimed());
+  private void serve(QueueView view) {
+    for (var receive = first(view); receive != null; receive = first(view)) {
+      if (receive.isWatch()) {
+        notifyWatches(view);
         return;
       }
-      leave(room.subject, first);
+      if (bodyBytes.isSpent() || !receive.tryToClaim(view)) {
+        boolean soon = bodyBytes.isSpent() || receive.isSearching();
+        setAlarm(view, soon ? SOON_MILLIS : view.millisUntilTimed());
+        return;
+      }
     }
-    if (!room.watches.isEmpty()) notifyWatches(room, view);
   }
 
   /** One for each message, or every gateway would race for it. */
-  private void notifyWatches(Room room, QueueView view) {
-    long messages = Math.max(1, view.visible().count(view.lastSequence()) - view.reservedCount());
-    for (long told = 0; told < messages && !room.watches.isEmpty(); told++) {
-      var first = room.watches.getFirst();
-      if (!first.tryToClaim(view)) {
-        setAlarm(room, view.millisUntilTimed());
+  private void notifyWatches(QueueView view) {
+    for (long left = Math.max(1, view.visibleCount() - view.reservedCount()); left > 0; left--) {
+      var watch = first(view);
+      if (watch == null) return;
+      if (!watch.tryToClaim(view)) {
+        setAlarm(view, view.millisUntilTimed());
         return;
       }
-      leave(room.subject, first);
     }
-    if (!room.isEmpty()) setAlarm(room, NOTICE_MILLIS);
+    setAlarm(view, NOTICE_MILLIS);
   }
 
-  private void setAlarm(Room room, long delayMillis) {
-    long dueMillis = LongMath.saturatedAdd(loop.nowMillis(), Math.max(SOON_MILLIS, delayMillis));
-    if (dueMillis >= room.alarmMillis) return;
-    if (room.alarm != null) room.alarm.cancel();
-    room.alarmMillis = dueMillis;
-    room.alarm =
-        loop.schedule(
-            Math.max(SOON_MILLIS, delayMillis),
-            () -> {
-              room.alarmMillis = Long.MAX_VALUE;
-              stir(room.subject);
-            });
+  /** None is needed after the last wait's end, since each receive that enters sets it anew. */
+  private void setAlarm(QueueView view, long delayMillis) {
+    var room = rooms.get(view);
+    long nowMillis = loop.nowMillis();
+    if (room == null || delayMillis > room.emptyByMillis - nowMillis) return;
+    timers.setNoLaterThan(room, nowMillis + Math.max(SOON_MILLIS, delayMillis));
+  }
+
+  private @Nullable Receive first(QueueView view) {
+    return rooms.get(view) == null ? null : rooms.get(view).first;
+  }
+
+  private Room open(QueueView view) {
+    var room = spareRooms.take();
+    room.view = view;
+    room.isStirred = false;
+    room.emptyByMillis = Long.MIN_VALUE;
+    rooms.put(view, room);
+    room.charge = memory.newCharge(view.subject());
+    return room;
   }
 
   private void close(Room room) {
-    rooms.remove(room.subject);
-    room.waiting.clear();
-    room.watches.clear();
-    room.recharge();
-    if (room.alarm != null) room.alarm.cancel();
+    timers.cancel(room);
+    rooms.remove(room.view());
+    room.view = null;
+    spareRooms.giveBack(room);
   }
 }

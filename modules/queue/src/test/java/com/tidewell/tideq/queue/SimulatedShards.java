@@ -201,7 +201,7 @@ final class SimulatedShards {
         Stream.class,
         (_, method, arguments) -> {
           // No message has that number, so no body is found.
-          if (method.getName().equals("read") && unreadable.contains((Long) arguments[1]))
+          if (method.getName().startsWith("read") && unreadable.contains((Long) arguments[1]))
             arguments[1] = 1L << 40;
           return method.invoke(real, arguments);
         });

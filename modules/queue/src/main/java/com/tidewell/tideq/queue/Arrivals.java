@@ -1,0 +1,60 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.ArrayList;
+
+/**
+ * Takes in the messages that another engine's {@link Mover} sends. The state store is written only
+ * before a queue's first.
+ */
+final class Arrivals {
+  private final Stores stores;
+  private final Views views;
+
+  Arrivals(Stores stores, Views views) {
+    this.stores = stores;
+    this.views = views;
+  }
+
+  /** It skips the route's check: only the stream can say whether a deleted queue had them. */
+  void admit(Exchange exchange, Call.Admit call) {
+    if (!exchange.isLoaded()) return;
+    var view = views.get(exchange.subject());
+    if (view == null || view.profile().arrivalsFrom() != 0) {
+      appendOnce(exchange, call);
+      return;
+    }
+    long next = view.lastSequence() + 1;
+    stores.updateProfile(
+        view.subject(),
+        profile -> profile.withArrivalsFrom(next),
+        exchange.ifSure(() -> appendOnce(exchange, call)));
+  }
+
+  private void appendOnce(Exchange exchange, Call.Admit call) {
+    var messages = new ArrayList<Stream.Numbered>(call.messages().size());
+    for (var message : call.messages()) {
+      messages.add(
+          new Stream.Numbered(message.number(), new Stream.Draft(message.tag(), message.body())));
+    }
+    stores.stream()
+        .appendOnce(
+            exchange.subject(),
+            call.sourceSubject(),
+            messages,
+            exchange.streamDeadlineMillis(),
+            outcomes -> {
+              int count = 0;
+              while (count < outcomes.size() && outcomes.get(count) instanceof StreamOutcome.Done)
+                count++;
+              if (count == outcomes.size() || outcomes.get(count) == StreamOutcome.Refused.SEALED) {
+                exchange.answer(new Reply.Admitted(count));
+              } else {
+                exchange.fail(outcomes.get(count));
+              }
+            });
+  }
+}

@@ -1,0 +1,93 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Reply.Verdict;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.state.WriteOutcome;
+import org.jspecify.annotations.Nullable;
+
+/** One use of one receipt in a call of {@link Receipts}, and the rules by which it is judged. */
+final class ReceiptUse implements WriteListener {
+  /** Stands for a delete where a visibility timeout would be. */
+  static final int DELETE = -1;
+
+  private static final long MAX_HIDDEN_MILLIS = 43_200_000;
+
+  /** The call's next receipt. */
+  @Nullable ReceiptUse next;
+
+  /** Null until it is decided, or a swap that would prove it is under way. */
+  @Nullable Verdict verdict;
+
+  private @Nullable Receipts call;
+  private long sequence;
+  private long claim;
+  private int visibilitySeconds;
+
+  ReceiptUse set(Receipts owner, long receiptSequence, long receiptClaim, int newSeconds) {
+    call = owner;
+    sequence = receiptSequence;
+    claim = receiptClaim;
+    visibilitySeconds = newSeconds;
+    verdict = null;
+    next = null;
+    return this;
+  }
+
+  long sequence() {
+    return sequence;
+  }
+
+  Verdict judge(QueueView view, MessageRecord record, long nowMillis) {
+    if (record.isAbsent()) return Verdict.FORGOTTEN;
+    if (record.isFinished() && record.claim() != 0 && record.claim() == claim)
+      return visibilitySeconds == DELETE ? Verdict.OK : Verdict.ALREADY_DELETED;
+    if (!record.isLeased() || sequence <= view.floor()) return Verdict.STALE_RECEIPT;
+    if (record.claim() != claim) return Verdict.STALE_RECEIPT;
+    if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
+    boolean tooLong =
+        visibilitySeconds > 0
+            && untilMillis(nowMillis) > record.claimedMillis() + MAX_HIDDEN_MILLIS;
+    return tooLong ? Verdict.PAST_LIMIT : Verdict.OK;
+  }
+
+  /**
+   * Turns the lease into what the verdict leaves. A refusal that rests on the time swaps too, and
+   * ends any replay. An earlier attempt, made while there was still time, may not have committed
+   * yet, and must not win after all.
+   */
+  void applyTo(MessageRecord lease, long nowMillis) {
+    if (verdict != Verdict.OK) lease.renew(lease.untilMillis(), 0);
+    else if (visibilitySeconds == DELETE) lease.finish(nowMillis);
+    else lease.renew(untilMillis(nowMillis), 0);
+  }
+
+  @Override
+  public void written(long revision) {
+    call().swapWritten(this);
+  }
+
+  @Override
+  public void refused(WriteOutcome.Refused why) {
+    call().swapRefused(this);
+  }
+
+  @Override
+  public void failed(Proposal.Failure why) {
+    call().swapFailed(this, why);
+  }
+
+  void clear() {
+    call = null;
+    next = null;
+  }
+
+  private Receipts call() {
+    return Invariant.present(call, "the call of a receipt");
+  }
+
+  private long untilMillis(long nowMillis) {
+    return nowMillis + visibilitySeconds * 1000L;
+  }
+}

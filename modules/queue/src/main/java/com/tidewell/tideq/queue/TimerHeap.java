@@ -1,0 +1,127 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Many timers behind one of the loop's, for those that are nearly always cancelled. Setting or
+ * cancelling one allocates nothing. The loop's timer is never put back, so it may find nothing due.
+ */
+final class TimerHeap {
+  static final int NOT_SET = -1;
+
+  private static final int MIN_CAPACITY = 64;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Keeps its own place in the heap, which starts as {@link #NOT_SET}. */
+  interface Entry {
+    int timerIndex();
+
+    void setTimerIndex(int index);
+
+    /** Its timer is no longer set. */
+    void due();
+  }
+
+  private final Loop loop;
+  private final Runnable fire = this::fire;
+  private long[] dueMillis = new long[MIN_CAPACITY];
+  private @Nullable Entry[] entries = new Entry[MIN_CAPACITY];
+  private int size;
+  private Loop.@Nullable Timer timer;
+  private long timerMillis = NEVER;
+
+  TimerHeap(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Sets its timer, unless that is set for an earlier time. Times are the loop's. */
+  void setNoLaterThan(Entry entry, long millis) {
+    int index = entry.timerIndex();
+    if (index == NOT_SET) {
+      if (size == entries.length) resize(2 * size);
+      index = size++;
+    } else if (dueMillis[index] <= millis) {
+      return;
+    }
+    place(entry, millis, rise(index, millis));
+    if (millis < timerMillis) wakeAt(millis);
+  }
+
+  void cancel(Entry entry) {
+    int hole = entry.timerIndex();
+    if (hole == NOT_SET) return;
+    entry.setTimerIndex(NOT_SET);
+    var moved = at(--size);
+    long millis = dueMillis[size];
+    entries[size] = null;
+    if (hole < size) place(moved, millis, sink(rise(hole, millis), millis));
+    if (entries.length > MIN_CAPACITY && size < entries.length / 8) resize(entries.length / 2);
+  }
+
+  /** A copy, in no order. */
+  List<Entry> entries() {
+    var copy = new Entry[size];
+    Arrays.setAll(copy, this::at);
+    return List.of(copy);
+  }
+
+  private void fire() {
+    timer = null;
+    // Until the end, entries that are set meanwhile leave the loop's timer alone.
+    timerMillis = Long.MIN_VALUE;
+    long nowMillis = loop.nowMillis();
+    while (size > 0 && dueMillis[0] <= nowMillis) {
+      var entry = at(0);
+      cancel(entry);
+      entry.due();
+    }
+    timerMillis = NEVER;
+    if (size > 0) wakeAt(dueMillis[0]);
+  }
+
+  private void wakeAt(long millis) {
+    if (timer != null) timer.cancel();
+    timerMillis = millis;
+    timer = loop.schedule(Math.max(0, millis - loop.nowMillis()), fire);
+  }
+
+  /** Moves the hole up to where that time belongs, and returns where it is. */
+  private int rise(int hole, long millis) {
+    while (hole > 0) {
+      int parent = (hole - 1) / 2;
+      if (dueMillis[parent] <= millis) break;
+      place(at(parent), dueMillis[parent], hole);
+      hole = parent;
+    }
+    return hole;
+  }
+
+  private int sink(int hole, long millis) {
+    for (int child = 2 * hole + 1; child < size; child = 2 * hole + 1) {
+      if (child + 1 < size && dueMillis[child + 1] < dueMillis[child]) child++;
+      if (dueMillis[child] >= millis) break;
+      place(at(child), dueMillis[child], hole);
+      hole = child;
+    }
+    return hole;
+  }
+
+  private void place(Entry entry, long millis, int index) {
+    entries[index] = entry;
+    dueMillis[index] = millis;
+    entry.setTimerIndex(index);
+  }
+
+  private Entry at(int index) {
+    return Invariant.present(entries[index], "an entry of the timer heap");
+  }
+
+  private void resize(int capacity) {
+    entries = Arrays.copyOf(entries, capacity);
+    dueMillis = Arrays.copyOf(dueMillis, capacity);
+  }
+}
