@@ -5,7 +5,6 @@ import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.queue.MessageState.Moving;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.Revisioned;
-import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.state.Write;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.ArrayList;
@@ -85,7 +84,7 @@ final class Retirement {
     ended.run();
   }
 
-  private final class Search implements StateStore.Visitor {
+  private final class Search implements java.util.function.BiPredicate<Long, Revisioned> {
     private final QueueView view;
     private final Chores chores;
     private final Quota budget;
@@ -105,7 +104,7 @@ final class Retirement {
     }
 
     @Override
-    public boolean visit(long key, Revisioned record) {
+    public boolean test(Long key, Revisioned record) {
       long dueMillis = dueMillis(key, record);
       boolean due = dueMillis <= nowMillis && stores.stream().isReleased(view.subject(), key);
       inPrefix &= due && key <= releasedThrough;

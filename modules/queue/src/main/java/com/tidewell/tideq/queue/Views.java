@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.state.Change;
 import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
@@ -117,7 +118,14 @@ final class Views implements Stream.Listener, StateStore.Listener {
   }
 
   @Override
-  public void written(long space, long key, @Nullable Revisioned before, Revisioned after) {
+  public void written(Change change) {
+    long space = change.space();
+    long key = change.key();
+    var before =
+        change.revisionBefore() == 0
+            ? null
+            : new Revisioned(change.revisionBefore(), change.valueBefore().rest());
+    var after = new Revisioned(change.revision(), change.value().rest());
     var loader = loaderOf(space);
     if (loader != null) {
       if (Spaces.isProfile(space)) loader.view().onProfile(Profile.of(after));

@@ -1,57 +1,65 @@
 package com.tidewell.tideq.state;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Pages;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenCustomHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record pages used lately. A changed page is written back when it leaves or is saved.
+ * The record pages in memory. A changed page is written back when it leaves or is saved.
  *
- * <p>Most reads find their page through its space, with no look-up. So the map is in the order of
- * arrival, not of use, and a page that was used gets a second chance.
+ * <p>A {@link Space} holds its newest page itself, and most reads and writes want no other. Older
+ * pages are mostly never wanted again, so they go first, and all that lie unused from one save to
+ * the next go then. Each kind is in the order of arrival, and one that was used gets a second
+ * chance.
  */
 final class PageCache {
-  private record Key(long space, long number) {
+  /** Spare arrays may take this much for each page of the cache. */
+  private static final int SPARE_BYTES_PER_PAGE = 128;
+
+  private static final class ByPlace implements Hash.Strategy<RecordPage> {
+    /** Both numbers are small and dense, so a plain sum would collide all the time. */
     @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Key key && key.space == space && key.number == number;
+    public int hashCode(RecordPage page) {
+      return Long.hashCode(page.space * 0x9E3779B97F4A7C15L + page.number);
     }
 
-    /** Both numbers are small and dense, so the default hash would collide all the time. */
     @Override
-    public int hashCode() {
-      return Long.hashCode(space * 0x9E3779B97F4A7C15L + number);
+    public boolean equals(@Nullable RecordPage a, @Nullable RecordPage b) {
+      if (a == null || b == null) return a == null && b == null;
+      return a.space == b.space && a.number == b.number;
     }
   }
 
+  final ArrayPool arrays;
+
   private final Pages table;
   private final int maxPages;
-  private final LinkedHashMap<Key, Cached> pages = new LinkedHashMap<>();
+  private final SequencedSet<RecordPage> newest = new ObjectLinkedOpenHashSet<>();
+  private final ObjectLinkedOpenCustomHashSet<RecordPage> older =
+      new ObjectLinkedOpenCustomHashSet<>(new ByPlace());
+  private final RecordPage probe = new RecordPage(0);
   private final List<RecordPage> changed = new ArrayList<>();
-
-  private record Cached(Space space, RecordPage page) {}
 
   PageCache(Pages table, int maxPages) {
     this.table = table;
     this.maxPages = maxPages;
+    this.arrays = new ArrayPool((long) maxPages * SPARE_BYTES_PER_PAGE);
   }
 
-  /** Null if the space has no such page. It may be evicted by the next call. */
+  /**
+   * Null if the space has no such page. The next call may evict it, or move it to another object.
+   */
   @Nullable RecordPage find(Space space, long number) {
-    var page = space.recentPage;
-    if (page == null || page.number != number) {
-      var cached = pages.get(new Key(space.id, number));
-      if (cached == null) return space.pages.contains(number) ? load(space, number) : null;
-      page = cached.page;
-      // The space has been unloaded and loaded again, and an eviction must reach the new one.
-      if (!cached.space.equals(space))
-        pages.put(new Key(space.id, number), new Cached(space, page));
-      space.recentPage = page;
-    }
+    var page = inMemory(space, number);
+    if (page == null) return space.pages.contains(number) ? load(space, number) : null;
     page.used = true;
     return page;
   }
@@ -66,36 +74,75 @@ final class PageCache {
     page.unsaved = true;
   }
 
+  /** Deletes a page without reading it. */
+  void delete(Space space, long number) {
+    var page = inMemory(space, number);
+    if (page != null) drop(page);
+    table.delete(Rows.page(space.space, number));
+  }
+
+  /** For a space that leaves memory. */
+  void evictNewest(Space space) {
+    if (space.number != RecordPage.NO_PAGE) evict(space);
+  }
+
   void save() {
     changed.forEach(this::writeBack);
     changed.clear();
+    for (int left = older.size(); left > 0; left--) evictOrSpareFirst(older);
+  }
+
+  private @Nullable RecordPage inMemory(Space space, long number) {
+    if (space.number == number) return space;
+    probe.space = space.space;
+    probe.number = number;
+    return older.get(probe);
   }
 
   private RecordPage load(Space space, long number) {
-    return admit(
-        space,
-        number,
-        Invariant.present(table.get(Rows.page(space.id, number)), "a listed state page"));
+    var stored = table.get(Rows.page(space.space, number));
+    return admit(space, number, Invariant.present(stored, "a listed state page"));
   }
 
   private RecordPage admit(Space space, long number, Bytes stored) {
-    while (pages.size() >= maxPages) evictOrSpareOldest();
-    var page = new RecordPage(space.id, number, stored);
-    pages.put(new Key(space.id, number), new Cached(space, page));
-    space.recentPage = page;
-    return page;
+    while (newest.size() + older.size() >= maxPages)
+      evictOrSpareFirst(older.size() > maxPages / 4 || newest.isEmpty() ? older : newest);
+    if (number < space.number) {
+      var page = new RecordPage(space.space);
+      page.open(number, stored, arrays);
+      older.add(page);
+      return page;
+    }
+    if (space.number == RecordPage.NO_PAGE) {
+      newest.add(space);
+    } else {
+      boolean unsaved = space.unsaved;
+      var former = space.moveToNewPage();
+      older.add(former);
+      if (unsaved) changed(former);
+    }
+    space.open(number, stored, arrays);
+    return space;
   }
 
-  private void evictOrSpareOldest() {
-    var oldest = pages.pollFirstEntry();
-    var cached = oldest.getValue();
-    if (cached.page.used && !cached.page.isEmpty()) {
-      cached.page.used = false;
-      pages.put(oldest.getKey(), cached);
-      return;
+  private void evictOrSpareFirst(SequencedSet<RecordPage> pages) {
+    var page = pages.getFirst();
+    if (page.used && !page.isEmpty()) {
+      page.used = false;
+      pages.add(pages.removeFirst());
+    } else {
+      evict(page);
     }
-    writeBack(cached.page);
-    if (cached.page.equals(cached.space.recentPage)) cached.space.recentPage = null;
+  }
+
+  private void evict(RecordPage page) {
+    writeBack(page);
+    drop(page);
+  }
+
+  private void drop(RecordPage page) {
+    (page instanceof Space ? newest : older).remove(page);
+    page.close(arrays);
   }
 
   private void writeBack(RecordPage page) {

@@ -1,12 +1,9 @@
 package com.tidewell.tideq.state;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Epoch;
-import com.tidewell.tideq.state.WriteOutcome.Refused;
-import com.tidewell.tideq.state.WriteOutcome.Written;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -16,8 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One replica's records, and the rules by which a committed write changes them. */
+/**
+ * One replica's records, and the rules by which a committed write changes them. Each write gives
+ * its new revision, or {@link #CHANGED} or {@link #CLOSED}.
+ */
 final class Records {
+  static final long CHANGED = -1;
+  static final long CLOSED = -2;
+
   private static final int FORMAT_VERSION = 2;
 
   /** It had no bitmaps. */
@@ -32,6 +35,10 @@ final class Records {
   private final List<StateStore.Listener> listeners;
   private final Long2ObjectMap<Space> spaces = new Long2ObjectOpenHashMap<>();
   private final List<Space> unsavedSpaces = new ArrayList<>();
+  private final StoredSpaces storedSpaces;
+  private final Decoder stored = new Decoder();
+  private final Encoder encoded = new Encoder(64);
+  private final Change change = new Change();
 
   /** Invariant: every write that takes effect gets the next one, so none is ever used twice. */
   private long revision;
@@ -45,6 +52,7 @@ final class Records {
     this.bitmaps = new Bitmaps(table, Math.ceilDiv(cachedPages, RECORD_PAGES_PER_BITMAP));
     this.listeners = listeners;
     var header = table.get(Rows.HEADER);
+    this.storedSpaces = new StoredSpaces(header == null);
     if (header != null) {
       var in = new Decoder(header);
       int version = in.u8();
@@ -82,20 +90,70 @@ final class Records {
     unsaved = true;
   }
 
-  WriteOutcome apply(Write write) {
-    var space = space(write.space());
-    if (space == null) {
-      space = new Space(write.space(), bitmaps);
-      spaces.put(space.id, space);
-      touch(space);
+  long create(long id, long key, Decoder value, boolean pinned) {
+    var space = spaceToWrite(id);
+    if (space.isClosedToCreate(key)) return CLOSED;
+    var page = cache.findOrAdd(space, RecordPage.numberOf(key));
+    if (page.contains(key)) return CHANGED;
+    change.replacesNothing();
+    return store(space, page, key, value, pinned);
+  }
+
+  long swap(long id, long key, long expected, Decoder value, boolean pinned) {
+    var space = spaceToWrite(id);
+    var page = cache.find(space, RecordPage.numberOf(key));
+    if (page == null || !page.contains(key)) return absent(space, key);
+    long head = page.read(key, stored);
+    if (space.isUnderFloor(key) && !RecordPage.isPinned(head)) return CLOSED;
+    if (RecordPage.revisionOf(head) != expected) return CHANGED;
+    change.replaces(RecordPage.revisionOf(head), stored);
+    return store(space, page, key, value, pinned);
+  }
+
+  long retire(long id, long key, long expected) {
+    var space = spaceToWrite(id);
+    var page = cache.find(space, RecordPage.numberOf(key));
+    if (page == null || !page.contains(key)) return absent(space, key);
+    if (RecordPage.revisionOf(page.read(key, stored)) != expected) return CHANGED;
+    encoded.clear();
+    page.replace(key, encoded, cache.arrays);
+    changed(space, page, /* wasEmpty= */ false);
+    space.retire(key);
+    touch(space);
+    return ++revision;
+  }
+
+  long raiseFloor(long id, long expected, long floor) {
+    var space = spaceToWrite(id);
+    var before = space.floor();
+    if (before.revision() != expected) return CHANGED;
+    long to = Math.max(before.key(), floor);
+    space.raiseFloor(new StateStore.Floor(to, ++revision));
+    touch(space);
+    if (to > before.key()) {
+      for (var listener : listeners) listener.floorRaised(id, before.key(), to);
     }
-    return switch (write) {
-      case Write.Create create -> create(space, create);
-      case Write.Swap swap -> swap(space, swap);
-      case Write.Retire retire -> retire(space, retire);
-      case Write.RaiseFloor raise -> raiseFloor(space, raise);
-      case Write.RetireClosed retire -> retireClosed(space, retire.key());
-    };
+    return revision;
+  }
+
+  long retireClosed(long id, long key) {
+    var space = spaceToWrite(id);
+    if (!space.isUnderFloor(key)) return CHANGED;
+    long lastNumber = RecordPage.numberOf(key);
+    for (long n = space.pages.ceiling(0);
+        n != Runs.NONE && n <= lastNumber;
+        n = space.pages.ceiling(n + 1)) {
+      if (n > space.pinnedThroughPage && n < lastNumber) {
+        cache.delete(space, n);
+        space.pages.remove(n);
+        touch(space);
+      } else {
+        var page = cache.findOrAdd(space, n);
+        page.removeUnpinned(key, stored);
+        changed(space, page, /* wasEmpty= */ false);
+      }
+    }
+    return ++revision;
   }
 
   long reliedOn() {
@@ -104,7 +162,7 @@ final class Records {
 
   @Nullable Space space(long id) {
     var space = spaces.get(id);
-    if (space != null) return space;
+    if (space != null || !storedSpaces.mayContain(id)) return space;
     var row = table.get(Rows.space(id));
     if (row == null) return null;
     space = Space.decode(id, bitmaps, new Decoder(row));
@@ -112,9 +170,17 @@ final class Records {
     return space;
   }
 
+  void attach(long id, @Nullable Object attachment) {
+    var space = spaces.get(id);
+    if (space != null) space.attachment = attachment;
+  }
+
   void unload(long id) {
     var space = spaces.remove(id);
-    if (space != null && space.unsaved) saveSpaces();
+    if (space == null) return;
+    storedSpaces.add(id);
+    cache.evictNewest(space);
+    if (space.rowUnsaved) saveSpaces();
   }
 
   /** In the order of their rows, which does not depend on this replica's history. */
@@ -125,87 +191,50 @@ final class Records {
         Rows.space(first),
         Rows.SPACES_END,
         (row, _) -> ids.add(Rows.spaceOf(row)) && ids.size() < max);
+    storedSpaces.listed(first, ids, ids.size() < max);
     return ids;
   }
 
-  @Nullable Revisioned get(Space space, long key) {
+  /** Returns the revision, or 0. */
+  long read(Space space, long key, Decoder value) {
     var page = cache.find(space, RecordPage.numberOf(key));
-    return page == null ? null : page.get(key);
+    return page == null ? 0 : RecordPage.revisionOf(page.read(key, value));
   }
 
-  void scan(Space space, long afterKey, StateStore.Visitor visitor) {
-    long number = space.pages.ceiling(RecordPage.numberOf(afterKey + 1));
-    while (number != Runs.NONE && cache.findOrAdd(space, number).scan(afterKey, visitor)) {
-      number = space.pages.ceiling(number + 1);
-    }
-  }
-
-  private WriteOutcome create(Space space, Write.Create create) {
-    if (space.isClosedToCreate(create.key())) return Refused.CLOSED;
-    if (get(space, create.key()) != null) return Refused.CHANGED;
-    return store(space, create.key(), null, create.value(), create.pinned());
-  }
-
-  private WriteOutcome swap(Space space, Write.Swap swap) {
-    var before = get(space, swap.key());
-    if (before == null) return absent(space, swap.key());
-    if (space.isUnderFloor(swap.key()) && !before.pinned()) return Refused.CLOSED;
-    if (before.revision() != swap.revision()) return Refused.CHANGED;
-    return store(space, swap.key(), before, swap.value(), swap.pinned());
-  }
-
-  private WriteOutcome retire(Space space, Write.Retire retire) {
-    var before = get(space, retire.key());
-    if (before == null) return absent(space, retire.key());
-    if (before.revision() != retire.revision()) return Refused.CHANGED;
-    replace(space, retire.key(), null);
-    space.retire(retire.key());
-    touch(space);
-    return new Written(++revision);
-  }
-
-  private WriteOutcome raiseFloor(Space space, Write.RaiseFloor raise) {
-    var before = space.floor();
-    if (before.revision() != raise.revision()) return Refused.CHANGED;
-    long to = Math.max(before.key(), raise.floor());
-    space.raiseFloor(new StateStore.Floor(to, ++revision));
-    touch(space);
-    if (to > before.key()) {
-      for (var listener : listeners) listener.floorRaised(space.id, before.key(), to);
-    }
-    return new Written(revision);
-  }
-
-  private WriteOutcome retireClosed(Space space, long key) {
-    if (!space.isUnderFloor(key)) return Refused.CHANGED;
-    long lastNumber = RecordPage.numberOf(key);
-    for (long n = space.pages.ceiling(0);
-        n != Runs.NONE && n <= lastNumber;
+  long keyAfter(Space space, long afterKey) {
+    for (long n = space.pages.ceiling(RecordPage.numberOf(afterKey + 1));
+        n != Runs.NONE;
         n = space.pages.ceiling(n + 1)) {
-      var page = cache.findOrAdd(space, n);
-      page.removeUnpinned(key);
-      changed(space, page, /* wasEmpty= */ false);
+      long key = cache.findOrAdd(space, n).ceiling(afterKey + 1);
+      if (key != StateStore.NO_KEY) return key;
     }
-    return new Written(++revision);
+    return StateStore.NO_KEY;
   }
 
-  private static Refused absent(Space space, long key) {
-    return space.isClosedToCreate(key) ? Refused.CLOSED : Refused.CHANGED;
+  private Space spaceToWrite(long id) {
+    var space = space(id);
+    if (space == null) {
+      space = new Space(id, bitmaps);
+      spaces.put(id, space);
+      touch(space);
+    }
+    return space;
   }
 
-  private Written store(
-      Space space, long key, @Nullable Revisioned before, Bytes value, boolean pinned) {
-    var after = new Revisioned(++revision, value, pinned);
-    replace(space, key, after);
-    for (var listener : listeners) listener.written(space.id, key, before, after);
-    return new Written(after.revision());
+  private static long absent(Space space, long key) {
+    return space.isClosedToCreate(key) ? CLOSED : CHANGED;
   }
 
-  private void replace(Space space, long key, @Nullable Revisioned record) {
-    var page = cache.findOrAdd(space, RecordPage.numberOf(key));
+  private long store(Space space, RecordPage page, long key, Decoder value, boolean pinned) {
+    change.stores(space, key, ++revision, value);
+    encoded.clear();
+    RecordPage.encode(encoded, key, revision, pinned, change.value());
     boolean wasEmpty = page.isEmpty();
-    page.put(key, record);
+    page.replace(key, encoded, cache.arrays);
     changed(space, page, wasEmpty);
+    if (pinned) space.pinnedThroughPage = Math.max(space.pinnedThroughPage, page.number);
+    for (int i = 0; i < listeners.size(); i++) listeners.get(i).written(change);
+    return revision;
   }
 
   private void changed(Space space, RecordPage page, boolean wasEmpty) {
@@ -232,14 +261,14 @@ final class Records {
 
   private void saveSpaces() {
     for (var space : unsavedSpaces) {
-      table.put(Rows.space(space.id), space.toRow());
-      space.unsaved = false;
+      table.put(Rows.space(space.space), space.toRow());
+      space.rowUnsaved = false;
     }
     unsavedSpaces.clear();
   }
 
   private void touch(Space space) {
-    if (!space.unsaved) unsavedSpaces.add(space);
-    space.unsaved = true;
+    if (!space.rowUnsaved) unsavedSpaces.add(space);
+    space.rowUnsaved = true;
   }
 }

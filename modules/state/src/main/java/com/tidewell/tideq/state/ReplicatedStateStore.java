@@ -1,20 +1,19 @@
 package com.tidewell.tideq.state;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.StateMachine;
-import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.Pages;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state store on a Raft group. */
@@ -23,14 +22,20 @@ public final class ReplicatedStateStore implements StateStore {
   public static final int DEFAULT_CACHED_PAGES = 8192;
 
   private static final int MAX_ENTRY_BYTES = 64 << 10;
+  private static final int SPARE_WAITERS = 32;
   private static final Floor NO_FLOOR = new Floor(0, 0);
 
   private final Loop loop;
   private final int cachedPages;
   private final List<Listener> listeners = new ArrayList<>();
-  private final Replica<List<WriteOutcome>> replica;
+  private final WriteBatch batch = new WriteBatch();
+  private final Pool<Waiters> spareWaiters = new Pool<>(SPARE_WAITERS, this::newWaiters);
+  private final Runnable propose = this::propose;
+  private final Replica<Waiters> replica;
   private @Nullable Records records;
-  private @Nullable WriteBatch batch;
+
+  /** Those of the batch. Null while it is empty. */
+  private @Nullable Waiters waiters;
 
   public ReplicatedStateStore(GroupHost host) {
     this(host, DEFAULT_CACHED_PAGES);
@@ -53,13 +58,8 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
-  public void write(Write write, long reliesOn, long deadlineMillis, Consumer<WriteOutcome> done) {
-    if (batch == null) {
-      batch = new WriteBatch();
-      loop.atEndOfTurn(this::propose);
-    }
-    batch.add(write, reliesOn, deadlineMillis, done);
-    if (batch.sizeBytes() >= MAX_ENTRY_BYTES) propose();
+  public void attach(long space, @Nullable Object attachment) {
+    records().attach(space, attachment);
   }
 
   @Override
@@ -72,27 +72,27 @@ public final class ReplicatedStateStore implements StateStore {
       long reliesOn,
       long deadlineMillis,
       WriteListener listener) {
-    write(
-        revision == 0
-            ? new Write.Create(space, key, value.toBytes(), pinned)
-            : new Write.Swap(space, key, revision, value.toBytes(), pinned),
-        reliesOn,
-        deadlineMillis,
-        outcome -> {
-          switch (outcome) {
-            case WriteOutcome.Written written -> listener.written(written.revision());
-            case WriteOutcome.Refused refused -> listener.refused(refused);
-            case WriteOutcome.Failed failed -> listener.failed(failed.failure());
-          }
-        });
+    batch.put(space, key, revision, value, pinned, deadlineMillis);
+    await(reliesOn, listener);
   }
 
   @Override
-  public long read(long space, long key, Decoder value) {
-    var record = get(space, key);
-    if (record == null) return 0;
-    value.borrow(record.value().array(), record.value().offset(), record.value().length());
-    return record.revision();
+  public void retire(long space, long key, long revision, long reliesOn, WriteListener listener) {
+    batch.retire(space, key, revision);
+    await(reliesOn, listener);
+  }
+
+  @Override
+  public void raiseFloor(
+      long space, long revision, long floor, long reliesOn, WriteListener listener) {
+    batch.raiseFloor(space, revision, floor);
+    await(reliesOn, listener);
+  }
+
+  @Override
+  public void retireClosed(long space, long key, long reliesOn, WriteListener listener) {
+    batch.retireClosed(space, key);
+    await(reliesOn, listener);
   }
 
   @Override
@@ -101,15 +101,15 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
-  public @Nullable Revisioned get(long space, long key) {
+  public long read(long space, long key, Decoder value) {
     var known = records().space(space);
-    return known == null ? null : records().get(known, key);
+    return known == null ? 0 : records().read(known, key, value);
   }
 
   @Override
-  public void scan(long space, long afterKey, Visitor visitor) {
+  public long keyAfter(long space, long afterKey) {
     var known = records().space(space);
-    if (known != null) records().scan(known, afterKey, visitor);
+    return known == null ? NO_KEY : records().keyAfter(known, afterKey);
   }
 
   @Override
@@ -122,7 +122,7 @@ public final class ReplicatedStateStore implements StateStore {
   public long retiredAfter(long space, long afterKey) {
     var known = records().space(space);
     long key = known == null ? Runs.NONE : known.retired.ceiling(afterKey + 1);
-    return key == Runs.NONE ? Long.MAX_VALUE : key;
+    return key == Runs.NONE ? NO_KEY : key;
   }
 
   @Override
@@ -139,18 +139,39 @@ public final class ReplicatedStateStore implements StateStore {
     replica.close();
   }
 
+  /** For the write that has just been added to the batch. */
+  private void await(long reliesOn, WriteListener listener) {
+    var open = waiters;
+    if (open == null) {
+      open = spareWaiters.take();
+      waiters = open;
+      loop.atEndOfTurn(propose);
+    }
+    open.add(listener);
+    batch.relyOn(reliesOn);
+    if (batch.sizeBytes() >= MAX_ENTRY_BYTES) propose();
+  }
+
   private void propose() {
-    var full = batch;
+    var full = waiters;
     if (full == null) return;
-    batch = null;
-    replica.propose(full.command(), Replica.NO_DEADLINE, full::answer);
+    waiters = null;
+    replica.propose(batch, Replica.NO_DEADLINE, full);
+    batch.clear();
+  }
+
+  private Waiters newWaiters() {
+    return new Waiters(spareWaiters);
   }
 
   private Records records() {
     return Invariant.present(records, "the loaded state");
   }
 
-  private final class Machine implements StateMachine<List<WriteOutcome>> {
+  private final class Machine implements StateMachine<Waiters> {
+    private final Decoder value = new Decoder();
+    private final LongList outcomes = new LongArrayList();
+
     @Override
     public void load(Pages pages) {
       records = new Records(pages, cachedPages, listeners);
@@ -158,8 +179,16 @@ public final class ReplicatedStateStore implements StateStore {
     }
 
     @Override
-    public List<WriteOutcome> apply(long index, long timeMillis, Bytes command, Location location) {
-      return WriteBatch.apply(command, timeMillis, records());
+    public void apply(
+        long index,
+        long timeMillis,
+        Decoder command,
+        long address,
+        int length,
+        @Nullable Waiters waiting) {
+      outcomes.clear();
+      WriteBatch.apply(command, timeMillis, records(), value, outcomes);
+      if (waiting != null) waiting.applied(outcomes);
     }
 
     @Override

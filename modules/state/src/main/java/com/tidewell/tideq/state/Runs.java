@@ -3,12 +3,12 @@ package com.tidewell.tideq.state;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
- * A set of numbers from 0 up, held as runs of 64 bytes each, and so only for sets that have few.
- * Equal sets have equal encodings, whatever their history, so replicas can be compared by hash.
+ * A set of numbers from 0 up, held as an array of runs, and so only for sets that have few. Equal
+ * sets have equal encodings, whatever their history, so replicas can be compared by hash.
  */
 final class Runs implements Encodable {
   static final long NONE = -1;
@@ -19,8 +19,10 @@ final class Runs implements Encodable {
     void visit(long first, long last);
   }
 
-  /** The last number of each run, by its first. Runs neither touch nor overlap. */
-  private final NavigableMap<Long, Long> runs = new TreeMap<>();
+  /** The first and the last number of each run, in rising order. Runs neither touch nor overlap. */
+  private long[] ends = LongArrays.EMPTY_ARRAY;
+
+  private int count;
 
   /** Goes through an encoded set in rising order, without holding it. */
   static void read(Decoder in, Visitor visitor) {
@@ -34,37 +36,32 @@ final class Runs implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.number(runs.size());
-    long last = 0;
-    for (var run : runs.entrySet()) {
-      out.number(run.getKey() - last).number(run.getValue() - run.getKey());
-      last = run.getValue();
-    }
+    out.number(count);
+    for (int i = 0; i < 2 * count; i++) out.number(ends[i] - (i == 0 ? 0 : ends[i - 1]));
   }
 
   int count() {
-    return runs.size();
+    return count;
   }
 
   void forEach(Visitor visitor) {
-    runs.forEach(visitor::visit);
+    for (int run = 0; run < count; run++) visitor.visit(firstOf(run), lastOf(run));
   }
 
   boolean contains(long number) {
-    var run = runs.floorEntry(number);
-    return run != null && run.getValue() >= number;
+    int run = runFrom(number);
+    return run < count && firstOf(run) <= number;
   }
 
   /** The lowest member that is not below the number, or {@link #NONE}. */
   long ceiling(long number) {
-    if (contains(number)) return number;
-    var first = runs.higherKey(number);
-    return first == null ? NONE : first;
+    int run = runFrom(number);
+    return run == count ? NONE : Math.max(number, firstOf(run));
   }
 
   /** The highest member, or {@link #NONE}. */
   long last() {
-    return runs.isEmpty() ? NONE : runs.lastEntry().getValue();
+    return count == 0 ? NONE : lastOf(count - 1);
   }
 
   void add(long number) {
@@ -73,23 +70,61 @@ final class Runs implements Encodable {
 
   /** Adds a range of which no number is a member yet. */
   void addAbsent(long first, long last) {
-    var before = runs.floorEntry(first);
-    var lastAfter = runs.remove(last + 1);
-    runs.put(
-        before != null && before.getValue() == first - 1 ? before.getKey() : first,
-        lastAfter == null ? last : lastAfter);
+    int next = runFrom(first);
+    boolean joinsPrevious = next > 0 && lastOf(next - 1) == first - 1;
+    boolean joinsNext = next < count && firstOf(next) == last + 1;
+    if (joinsPrevious) {
+      set(next - 1, firstOf(next - 1), joinsNext ? lastOf(next) : last);
+      if (joinsNext) delete(next, next + 1);
+    } else if (joinsNext) {
+      set(next, first, lastOf(next));
+    } else {
+      insert(next, first, last);
+    }
   }
 
   void remove(long number) {
-    var run = runs.floorEntry(number);
-    if (run == null || run.getValue() < number) return;
-    if (run.getKey() == number) runs.remove(number);
-    else runs.put(run.getKey(), number - 1);
-    if (run.getValue() > number) runs.put(number + 1, run.getValue());
+    int run = runFrom(number);
+    if (run == count || firstOf(run) > number) return;
+    long first = firstOf(run);
+    if (number < lastOf(run)) set(run, number + 1, lastOf(run));
+    else delete(run, run + 1);
+    if (first < number) insert(run, first, number - 1);
   }
 
   void removeThrough(long number) {
     remove(number);
-    runs.headMap(number, true).clear();
+    delete(0, runFrom(number));
+  }
+
+  /** The first run that does not end below the number, or {@link #count}. */
+  private int runFrom(long number) {
+    int place = Arrays.binarySearch(ends, 0, 2 * count, number);
+    return (place < 0 ? -place - 1 : place) / 2;
+  }
+
+  private long firstOf(int run) {
+    return ends[2 * run];
+  }
+
+  private long lastOf(int run) {
+    return ends[2 * run + 1];
+  }
+
+  private void set(int run, long first, long last) {
+    ends[2 * run] = first;
+    ends[2 * run + 1] = last;
+  }
+
+  private void insert(int run, long first, long last) {
+    ends = LongArrays.grow(ends, 2 * count + 2);
+    System.arraycopy(ends, 2 * run, ends, 2 * run + 2, 2 * (count - run));
+    count++;
+    set(run, first, last);
+  }
+
+  private void delete(int fromRun, int toRun) {
+    System.arraycopy(ends, 2 * toRun, ends, 2 * fromRun, 2 * (count - toRun));
+    count -= toRun - fromRun;
   }
 }

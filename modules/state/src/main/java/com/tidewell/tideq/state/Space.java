@@ -5,10 +5,11 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** What is in memory of a space in use: its floor, its retired keys and which pages it has. */
-final class Space {
-  final long id;
-
+/**
+ * What is in memory of a space in use: its floor, its retired keys and which pages it has. It is
+ * also its own newest page, while that is cached, so one probe finds a space and its live records.
+ */
+final class Space extends RecordPage {
   /** Above the floor only. */
   final PagedSet retired;
 
@@ -22,13 +23,16 @@ final class Space {
    */
   private long lastClosed;
 
-  boolean unsaved;
+  /** No later page holds a pinned record. It is not stored, and spares reads only. */
+  long pinnedThroughPage = NO_PAGE;
 
-  /** The page last used, while it is in the cache. */
-  @Nullable RecordPage recentPage;
+  /** Whether the space's own row has changed since it was written to the table. */
+  boolean rowUnsaved;
+
+  @Nullable Object attachment;
 
   Space(long id, Bitmaps bitmaps) {
-    this.id = id;
+    super(id);
     this.retired = new PagedSet(bitmaps, Rows.Kind.RETIRED_KEYS, id);
     this.pages = new PagedSet(bitmaps, Rows.Kind.PAGE_NUMBERS, id);
   }
@@ -43,6 +47,7 @@ final class Space {
       space.pages.decodeBitmapNumbers(in);
     }
     space.lastClosed = Math.max(space.floor.key(), space.retired.last());
+    space.pinnedThroughPage = space.pages.last();
     return space;
   }
 

@@ -2,8 +2,10 @@ package com.tidewell.tideq.state;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Replica;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,23 +13,23 @@ import org.jspecify.annotations.Nullable;
  * A replicated store of small records that change only by compare-and-swap. A key is a space and a
  * number from 1 up; neighbouring numbers share a page. It belongs to its group's loop.
  *
- * <p>Writes are taken by the leader alone. Reads answer from this replica: pass {@code
- * replica().barrier} first to make them current.
+ * <p>Writes are taken by the leader alone. They are decided when applied, in the order of their
+ * calls, and those of one turn share a log entry. Each takes a number for {@link #reliedOn}, and
+ * perhaps a deadline in this group's log time.
+ *
+ * <p>Reads answer from this replica: pass {@code replica().barrier} first to make them current.
  */
 public interface StateStore {
+  /** What a search gives when it finds nothing. It sorts after every key. */
+  long NO_KEY = Long.MAX_VALUE;
+
   /** Keys up to {@code key} are closed. A space starts with both numbers 0. */
   record Floor(long key, long revision) {}
 
-  @FunctionalInterface
-  interface Visitor {
-    /** Returns whether to go on. */
-    boolean visit(long key, Revisioned record);
-  }
-
   /** Told of changes on every replica, just after each is applied. It may read the store. */
   interface Listener {
-    /** A create, when {@code before} is null, or a swap. Retiring is not reported. */
-    void written(long space, long key, @Nullable Revisioned before, Revisioned after);
+    /** A create or a swap. Retiring is not reported. */
+    void written(Change change);
 
     void floorRaised(long space, long from, long to);
 
@@ -40,13 +42,10 @@ public interface StateStore {
   void listen(Listener listener);
 
   /**
-   * Proposes a write. Writes are applied in the order of their calls, and those of one turn share a
-   * log entry. The callback never runs inside this call.
-   *
-   * @param reliesOn an opaque number; see {@link #reliedOn}
-   * @param deadlineMillis in this group's log time
+   * Gives a space an object that comes with each {@link Change} of it, which saves a listener a
+   * look-up. It is lost whenever the space is not in memory.
    */
-  void write(Write write, long reliesOn, long deadlineMillis, Consumer<WriteOutcome> done);
+  void attach(long space, @Nullable Object attachment);
 
   /**
    * Replaces a record that is still at that revision, and is pinned or above the floor. Revision 0
@@ -63,25 +62,85 @@ public interface StateStore {
       long deadlineMillis,
       WriteListener listener);
 
+  /** Removes a record that is still at that revision. Its key can never be created again. */
+  void retire(long space, long key, long revision, long reliesOn, WriteListener listener);
+
   /**
-   * Points the decoder at a record's value, which is valid until the next call to this store.
+   * Closes every key up to {@code floor} to creates and swaps, except pinned records. It takes
+   * constant time: the records stay until they are retired. It never lowers the floor.
+   *
+   * @param revision that of the space's {@link Floor}
+   */
+  void raiseFloor(long space, long revision, long floor, long reliesOn, WriteListener listener);
+
+  /**
+   * Retires every unpinned record up to {@code key}, which must not be above the floor. Such
+   * records cannot change, so there is no revision to name. The work grows with the pages that it
+   * covers.
+   */
+  void retireClosed(long space, long key, long reliesOn, WriteListener listener);
+
+  /** For rare writes, which may allocate. Only a create or a swap can have a deadline. */
+  default void write(Write write, long reliesOn, long deadlineMillis, Consumer<WriteOutcome> done) {
+    var listener = WriteListener.of(done);
+    switch (write) {
+      case Write.Create w ->
+          put(
+              w.space(),
+              w.key(),
+              0,
+              out -> out.raw(w.value()),
+              w.pinned(),
+              reliesOn,
+              deadlineMillis,
+              listener);
+      case Write.Swap w ->
+          put(
+              w.space(),
+              w.key(),
+              w.revision(),
+              out -> out.raw(w.value()),
+              w.pinned(),
+              reliesOn,
+              deadlineMillis,
+              listener);
+      case Write.Retire w -> retire(w.space(), w.key(), w.revision(), reliesOn, listener);
+      case Write.RaiseFloor w -> raiseFloor(w.space(), w.revision(), w.floor(), reliesOn, listener);
+      case Write.RetireClosed w -> retireClosed(w.space(), w.key(), reliesOn, listener);
+    }
+  }
+
+  /** The highest {@code reliesOn} that has been applied here. */
+  long reliedOn();
+
+  /**
+   * Points the decoder at a record's value, which is valid until the next call to this store. A
+   * record under the floor is there until it is retired.
    *
    * @return its revision, or 0 if there is no record
    */
   long read(long space, long key, Decoder value);
 
-  /** The highest {@code reliesOn} that has been applied here. */
-  long reliedOn();
+  /** A copy of a record, for rare reads. */
+  default @Nullable Revisioned get(long space, long key) {
+    var value = new Decoder();
+    long revision = read(space, key, value);
+    return revision == 0 ? null : new Revisioned(revision, value.rest());
+  }
 
-  /** The record, even under the floor, until it is retired. */
-  @Nullable Revisioned get(long space, long key);
+  /** The first key after that one which has a record, or {@link #NO_KEY}. */
+  long keyAfter(long space, long afterKey);
 
-  /** Visits records in the order of their keys, so churn cannot list a key twice. */
-  void scan(long space, long afterKey, Visitor visitor);
+  /** Visits copies of records in the order of their keys, until the visitor gives false. */
+  default void scan(long space, long afterKey, BiPredicate<Long, Revisioned> visitor) {
+    for (long key = keyAfter(space, afterKey); key != NO_KEY; key = keyAfter(space, key)) {
+      if (!visitor.test(key, Invariant.present(get(space, key), "a listed record"))) return;
+    }
+  }
 
   Floor floor(long space);
 
-  /** The first retired key after that one and above the floor, or {@link Long#MAX_VALUE}. */
+  /** The first retired key after that one and above the floor, or {@link #NO_KEY}. */
   long retiredAfter(long space, long afterKey);
 
   /** The next spaces that have ever been written to, from that one up. */

@@ -1,14 +1,11 @@
 package com.tidewell.tideq.state;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
-import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * The writes that share one log entry. Each keeps its own deadline, so that a late one does not
@@ -16,84 +13,111 @@ import java.util.function.Consumer;
  *
  * <pre>| relies on | for each write: | deadline + 1, or 0 | kind u8 | space | fields | |</pre>
  */
-final class WriteBatch {
+final class WriteBatch implements Encodable {
+  /** The outcome of a write that was late. {@link Records} has the others. */
+  static final long EXPIRED = 0;
+
   private static final int CREATE = 1;
   private static final int SWAP = 2;
   private static final int RETIRE = 3;
   private static final int RAISE_FLOOR = 4;
   private static final int RETIRE_CLOSED = 5;
-  private static final WriteOutcome EXPIRED = new WriteOutcome.Failed(Proposal.Failure.EXPIRED);
 
-  private final Encoder writes = new Encoder(128);
-  private final List<Consumer<WriteOutcome>> callbacks = new ArrayList<>();
+  private final Encoder writes = new Encoder(256);
+
+  /** Holds a value until its length is known. */
+  private final Encoder encodedValue = new Encoder(64);
+
   private long reliesOn;
 
-  static List<WriteOutcome> apply(Bytes command, long timeMillis, Records records) {
-    var in = new Decoder(command);
+  /** Applies an entry, and adds the outcome of each write. It uses {@code value} as it goes. */
+  static void apply(
+      Decoder in, long timeMillis, Records records, Decoder value, LongList outcomes) {
     records.relyOn(in.number());
-    var outcomes = new ArrayList<WriteOutcome>();
     while (in.remaining() > 0) {
       long expiresMillis = in.number();
-      var write = decode(in);
       boolean late = expiresMillis != 0 && timeMillis >= expiresMillis;
-      outcomes.add(late ? EXPIRED : records.apply(write));
+      outcomes.add(applyNext(in, late, records, value));
     }
-    return outcomes;
   }
 
-  void add(Write write, long reliesOn, long deadlineMillis, Consumer<WriteOutcome> done) {
-    this.reliesOn = Math.max(this.reliesOn, reliesOn);
-    writes.number(deadlineMillis == Replica.NO_DEADLINE ? 0 : Math.max(0, deadlineMillis) + 1);
-    switch (write) {
-      case Write.Create w ->
-          writes.u8(CREATE).number(w.space()).number(w.key()).bytes(w.value()).bool(w.pinned());
-      case Write.Swap w ->
-          writes
-              .u8(SWAP)
-              .number(w.space())
-              .number(w.key())
-              .number(w.revision())
-              .bytes(w.value())
-              .bool(w.pinned());
-      case Write.Retire w ->
-          writes.u8(RETIRE).number(w.space()).number(w.key()).number(w.revision());
-      case Write.RaiseFloor w ->
-          writes.u8(RAISE_FLOOR).number(w.space()).number(w.revision()).number(w.floor());
-      case Write.RetireClosed w -> writes.u8(RETIRE_CLOSED).number(w.space()).number(w.key());
-    }
-    callbacks.add(done);
+  void put(
+      long space, long key, long revision, Encodable value, boolean pinned, long deadlineMillis) {
+    encodedValue.clear();
+    encodedValue.value(value);
+    begin(revision == 0 ? CREATE : SWAP, space, deadlineMillis).number(key);
+    if (revision != 0) writes.number(revision);
+    writes
+        .number(encodedValue.size())
+        .raw(encodedValue.array(), 0, encodedValue.size())
+        .bool(pinned);
+  }
+
+  void retire(long space, long key, long revision) {
+    begin(RETIRE, space, Replica.NO_DEADLINE).number(key).number(revision);
+  }
+
+  void raiseFloor(long space, long revision, long floor) {
+    begin(RAISE_FLOOR, space, Replica.NO_DEADLINE).number(revision).number(floor);
+  }
+
+  void retireClosed(long space, long key) {
+    begin(RETIRE_CLOSED, space, Replica.NO_DEADLINE).number(key);
+  }
+
+  void relyOn(long number) {
+    reliesOn = Math.max(reliesOn, number);
   }
 
   int sizeBytes() {
     return writes.size();
   }
 
-  Bytes command() {
-    return new Encoder(writes.size() + 10).number(reliesOn).raw(writes.toBytes()).toBytes();
+  void clear() {
+    writes.clear();
+    reliesOn = 0;
   }
 
-  void answer(Proposal<List<WriteOutcome>> proposal) {
-    for (int i = 0; i < callbacks.size(); i++) {
-      callbacks
-          .get(i)
-          .accept(
-              switch (proposal) {
-                case Proposal.Applied(var outcomes) -> outcomes.get(i);
-                case Proposal.Failed(var failure) -> new WriteOutcome.Failed(failure);
-              });
-    }
+  @Override
+  public void encode(Encoder out) {
+    out.number(reliesOn).raw(writes.array(), 0, writes.size());
   }
 
-  private static Write decode(Decoder in) {
+  private Encoder begin(int kind, long space, long deadlineMillis) {
+    long expiresMillis =
+        deadlineMillis == Replica.NO_DEADLINE ? 0 : Math.max(0, deadlineMillis) + 1;
+    return writes.number(expiresMillis).u8(kind).number(space);
+  }
+
+  private static long applyNext(Decoder in, boolean late, Records records, Decoder value) {
     int kind = in.u8();
     long space = in.number();
-    return switch (kind) {
-      case CREATE -> new Write.Create(space, in.number(), in.bytes(), in.bool());
-      case SWAP -> new Write.Swap(space, in.number(), in.number(), in.bytes(), in.bool());
-      case RETIRE -> new Write.Retire(space, in.number(), in.number());
-      case RAISE_FLOOR -> new Write.RaiseFloor(space, in.number(), in.number());
-      case RETIRE_CLOSED -> new Write.RetireClosed(space, in.number());
+    switch (kind) {
+      case CREATE, SWAP -> {
+        long key = in.number();
+        long revision = kind == SWAP ? in.number() : 0;
+        in.view(in.smallNumber(), value);
+        boolean pinned = in.bool();
+        if (late) return EXPIRED;
+        return kind == SWAP
+            ? records.swap(space, key, revision, value, pinned)
+            : records.create(space, key, value, pinned);
+      }
+      case RETIRE -> {
+        long key = in.number();
+        long revision = in.number();
+        return late ? EXPIRED : records.retire(space, key, revision);
+      }
+      case RAISE_FLOOR -> {
+        long revision = in.number();
+        long floor = in.number();
+        return late ? EXPIRED : records.raiseFloor(space, revision, floor);
+      }
+      case RETIRE_CLOSED -> {
+        long key = in.number();
+        return late ? EXPIRED : records.retireClosed(space, key);
+      }
       default -> throw new MalformedException("unknown write " + kind);
-    };
+    }
   }
 }

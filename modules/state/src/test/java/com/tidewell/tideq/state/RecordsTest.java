@@ -3,11 +3,11 @@ package com.tidewell.tideq.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.MemoryPages;
-import com.tidewell.tideq.state.WriteOutcome.Refused;
-import com.tidewell.tideq.state.WriteOutcome.Written;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class RecordsTest {
@@ -18,16 +18,15 @@ class RecordsTest {
     return new Records(table, 2, List.of());
   }
 
-  private static WriteOutcome create(Records records, long key) {
+  private static long create(Records records, long key) {
     records.relyOn(0);
-    return records.apply(new Write.Create(SPACE, key, Bytes.EMPTY, false));
+    return records.create(SPACE, key, new Decoder(), false);
   }
 
   private static MemoryPages withEvenKeysRetired() {
     var table = new MemoryPages();
     var records = open(table);
-    for (long key = 2; key <= 2 * RUNS; key += 2)
-      records.apply(new Write.Retire(SPACE, key, ((Written) create(records, key)).revision()));
+    for (long key = 2; key <= 2 * RUNS; key += 2) records.retire(SPACE, key, create(records, key));
     records.save();
     return table;
   }
@@ -38,10 +37,53 @@ class RecordsTest {
 
     assertThat(table.rows.values()).allMatch(row -> row.length() <= 4097).hasSizeLessThan(20);
     var records = open(table);
-    assertThat(create(records, RUNS)).isEqualTo(Refused.CLOSED);
-    records.apply(new Write.RaiseFloor(SPACE, 0, 2 * RUNS));
+    assertThat(create(records, RUNS)).isEqualTo(Records.CLOSED);
+    records.raiseFloor(SPACE, 0, 2 * RUNS);
     records.save();
     assertThat(table.rows.keySet()).containsExactly(Rows.HEADER, Rows.space(SPACE));
+  }
+
+  @Test
+  void rowsDependOnTheWritesAloneWhateverWasCachedSavedOrUnloaded() {
+    var random = new SplittableRandom(1);
+    var roomyTable = new MemoryPages();
+    var roomy = new Records(roomyTable, 10_000, List.of());
+    var tightTable = new MemoryPages();
+    var tight = open(tightTable);
+    for (int step = 0; step < 50_000; step++) {
+      long seed = random.nextLong();
+      assertThat(writeAnything(tight, step, seed)).isEqualTo(writeAnything(roomy, step, seed));
+      if (random.nextInt(50) == 0) tight.unload(random.nextInt(4));
+      if (random.nextInt(50) == 0) roomy.save();
+      if (random.nextInt(500) > 0) continue;
+      tight.save();
+      roomy.save();
+      assertThat(tightTable.rows).isEqualTo(roomyTable.rows);
+      tight = open(tightTable);
+      tight.spacesFrom(0, random.nextInt(1, 6));
+    }
+  }
+
+  private static long writeAnything(Records records, int step, long seed) {
+    var random = new SplittableRandom(seed);
+    long id = random.nextInt(4);
+    long key = step / 10 + random.nextLong(1, 200);
+    var space = records.space(id);
+    long revision = space == null ? 0 : records.read(space, key, new Decoder());
+    var floor = space == null ? new StateStore.Floor(0, 0) : space.floor();
+    var value = new Decoder(Bytes.utf8("v".repeat(random.nextInt(150))));
+    boolean pinned = id == 0 && random.nextInt(50) == 0;
+    records.relyOn(0);
+    return switch (random.nextInt(1_000)) {
+      case 0, 1, 2 -> records.raiseFloor(id, floor.revision(), key - 100);
+      case 3, 4 -> records.retireClosed(id, floor.key());
+      default -> {
+        if (revision == 0) yield records.create(id, key, value, pinned);
+        yield random.nextInt(4) == 0
+            ? records.retire(id, key, revision)
+            : records.swap(id, key, revision, value, pinned);
+      }
+    };
   }
 
   @Test

@@ -176,7 +176,7 @@ class StateStoreTest {
       if (held == null) {
         var outcome = write(new Write.Create(SPACE, key, value, false));
         if (retired.contains(key)) assertThat(outcome).isEqualTo(Refused.CLOSED);
-        else model.put(key, new Revisioned(((Written) outcome).revision(), value, false));
+        else model.put(key, new Revisioned(((Written) outcome).revision(), value));
       } else if (random.nextInt(4) == 0) {
         assertThat(write(new Write.Retire(SPACE, key, held.revision())))
             .isInstanceOf(Written.class);
@@ -184,7 +184,7 @@ class StateStoreTest {
         retired.add(key);
       } else {
         var written = (Written) write(new Write.Swap(SPACE, key, held.revision(), value, true));
-        model.put(key, new Revisioned(written.revision(), value, true));
+        model.put(key, new Revisioned(written.revision(), value));
       }
       if (random.nextInt(100) == 0) {
         int node = random.nextInt(1, 4);
