@@ -96,14 +96,23 @@ public final class ClusterClock {
 
   /** Call it before the frame's messages are delivered. */
   public void hear(Reading peer) {
+    hear(peer.origin, peer.millis, peer.gapMillis, peer.sendersMillis);
+  }
+
+  /** Hears an encoded {@link Reading}, and makes no object unless it is news. */
+  public void hear(Decoder in) {
+    hear(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+  }
+
+  private void hear(long origin, long millis, long peersGapMillis, long sendersMillis) {
     var known = count;
     long own = monotonicMillis.getAsLong();
     boolean isNoNews =
         own - heardMillis < CallLimits.SLACK_MILLIS
-            && peer.origin == known.origin
-            && peer.millis <= known.at(own) + TOLERANCE_MILLIS
-            && peer.gapMillis <= known.gapMillis;
-    if (!isNoNews) learn(peer);
+            && origin == known.origin
+            && millis <= known.at(own) + TOLERANCE_MILLIS
+            && peersGapMillis <= known.gapMillis;
+    if (!isNoNews) learn(new Reading(origin, millis, peersGapMillis, sendersMillis));
   }
 
   /** Other threads skip this once they see its count, so the count is published last. */

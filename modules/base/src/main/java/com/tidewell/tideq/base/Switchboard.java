@@ -1,36 +1,34 @@
 package com.tidewell.tideq.base;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Hands what reaches a node to the loop that listens for it. Safe for any thread. */
-public final class Switchboard {
-  private record Listener(Loop loop, Peers.Receiver receiver) {}
+/** Knows which loop listens on each of a node's ports. Safe for any thread. */
+public final class Switchboard<L extends Loop> {
+  /** The receiver may be called only on the loop. */
+  public record Listener<L>(L loop, Peers.Receiver receiver) {}
 
   private record Watcher(Loop loop, IntConsumer listener) {}
 
-  private final Map<Integer, Listener> ports = new ConcurrentHashMap<>();
   private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
+  private volatile AtomicReferenceArray<@Nullable Listener<L>> ports =
+      new AtomicReferenceArray<>(0);
 
-  /**
-   * Delivers at once if the listener is on the caller's loop, which saves a hand-over.
-   *
-   * @return whether the message now waits for another loop
-   */
-  @CanIgnoreReturnValue
-  public boolean deliver(Loop caller, int fromNode, int port, Bytes message) {
-    var listener = ports.get(port);
-    if (listener == null) return false;
-    if (listener.loop.equals(caller)) {
-      listener.receiver.receive(fromNode, new Decoder(message));
-      return false;
+  public @Nullable Listener<L> listener(int port) {
+    var known = ports;
+    return port >= 0 && port < known.length() ? known.get(port) : null;
+  }
+
+  private synchronized void set(int port, @Nullable Listener<L> listener) {
+    if (port >= ports.length()) {
+      var more = new AtomicReferenceArray<@Nullable Listener<L>>(2 * port + 1);
+      for (int i = 0; i < ports.length(); i++) more.set(i, ports.get(i));
+      ports = more;
     }
-    listener.loop.execute(() -> deliver(listener.loop, fromNode, port, message));
-    return true;
+    ports.set(port, listener);
   }
 
   public void linkLost(int node) {
@@ -42,23 +40,23 @@ public final class Switchboard {
   }
 
   /** The listening half of {@link Peers}, for one loop. */
-  public abstract static class Line implements Peers {
-    private final Switchboard switchboard;
-    private final Loop loop;
+  public abstract static class Line<L extends Loop> implements Peers {
+    private final Switchboard<L> switchboard;
+    private final L loop;
 
-    protected Line(Switchboard switchboard, Loop loop) {
+    protected Line(Switchboard<L> switchboard, L loop) {
       this.switchboard = switchboard;
       this.loop = loop;
     }
 
     @Override
-    public void listen(int port, Receiver receiver) {
-      switchboard.ports.put(port, new Listener(loop, receiver));
+    public final void listen(int port, Receiver receiver) {
+      switchboard.set(port, new Listener<>(loop, receiver));
     }
 
     @Override
     public final void stopListening(int port) {
-      switchboard.ports.remove(port);
+      switchboard.set(port, null);
     }
 
     @Override

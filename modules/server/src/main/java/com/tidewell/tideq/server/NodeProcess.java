@@ -15,8 +15,8 @@ import com.tidewell.tideq.storage.StorageSettings;
 import com.tidewell.tideq.storage.local.LocalDisk;
 import com.tidewell.tideq.transport.Acceptor;
 import com.tidewell.tideq.transport.ConnectionLimit;
+import com.tidewell.tideq.transport.LoopGroup;
 import com.tidewell.tideq.transport.Mesh;
-import com.tidewell.tideq.transport.NettyLoop;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +42,8 @@ public final class NodeProcess {
   private final NodeConfig config;
   private final OpenFiles files = OpenFiles.ofThisProcess();
   private final NodeTls tls;
-  private final List<NettyLoop> loops;
+  private final LoopGroup loopGroup;
+  private final List<Loop> loops;
   private final Node node;
   private final NodeStorage storage;
   private final Monitor monitor;
@@ -59,10 +59,8 @@ public final class NodeProcess {
     storage =
         NodeStorage.open(
             LocalDisk.open(NodeConfig.dataDir(nodeDir), settings, NodeProcess::fail), settings);
-    loops =
-        IntStream.range(0, config.loopCount())
-            .mapToObj(i -> new NettyLoop("loop-" + i, NodeProcess::fail))
-            .toList();
+    loopGroup = new LoopGroup(config.loopCount(), NodeProcess::fail);
+    loops = loopGroup.loops();
     LOG.info(
         "Node {} starts with {} loops; its data is {}",
         config.id(),
@@ -85,13 +83,10 @@ public final class NodeProcess {
     var security = tls.linkSecurity();
     Network network =
         greeter -> {
-          mesh.complete(new Mesh(security, config.id(), loops, greeter, addresses));
+          mesh.complete(new Mesh(security, config.id(), loopGroup, greeter, addresses));
           return mesh.join()::peers;
         };
-    node =
-        on(
-            loops.getFirst(),
-            () -> Node.start(spec, raftSettings, storage, List.copyOf(loops), network));
+    node = on(loops.getFirst(), () -> Node.start(spec, raftSettings, storage, loops, network));
     monitor =
         new Monitor(
             node,
@@ -182,7 +177,7 @@ public final class NodeProcess {
     clientListener =
         Acceptor.listen(
             socketAddress("clientListen", config.clientListen()),
-            loops,
+            loopGroup,
             new ConnectionLimit(files.forClientPort()),
             tls.securing(this::serveClient, loops));
     HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
@@ -200,7 +195,7 @@ public final class NodeProcess {
 
   private void serveClient(Channel channel, int lane) {
     gateway.serve(
-        channel, node.backend(lane), () -> Acceptor.move(channel, loops, this::serveClient));
+        channel, node.backend(lane), () -> loopGroup.moveClient(channel, lane, this::serveClient));
   }
 
   private static StorageSettings storageSettings(NodeConfig config) {

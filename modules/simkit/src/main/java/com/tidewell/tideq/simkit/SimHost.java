@@ -1,6 +1,7 @@
 package com.tidewell.tideq.simkit;
 
 import com.tidewell.tideq.base.ClusterClock;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Greeter.Meeting;
@@ -58,7 +59,7 @@ public final class SimHost {
   private final SimProcess process;
   private final Greeter greeter;
   private final Loop reader;
-  private final Switchboard switchboard = new Switchboard();
+  private final Switchboard<Loop> switchboard = new Switchboard<>();
   private final Map<SimHost, Connection> connections = new HashMap<>();
 
   SimHost(SimNetwork network, int node, SimProcess process, Greeter greeter) {
@@ -96,8 +97,20 @@ public final class SimHost {
   }
 
   void deliver(int fromNode, List<Parcel> parcels) {
-    for (var parcel : parcels)
-      switchboard.deliver(reader, fromNode, parcel.port(), parcel.message());
+    for (var parcel : parcels) deliver(reader, fromNode, parcel);
+  }
+
+  /** Overwrites each message once it is delivered, so that a receiver that keeps it fails. */
+  private void deliver(Loop caller, int fromNode, Parcel parcel) {
+    var listener = switchboard.listener(parcel.port());
+    if (listener == null) return;
+    if (!listener.loop().equals(caller)) {
+      listener.loop().execute(() -> deliver(listener.loop(), fromNode, parcel));
+      return;
+    }
+    byte[] lent = parcel.message().toArray();
+    listener.receiver().receive(fromNode, new Decoder().borrow(lent, 0, lent.length));
+    Arrays.fill(lent, (byte) 0xDB);
   }
 
   void linkLost(int peer) {
@@ -125,7 +138,7 @@ public final class SimHost {
     return connection;
   }
 
-  private final class SimPeers extends Switchboard.Line {
+  private final class SimPeers extends Switchboard.Line<Loop> {
     private final Loop loop;
     private final Map<Integer, List<Parcel>> bulk = new TreeMap<>();
     private final Map<Integer, List<Parcel>> urgent = new TreeMap<>();
@@ -138,19 +151,6 @@ public final class SimHost {
     @Override
     public int self() {
       return node;
-    }
-
-    /** Overwrites each message once it is delivered, so that a receiver that keeps it fails. */
-    @Override
-    public void listen(int port, Receiver receiver) {
-      super.listen(
-          port,
-          (from, message) -> {
-            byte[] lent = new byte[message.remaining()];
-            System.arraycopy(message.array(), message.position(), lent, 0, lent.length);
-            receiver.receive(from, message.borrow(lent, 0, lent.length));
-            Arrays.fill(lent, (byte) 0xDB);
-          });
     }
 
     @Override

@@ -8,14 +8,13 @@ import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Listens on a port, and deals its connections out in turn to the loops that have time. At the
- * port's limit, further ones wait in the kernel's backlog, where they take no file.
+ * Listens on a port, and deals its connections out to the threads in use. At the port's limit,
+ * further ones wait in the kernel's backlog, where they take no file.
  */
 public final class Acceptor extends ChannelInboundHandlerAdapter {
   /** Sets up a new connection, on the thread of the loop with that index. */
@@ -36,31 +35,48 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final long BREATHER_MILLIS = 250;
   private static final long FULL_MILLIS = 2;
 
-  private final List<NettyLoop> loops;
+  private final LoopThread thread;
+  private final BiConsumer<Channel, Server> dealer;
   private final Server server;
   private final ConnectionLimit limit;
   private final MaxMessagesRecvByteBufAllocator accepts =
       new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false);
-  private int next;
 
-  private Acceptor(List<NettyLoop> loops, ConnectionLimit limit, Server server) {
+  private Acceptor(
+      LoopThread thread, BiConsumer<Channel, Server> dealer, ConnectionLimit limit, Server server) {
+    this.thread = thread;
+    this.dealer = dealer;
     this.limit = limit;
-    this.loops = loops;
     this.server = server;
   }
 
-  /** Returns the listening channel, once it is bound. */
+  /** Gives each connection to a loop. Returns the listening channel, once it is bound. */
   public static Channel listen(
-      InetSocketAddress address, List<NettyLoop> loops, ConnectionLimit limit, Server server)
+      InetSocketAddress address, LoopGroup group, ConnectionLimit limit, Server server)
       throws IOException {
+    return bind(address, new Acceptor(group.thread(0), group::addClient, limit, server));
+  }
+
+  /** Gives each connection to a thread, and ties no loop to that. */
+  static Channel listenForPeers(
+      InetSocketAddress address, LoopGroup group, ConnectionLimit limit, Server server)
+      throws IOException {
+    BiConsumer<Channel, Server> dealer =
+        (channel, setUp) -> {
+          int index = group.loopOfClient(channel.hashCode());
+          group.thread(index).adopt(channel, () -> setUp.serve(channel, index));
+        };
+    return bind(address, new Acceptor(group.thread(0), dealer, limit, server));
+  }
+
+  private static Channel bind(InetSocketAddress address, Acceptor acceptor) throws IOException {
     var listener = Sockets.newListener();
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
     listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
-    var acceptor = new Acceptor(loops, limit, server);
     listener.config().setRecvByteBufAllocator(acceptor.accepts);
     acceptor.acceptWhatFits(listener);
     listener.pipeline().addLast(acceptor);
-    loops.getLast().events().register(listener).syncUninterruptibly();
+    acceptor.thread.events().register(listener).syncUninterruptibly();
     var failure = listener.bind(address).awaitUninterruptibly().cause();
     if (failure != null) {
       throw new IOException(
@@ -71,34 +87,18 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     return listener;
   }
 
-  /** Takes a connection off its loop, and has it set up again on one that has time. */
-  public static void move(Channel channel, List<NettyLoop> loops, Server server) {
-    int index = withTime(loops, ThreadLocalRandom.current().nextInt(loops.size()));
-    channel
-        .deregister()
-        .addListener(_ -> loops.get(index).adopt(channel, () -> server.serve(channel, index)));
-  }
-
-  private static int withTime(List<NettyLoop> loops, int preferred) {
-    return loops.get(preferred).isAboveItsShare() ? (preferred + 1) % loops.size() : preferred;
-  }
-
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var channel = (Channel) accepted;
-    int index = withTime(loops, next);
-    next = (index + 1) % loops.size();
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     limit.reserve();
-    loops
-        .get(index)
-        .adopt(
-            channel,
-            () -> {
-              limit.releaseOnClose(channel);
-              server.serve(channel, index);
-            });
+    dealer.accept(
+        channel,
+        (_, index) -> {
+          limit.releaseOnClose(channel);
+          server.serve(channel, index);
+        });
   }
 
   @Override
@@ -113,7 +113,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     if (!config.isAutoRead()) return;
     LOG.warn("cannot accept connections: {}", cause.toString());
     config.setAutoRead(false);
-    loops.getLast().schedule(BREATHER_MILLIS, () -> acceptWhatFits(context.channel()));
+    thread.schedule(BREATHER_MILLIS, () -> acceptWhatFits(context.channel()));
   }
 
   private void acceptWhatFits(Channel listener) {
@@ -121,6 +121,6 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     accepts.maxMessagesPerRead(Math.clamp(room, 1, ACCEPTS_PER_TURN));
     listener.config().setAutoRead(room > 0);
     if (room <= 0 && listener.isOpen())
-      loops.getLast().schedule(FULL_MILLIS, () -> acceptWhatFits(listener));
+      thread.schedule(FULL_MILLIS, () -> acceptWhatFits(listener));
   }
 }

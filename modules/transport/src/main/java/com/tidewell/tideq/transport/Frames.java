@@ -1,7 +1,8 @@
 package com.tidewell.tideq.transport;
 
-import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -9,7 +10,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a connection's bytes into frames, each in an array of its own.
+ * Cuts a connection's bytes into frames, and makes frames for it.
  *
  * <pre>| length, 4 bytes | CRC32C of the content, 4 bytes | content |</pre>
  */
@@ -17,57 +18,68 @@ final class Frames {
   private static final int HEADER_BYTES = 8;
 
   private final byte[] header = new byte[HEADER_BYTES];
-  private byte[] target = header;
-  private boolean inHeader = true;
-  private int filled;
+  private final Decoder reader = new Decoder();
+  private final CRC32C crc = new CRC32C();
 
-  static ByteBuf frame(Channel channel, Bytes content) {
+  /** Taken from a pool for each frame, so that a thread's links share a few warm arrays. */
+  private byte @Nullable [] content;
+
+  private int length;
+  private int checksum;
+  private int filled;
+  private boolean lent;
+
+  ByteBuf frame(Channel channel, byte[] source, int offset, int count) {
     return channel
         .alloc()
-        .ioBuffer(HEADER_BYTES + content.length())
-        .writeInt(content.length())
-        .writeInt(checksum(content))
-        .writeBytes(content.array(), content.offset(), content.length());
+        .ioBuffer(HEADER_BYTES + count)
+        .writeInt(count)
+        .writeInt(checksum(source, offset, count))
+        .writeBytes(source, offset, count);
   }
 
   /**
    * Takes input up to the end of the next frame.
    *
-   * @return the frame's content, or null if the input has run out first
+   * @return the frame's content, lent until the next call, or null if the input has run out first
    */
-  @Nullable Bytes next(ByteBuf input, int maxBytes) {
-    if (inHeader) {
-      if (!fill(input)) return null;
-      int length = new Decoder(Bytes.wrap(header)).fixed32();
+  @Nullable Decoder next(ByteBuf input, int maxBytes, ArrayPool arrays) {
+    if (lent) takeBack(arrays);
+    var target = content;
+    if (target == null) {
+      if (!fill(input, header, HEADER_BYTES)) return null;
+      length = reader.borrow(header, 0, HEADER_BYTES).fixed32();
+      checksum = reader.fixed32();
       if (length < 0 || length > maxBytes)
         throw new MalformedException("a frame of " + length + " bytes");
-      switchTo(new byte[length]);
+      target = arrays.take(length);
+      content = target;
     }
-    if (!fill(input)) return null;
-    var content = Bytes.wrap(target);
-    if (checksum(content) != new Decoder(Bytes.wrap(header, 4, 4)).fixed32()) {
+    if (!fill(input, target, length)) return null;
+    if (checksum(target, 0, length) != checksum)
       throw new MalformedException("a frame fails its checksum");
-    }
-    switchTo(header);
-    return content;
+    lent = true;
+    return reader.borrow(target, 0, length);
   }
 
-  private boolean fill(ByteBuf input) {
-    int count = Math.min(input.readableBytes(), target.length - filled);
+  private void takeBack(ArrayPool arrays) {
+    arrays.giveBack(Invariant.present(content, "a lent frame"));
+    reader.borrow(header, 0, 0);
+    content = null;
+    lent = false;
+  }
+
+  private boolean fill(ByteBuf input, byte[] target, int wanted) {
+    int count = Math.min(input.readableBytes(), wanted - filled);
     input.readBytes(target, filled, count);
-    filled += count;
-    return filled == target.length;
+    boolean full = filled + count == wanted;
+    filled = full ? 0 : filled + count;
+    return full;
   }
 
-  private void switchTo(byte[] array) {
-    target = array;
-    filled = 0;
-    inHeader = !inHeader;
-  }
-
-  private static int checksum(Bytes content) {
-    var crc = new CRC32C();
-    crc.update(content.array(), content.offset(), content.length());
+  private int checksum(byte[] source, int offset, int count) {
+    crc.reset();
+    crc.update(source, offset, count);
     return (int) crc.getValue();
   }
 }

@@ -9,9 +9,9 @@ import com.tidewell.tideq.base.MalformedException;
 /**
  * How each end of a link introduces itself.
  *
- * @param lane the index of the loop that dialled
+ * @param thread the index of the thread that dialled
  */
-record Hello(int from, int to, int lane, Bytes greeting, LinkKind kind) implements Encodable {
+record Hello(int from, int to, int thread, Bytes greeting, LinkKind kind) implements Encodable {
   static final int MAX_BYTES = 64 << 10;
 
   /** The range of peer protocols that this build speaks. Two nodes need one in common. */
@@ -38,6 +38,6 @@ record Hello(int from, int to, int lane, Bytes greeting, LinkKind kind) implemen
   @Override
   public void encode(Encoder out) {
     out.number(OLDEST_PROTOCOL).number(NEWEST_PROTOCOL);
-    out.number(from).number(to).number(lane).bytes(greeting).choice(kind);
+    out.number(from).number(to).number(thread).bytes(greeting).choice(kind);
   }
 }

@@ -3,6 +3,8 @@ package com.tidewell.tideq.transport;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.transport.LinkSecurity.End;
@@ -28,6 +30,11 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   private final Intake intake;
   private final Frames frames = new Frames();
   private final Bytes ownChallenge = LinkSecurity.newChallenge();
+  private final Batch batch = new Batch();
+
+  /** That of the thread which reads the connection. */
+  private Outbox outbox;
+
   private @Nullable Bytes peersChallenge;
   private @Nullable Hello hello;
 
@@ -35,19 +42,19 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   private boolean refused;
 
   private boolean parted;
-  private long roundTripNanos;
 
-  LinkHandler(Mesh mesh, End end) {
+  LinkHandler(Mesh mesh, Outbox outbox, End end) {
+    this.outbox = outbox;
     this.mesh = mesh;
     this.end = end;
-    intake = new Intake(mesh.loops());
+    intake = new Intake(mesh.group());
   }
 
   void onChallenge(Channel channel) {}
 
   abstract void onHello(Channel channel, Hello hello);
 
-  abstract void onFrame(Channel channel, Hello hello, Bytes frame);
+  abstract void onFrame(Channel channel, Hello hello, Decoder frame);
 
   /** Readies the channel for batches, which are larger than anything before them. */
   static void expectBatches(Channel channel) {
@@ -57,29 +64,49 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
             new AdaptiveRecvByteBufAllocator(512, 16 << 10, 2 * Batch.FULL_BYTES));
   }
 
+  final void moveTo(Outbox reader) {
+    outbox = reader;
+  }
+
   /** Hands a batch's messages to their ports, unless the two ends must greet again first. */
-  final void deliver(Channel channel, NettyLoop loop, int from, Meeting meeting, Bytes frame) {
-    var contents = Batch.decode(frame);
-    loop.guard(() -> {
-      meeting.stamped(contents.stamp());
-      if (parted) return;
-      if (meeting.isStale()) {
-        part(channel);
-        return;
-      }
-      loop.clusterClock().hear(contents.clock());
-      int passedOn = 0;
-      for (var parcel : contents.parcels()) {
-        if (mesh.switchboard().deliver(loop, from, parcel.port(), parcel.message())) passedOn++;
-      }
-      if (passedOn > 0) intake.passedOn(channel, loop, passedOn, frame.length());
-    });
+  final void deliver(Channel channel, int from, Meeting meeting, Decoder frame) {
+    batch.open(frame);
+    try {
+      meeting.stamped(batch.stamp());
+      if (meeting.isStale()) part(channel);
+      if (!parted) deliverMessages(channel, from);
+    } catch (RuntimeException | Error e) {
+      outbox.thread().fail(e);
+    }
+    batch.close();
+  }
+
+  private void deliverMessages(Channel channel, int from) {
+    MovableLoop.CLUSTER_CLOCK.hear(batch.clock());
+    mesh.peer(from).hasActiveThreads(batch.threads());
+    int passedBytes = 0;
+    while (batch.next()) {
+      int bytes = batch.message().remaining();
+      if (outbox.deliver(from, batch.port(), batch.message()))
+        passedBytes += bytes + Handoff.HEAD_BYTES;
+    }
+    if (passedBytes > 0) intake.passedOn(channel, outbox, passedBytes);
+  }
+
+  final void write(Channel channel, Encoder content) {
+    var frame = frames.frame(channel, content.array(), 0, content.size());
+    var _ = channel.writeAndFlush(frame, channel.voidPromise());
+  }
+
+  private void write(Channel channel, Bytes content) {
+    var _ =
+        channel.writeAndFlush(
+            frames.frame(channel, content.array(), content.offset(), content.length()));
   }
 
   /** Begins the exchange on a connected channel. */
   final void challenge(Channel channel) {
-    roundTripNanos = Sockets.roundTripNanos(channel);
-    var _ = channel.writeAndFlush(Frames.frame(channel, ownChallenge));
+    write(channel, ownChallenge);
     Runnable giveUp =
         () -> {
           if (hello == null) close(channel);
@@ -89,7 +116,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   final void sayHello(Channel channel, Hello own) {
     var signed = mesh.security().sign(end, requireNonNull(peersChallenge), own);
-    var _ = channel.writeAndFlush(Frames.frame(channel, signed));
+    write(channel, signed);
   }
 
   /**
@@ -99,11 +126,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   final void part(Channel channel) {
     if (parted) return;
     parted = true;
-    var _ = channel.writeAndFlush(Frames.frame(channel, Bytes.EMPTY));
-  }
-
-  final long roundTripNanos() {
-    return roundTripNanos;
+    write(channel, Bytes.EMPTY);
   }
 
   final boolean isParted() {
@@ -114,10 +137,10 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   public final void channelRead(ChannelHandlerContext context, Object message) {
     var input = (ByteBuf) message;
     try {
-      Bytes frame;
+      Decoder frame;
       while (!refused
           && context.channel().isOpen()
-          && (frame = frames.next(input, maxFrameBytes())) != null) {
+          && (frame = frames.next(input, maxFrameBytes(), outbox.arrays())) != null) {
         take(context.channel(), frame);
       }
     } finally {
@@ -147,16 +170,17 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     return hello == null ? Hello.MAX_BYTES : Batch.MAX_BYTES;
   }
 
-  private void take(Channel channel, Bytes frame) {
+  private void take(Channel channel, Decoder frame) {
     if (peersChallenge == null) {
-      if (frame.length() != LinkSecurity.CHALLENGE_BYTES)
+      if (frame.remaining() != LinkSecurity.CHALLENGE_BYTES)
         throw new MalformedException("a short challenge");
-      peersChallenge = frame;
+      peersChallenge = frame.rest();
       onChallenge(channel);
     } else if (hello == null) {
-      hello = mesh.checked(mesh.security().verify(channel, end.other(), ownChallenge, frame));
+      hello =
+          mesh.checked(mesh.security().verify(channel, end.other(), ownChallenge, frame.rest()));
       onHello(channel, hello);
-    } else if (frame.length() == 0) {
+    } else if (frame.remaining() == 0) {
       parted = true;
       close(channel);
     } else {

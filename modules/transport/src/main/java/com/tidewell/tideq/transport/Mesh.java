@@ -6,11 +6,11 @@ import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Switchboard;
 import io.netty.channel.Channel;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,41 +30,40 @@ public final class Mesh {
   private final long idleMillis;
   private final RateLimiter complaints = RateLimiter.create(1);
   private final int self;
-  private final List<NettyLoop> loops;
+  private final LoopGroup group;
   private final Greeter greeter;
   private final AddressBook addresses;
-  private final Switchboard switchboard = new Switchboard();
-  private final List<LanePeers> lanes;
+  private final Switchboard<MovableLoop> switchboard = new Switchboard<>();
+  private final Outbox[] outboxes;
+
+  /** Replaced whole, so that any thread may read it. Node IDs are too free to index an array. */
+  private volatile Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
 
   public Mesh(
-      LinkSecurity security,
-      int self,
-      List<NettyLoop> loops,
-      Greeter greeter,
-      AddressBook addresses) {
-    this(security, self, loops, greeter, addresses, IDLE_MILLIS);
+      LinkSecurity security, int self, LoopGroup group, Greeter greeter, AddressBook addresses) {
+    this(security, self, group, greeter, addresses, IDLE_MILLIS);
   }
 
   Mesh(
       LinkSecurity security,
       int self,
-      List<NettyLoop> loops,
+      LoopGroup group,
       Greeter greeter,
       AddressBook addresses,
       long idleMillis) {
     this.security = security;
     this.idleMillis = idleMillis;
     this.self = self;
-    this.loops = loops;
-    loops.forEach(loop -> loop.join(loops));
+    this.group = group;
     this.greeter = greeter;
     this.addresses = addresses;
-    lanes = IntStream.range(0, loops.size()).mapToObj(lane -> new LanePeers(this, lane)).toList();
+    outboxes = new Outbox[group.size()];
+    Arrays.setAll(outboxes, i -> new Outbox(this, group.thread(i), group.size()));
   }
 
   /** The view of the network for one loop. */
-  public Peers peers(int lane) {
-    return lanes.get(lane);
+  public Peers peers(int loop) {
+    return new LoopPeers(this, group.loop(loop));
   }
 
   /**
@@ -74,21 +73,18 @@ public final class Mesh {
    */
   public Channel listen(InetSocketAddress address, int maxStrangers) throws IOException {
     var strangers = new Strangers(maxStrangers);
-    return Acceptor.listen(
-        address,
-        loops,
-        strangers.limit(),
-        (channel, loopIndex) -> accept(channel, loopIndex, strangers));
+    return Acceptor.listenForPeers(
+        address, group, strangers.limit(), (channel, thread) -> accept(channel, thread, strangers));
   }
 
-  private void accept(Channel channel, int loopIndex, Strangers strangers) {
+  private void accept(Channel channel, int thread, Strangers strangers) {
     var peer = channel.remoteAddress();
     if (peer == null || !mayLink(peer)) {
       LinkHandler.close(channel);
       return;
     }
     strangers.add(channel);
-    var link = new InboundLink(this, loop(loopIndex), strangers);
+    var link = new InboundLink(this, outbox(thread), strangers);
     channel.pipeline().addLast(link);
     security.protect(channel, LinkSecurity.End.LISTENER, peer);
     link.challenge(channel);
@@ -105,8 +101,8 @@ public final class Mesh {
     if (complaints.tryAcquire()) LOG.warn("No link with {}: {}", peer, reason);
   }
 
-  Hello hello(int peer, int lane, LinkKind kind) {
-    return new Hello(self, peer, lane, greeter.greeting(peer), kind);
+  Hello hello(int peer, int thread, LinkKind kind) {
+    return new Hello(self, peer, thread, greeter.greeting(peer), kind);
   }
 
   Hello checked(Hello hello) {
@@ -119,20 +115,36 @@ public final class Mesh {
     return self;
   }
 
-  int lanes() {
-    return loops.size();
+  LoopGroup group() {
+    return group;
   }
 
-  List<NettyLoop> loops() {
-    return loops;
+  Outbox outbox(int thread) {
+    return outboxes[thread];
   }
 
-  LanePeers lane(int lane) {
-    return lanes.get(Math.floorMod(lane, loops.size()));
+  Peer peer(int node) {
+    var known = knownPeer(node);
+    return known == null ? addPeer(node) : known;
   }
 
-  NettyLoop loop(int lane) {
-    return loops.get(Math.floorMod(lane, loops.size()));
+  @Nullable Peer knownPeer(int node) {
+    return peers.get(node);
+  }
+
+  /** How many nodes this one has had dealings with. */
+  int peerCount() {
+    return peers.size();
+  }
+
+  private synchronized Peer addPeer(int node) {
+    var known = knownPeer(node);
+    if (known != null) return known;
+    var added = new Peer(this, node);
+    var more = peers.clone();
+    more.put(node, added);
+    peers = more;
+    return added;
   }
 
   @Nullable InetSocketAddress address(int node) {
@@ -153,7 +165,7 @@ public final class Mesh {
     return greeter;
   }
 
-  Switchboard switchboard() {
+  Switchboard<MovableLoop> switchboard() {
     return switchboard;
   }
 }

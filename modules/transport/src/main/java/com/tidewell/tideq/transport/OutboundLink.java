@@ -1,14 +1,16 @@
 package com.tidewell.tideq.transport;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.base.Ports;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ConnectTimeoutException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +32,26 @@ final class OutboundLink {
   private record Open(Channel channel, LinkHandler handler, Meeting meeting) {}
 
   private final Mesh mesh;
-  private final NettyLoop loop;
-  private final int lane;
+  private final Outbox outbox;
+  private final LoopThread thread;
   private final int peer;
   private final LinkKind kind;
 
-  /** The timetables on which it waits. The first departure takes the whole batch. */
-  private final List<Timetable> booked = new ArrayList<>(2);
+  private final Encoder batch;
+  private final AtomicBoolean connectDue = new AtomicBoolean();
 
-  private Batch batch = new Batch();
+  /** Whether the outbox has it among the links that are to depart, and since when. */
+  private boolean booked;
+
+  private long bookedNanos;
+  private boolean hasOnlyCalls;
+
+  /** The last batch's size, which spares the next the copies of growing. */
+  private int usualBytes;
+
+  /** Whether the socket did not take the last frame whole. Until then nothing is unsent. */
+  private volatile boolean backedUp;
+
   private @Nullable Channel channel;
 
   /** Present once the greetings are done. */
@@ -50,29 +63,55 @@ final class OutboundLink {
   private boolean usedLately;
   private long redialAtMillis;
 
-  OutboundLink(Mesh mesh, int lane, int peer, LinkKind kind) {
+  OutboundLink(Mesh mesh, Outbox outbox, int peer, LinkKind kind) {
     this.mesh = mesh;
-    this.loop = mesh.loop(lane);
-    this.lane = lane;
+    this.outbox = outbox;
     this.peer = peer;
     this.kind = kind;
+    thread = outbox.thread();
+    batch = new Encoder(outbox.arrays());
   }
 
-  void send(int port, Encodable message, Timetable timetable) {
-    connect();
+  /** The only one that may use it, unless a method says otherwise. */
+  LoopThread thread() {
+    return thread;
+  }
+
+  void send(int port, Encodable message) {
+    if (channel == null) dial();
     if (channel == null || fullWhileOpening || unsentBytes() > MAX_UNSENT_BYTES) return;
-    batch.add(port, message);
-    if (batch.sizeBytes() >= Batch.FULL_BYTES) {
-      fullWhileOpening = open == null;
+    if (batch.size() == 0) batch.reserve(usualBytes);
+    Batch.add(batch, port, message);
+    if (!booked) {
+      booked = true;
+      bookedNanos = System.nanoTime();
+      hasOnlyCalls = kind == LinkKind.BULK;
+      outbox.book(this);
+    }
+    hasOnlyCalls &= Ports.isForCalls(port);
+    if (batch.size() >= Batch.FULL_BYTES) {
+      if (open == null) fullWhileOpening = true;
       flush();
-    } else if (!booked.contains(timetable)) {
-      booked.add(timetable);
-      timetable.book(() -> depart(timetable));
     }
   }
 
-  void connect() {
-    if (channel == null) dial();
+  /** Replication and urgent messages never wait beyond their turn. */
+  boolean mayWait(long nowNanos, long holdNanos) {
+    return hasOnlyCalls && nowNanos - bookedNanos < holdNanos;
+  }
+
+  void depart() {
+    booked = false;
+    flush();
+  }
+
+  /** Safe for any thread. */
+  void connectSoon() {
+    if (connectDue.get() || connectDue.getAndSet(true)) return;
+    thread.execute(() -> {
+      if (channel == null) dial();
+      thread.schedule(REDIAL_MILLIS, () -> connectDue.set(false));
+    });
   }
 
   /** Safe for any thread. */
@@ -97,17 +136,13 @@ final class OutboundLink {
   }
 
   private long unsentBytes() {
-    var link = open;
-    var unsent = link == null ? null : link.channel().unsafe().outboundBuffer();
-    return unsent == null ? 0 : unsent.totalPendingWriteBytes();
+    var link = backedUp ? open : null;
+    return link == null ? 0 : unsentBytes(link.channel());
   }
 
-  private long depart(Timetable timetable) {
-    booked.remove(timetable);
-    var link = open;
-    if (link == null || batch.sizeBytes() == 0) return 0;
-    flush();
-    return link.handler().roundTripNanos();
+  private static long unsentBytes(Channel connection) {
+    var unsent = connection.unsafe().outboundBuffer();
+    return unsent == null ? 0 : unsent.totalPendingWriteBytes();
   }
 
   private void begin(Open link) {
@@ -118,20 +153,28 @@ final class OutboundLink {
 
   private void flush() {
     var link = open;
-    if (link == null || batch.sizeBytes() == 0) return;
+    if (link == null || batch.size() == 0) return;
     if (link.meeting().isStale() || link.handler().isParted()) {
       hangUp(link.channel(), link.handler());
       return;
     }
     usedLately = true;
-    var content = batch.finish(mesh.greeter().stamp(), loop.clusterClock().reading());
-    var frame = Frames.frame(link.channel(), content);
-    var _ = link.channel().writeAndFlush(frame, link.channel().voidPromise());
+    Batch.finish(
+        batch,
+        mesh.greeter().stamp(),
+        mesh.group().activeThreads(),
+        MovableLoop.CLUSTER_CLOCK.reading());
+    link.handler().write(link.channel(), batch);
+    usualBytes = Math.min(batch.size(), Batch.FULL_BYTES);
+    batch.release();
+    boolean isBackedUp = unsentBytes(link.channel()) > 0;
+    if (backedUp != isBackedUp) backedUp = isBackedUp;
   }
 
   private void dial() {
-    if (loop.nowMillis() < redialAtMillis) return;
-    redialAtMillis = loop.nowMillis() + REDIAL_MILLIS;
+    long nowMillis = MovableLoop.uptimeMillis();
+    if (nowMillis < redialAtMillis) return;
+    redialAtMillis = nowMillis + REDIAL_MILLIS;
     var address = mesh.address(peer);
     if (address == null) return;
     Channel dialled;
@@ -148,7 +191,7 @@ final class OutboundLink {
     var answers = new Answers();
     dialled.pipeline().addLast(answers);
     mesh.security().protect(dialled, LinkSecurity.End.DIALLER, address);
-    loop.adopt(
+    thread.adopt(
         dialled,
         () -> {
           dialled.closeFuture().addListener(_ -> forget(dialled));
@@ -175,7 +218,7 @@ final class OutboundLink {
     channel = null;
     open = null;
     fullWhileOpening = false;
-    batch = new Batch();
+    batch.release();
   }
 
   /** What the peer sends on a connection that this end has dialled. */
@@ -186,12 +229,12 @@ final class OutboundLink {
     private @Nullable Meeting meeting;
 
     Answers() {
-      super(mesh, LinkSecurity.End.DIALLER);
+      super(mesh, outbox, LinkSecurity.End.DIALLER);
     }
 
     @Override
     void onChallenge(Channel answered) {
-      var own = mesh.hello(peer, lane, kind);
+      var own = mesh.hello(peer, thread.index(), kind);
       said = own.greeting();
       sayHello(answered, own);
     }
@@ -200,18 +243,18 @@ final class OutboundLink {
     void onHello(Channel answered, Hello hello) {
       if (hello.from() != peer)
         throw new MalformedException("node " + hello.from() + " answers for node " + peer);
-      loop.guard(() -> {
+      thread.guard(() -> {
         var met = mesh.greeter().meet(peer, said, hello.greeting());
         mesh.greeter()
-            .greeted(peer, hello.greeting(), () -> loop.execute(() -> greeted(answered, met)));
+            .greeted(peer, hello.greeting(), () -> thread.execute(() -> greeted(answered, met)));
       });
     }
 
     @Override
-    void onFrame(Channel answered, Hello hello, Bytes frame) {
+    void onFrame(Channel answered, Hello hello, Decoder frame) {
       if (meeting == null) throw new MalformedException("messages out of turn");
       usedLately = true;
-      deliver(answered, loop, peer, meeting, frame);
+      deliver(answered, peer, meeting, frame);
     }
 
     private void greeted(Channel answered, Meeting met) {
@@ -231,11 +274,11 @@ final class OutboundLink {
         return;
       }
       usedLately = false;
-      loop.schedule(
+      thread.schedule(
           mesh.idleMillis() / LOOKS_TO_BE_IDLE,
           () -> {
             if (!answered.equals(channel)) return;
-            boolean busy = usedLately || batch.sizeBytes() > 0 || unsentBytes() > 0;
+            boolean busy = usedLately || batch.size() > 0 || unsentBytes() > 0;
             watchForIdleness(answered, busy ? 0 : idleLooks + 1);
           });
     }

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.transport;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -40,16 +39,5 @@ final class Sockets {
 
   static void limitRetransmissions(Channel channel) {
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
-  }
-
-  /** The kernel's estimate, or 0 if it gives none. Later, delayed acknowledgements inflate it. */
-  static long roundTripNanos(Channel justConnected) {
-    // There a reading over 0 would only say that this machine was busy.
-    if (LinkSecurity.isLoopback(justConnected.remoteAddress())) return 0;
-    try {
-      return justConnected instanceof EpollSocketChannel socket ? socket.tcpInfo().rtt() * 1000 : 0;
-    } catch (ChannelException _) {
-      return 0;
-    }
   }
 }

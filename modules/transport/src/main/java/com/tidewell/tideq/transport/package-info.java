@@ -1,9 +1,9 @@
 /**
- * A node's threads and sockets: {@code Loop} and {@code Peers} on Netty. Start reading at {@code
- * Mesh}.
+ * A node's threads and sockets: {@code Loop} and {@code Peers} on Netty.
  *
- * <p>Each loop dials the peers that it sends to. The far side serves that connection on its loop of
- * the same number, which is usually the one that owns the shard, and sends back on it. {@code
- * LanePeers} picks a message's link, and {@code Timetable} when it leaves.
+ * <p>{@code LoopGroup} runs the loops on as few threads as the load needs, and {@code LoopThread}
+ * takes the turns. {@code Mesh} holds the links, which belong to threads and not to loops. {@code
+ * Peer} picks a message's link, {@code Outbox} collects a turn's output, and {@code Linger} decides
+ * when that leaves.
  */
 package com.tidewell.tideq.transport;

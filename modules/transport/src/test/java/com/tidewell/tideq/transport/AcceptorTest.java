@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,13 +26,14 @@ class AcceptorTest {
   @Test
   void connectionsThatCameDuringALongTurnAreAllTakenInTheNext() throws Exception {
     var firstTurn = new CompletableFuture<Integer>();
-    var loop = new NettyLoop("acceptor", firstTurn::completeExceptionally);
+    var group = new LoopGroup(1, firstTurn::completeExceptionally);
+    var loop = group.loop(0);
     var served = new AtomicInteger();
     var sockets = new ArrayList<Socket>();
     var listener =
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            List.of(loop),
+            group,
             new ConnectionLimit(1_000),
             (_, _) -> {
               served.incrementAndGet();
@@ -41,35 +44,34 @@ class AcceptorTest {
 
       assertThat(firstTurn.get(30, TimeUnit.SECONDS)).isEqualTo(CLIENTS);
     } finally {
-      loop.close();
+      group.close();
       for (var socket : sockets) socket.close();
     }
   }
 
   @Test
   @Timeout(30)
-  void anOverworkedLoopGetsNoConnections() throws Exception {
-    long startNanos = System.nanoTime();
-    var busy =
-        new NettyLoop("busy", Throwable::printStackTrace, () -> System.nanoTime() - startNanos);
-    var loops = List.of(busy, new NettyLoop("idle", Throwable::printStackTrace, () -> 0));
-    busy.join(loops);
+  void anOverworkedThreadGetsNoConnections() throws Exception {
+    var group = TestLoops.onOwnThreads(2, Throwable::printStackTrace);
+    var busy = new AtomicBoolean(true);
+    TestLoops.keepBusy(group.loop(0), busy::get);
     var served = new LinkedBlockingQueue<Integer>();
     var sockets = new ArrayList<Socket>();
     var listener =
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            loops,
+            group,
             new ConnectionLimit(1_000),
             (_, index) -> served.add(index));
     try {
-      while (!busy.isAboveItsShare()) busy.events().submit(() -> {}).sync();
+      TestLoops.await(() -> IntStream.range(0, 1_000).noneMatch(group.loop(0)::keepsClient));
 
       connectAll((InetSocketAddress) listener.localAddress(), sockets);
 
       for (int client = 0; client < CLIENTS; client++) assertThat(served.take()).isEqualTo(1);
     } finally {
-      loops.forEach(NettyLoop::close);
+      busy.set(false);
+      group.close();
       for (var socket : sockets) socket.close();
     }
   }
@@ -77,17 +79,19 @@ class AcceptorTest {
   @Test
   @Timeout(30)
   void pastItsLimitAPortTakesAConnectionOnlyWhenAnotherHasClosed() throws Exception {
-    var loop = new NettyLoop("acceptor", Throwable::printStackTrace);
+    var group = new LoopGroup(1, Throwable::printStackTrace);
     var served = new LinkedBlockingQueue<Channel>();
     var sockets = new ArrayList<Socket>();
     var listener =
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            List.of(loop),
+            group,
             new ConnectionLimit(10),
             (channel, _) -> served.add(channel));
     try {
-      loop.events()
+      group
+          .thread(0)
+          .events()
           .submit(() -> connectAll((InetSocketAddress) listener.localAddress(), sockets))
           .sync();
       var open = new ArrayDeque<Channel>();
@@ -99,7 +103,7 @@ class AcceptorTest {
       assertThat(served.take().isOpen()).isTrue();
       assertThat(served.poll(200, TimeUnit.MILLISECONDS)).isNull();
     } finally {
-      loop.close();
+      group.close();
       for (var socket : sockets) socket.close();
     }
   }

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Peers;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -122,9 +123,9 @@ class MeshTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void twoLoopsKeepTheirLinksToAPeerWithOnlyOne(int id) throws Exception {
-    var large = network.start(id);
-    var small = network.startWithOneLoop(2);
+  void twoThreadsShareOneLinkToAPeerThatUsesOnlyOne(int id) throws Exception {
+    var large = network.start(id, 2, 2);
+    var small = network.start(2, 2, 1);
 
     for (int round = 0; round < 20; round++) {
       large.sendFromLane(round % 2, 2, Bytes.utf8("ping"));
@@ -133,18 +134,19 @@ class MeshTest {
       assertThat(large.received.poll(5, TimeUnit.SECONDS)).as("pong %d", round).isNotNull();
     }
 
-    assertThat(small.greetedBy).containsExactly(id, id);
+    assertThat(small.greetedBy).containsExactly(id);
   }
 
   @Test
-  void callsToManyPeersAreSpreadOverTheLoopsLinksAndKeepTheirOrder() throws Exception {
-    var one = network.start(1);
+  void callsToManyPeersAreSpreadOverTheThreadsLinksAndKeepTheirOrder() throws Exception {
+    var one = network.start(1, 2, 2);
     var peers = new ArrayList<TestNetwork.Node>();
     for (int id = 2; id <= 7; id++) {
-      peers.add(network.start(id));
-      one.send(id, Bytes.utf8("first"));
-      assertThat(peers.getLast().received.take()).isEqualTo(Bytes.utf8("first"));
+      peers.add(network.start(id, 2, 2));
+      peers.getLast().send(1, Bytes.utf8("first"));
+      assertThat(one.received.take()).isEqualTo(Bytes.utf8("first"));
     }
+    for (int id = 2; id <= 7; id++) awaitLink(one, id, true, (1 + id) % 2);
 
     for (int call = 0; call < 50; call++) {
       for (int id = 2; id <= 7; id++) one.send(id, Bytes.utf8("call " + call));
@@ -154,26 +156,60 @@ class MeshTest {
       for (int call = 0; call < 50; call++)
         assertThat(peer.received.take()).isEqualTo(Bytes.utf8("call " + call));
     }
-    // Node 3 has now been dialled by the other loop too, whose link is the pool's for it.
-    assertThat(peers.get(0).greetedBy).hasSize(1);
-    assertThat(peers.get(1).greetedBy).hasSize(2);
+    assertThat(peers.get(0).greetedBy).hasSize(2);
+    assertThat(peers.get(1).greetedBy).as("node 3's calls share the first link").hasSize(1);
   }
 
   @Test
-  void anOverworkedLoopSendsThroughAnIdleOne() throws Exception {
-    var two = network.start(2);
-    long startNanos = System.nanoTime();
-    var restsFromNanos = new AtomicLong(Long.MAX_VALUE);
-    network.lastLoopsCpuNanos =
-        () -> Math.min(System.nanoTime() - startNanos, restsFromNanos.get());
-    var one = network.start(1);
+  void anOverworkedThreadSendsThroughAnIdleOneUntilItHasRested() throws Exception {
+    var one = network.start(1, 2, 2);
+    var two = network.start(2, 2, 2);
+    two.assertReaches(one);
+    awaitLink(one, 2, false, 1);
+    var busy = new AtomicBoolean(true);
 
-    while (two.greetedBy.size() < 2) one.assertReaches(two);
-    restsFromNanos.set(System.nanoTime() - startNanos);
+    TestLoops.keepBusy(one.loops.getLast(), busy::get);
+    awaitLink(one, 2, false, 0);
     one.assertReaches(two);
+    busy.set(false);
+    while (one.group.isOverworked(1)) one.assertReaches(two);
 
-    assertThat(two.greetedBy).containsExactly(1, 1);
+    awaitLink(one, 2, false, 1);
     assertThat(one.lost).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void noMessageIsLostOrRepeatedWhileBothNodesChangeTheirThreads(int to) throws Exception {
+    var nodes = List.of(network.start(1, 4, 1), network.start(2, 4, 1));
+    var target = nodes.get(to - 1);
+    var random = new SplittableRandom(1);
+
+    for (int round = 0; round < 100; round++) {
+      var sent = new HashSet<Bytes>();
+      for (int i = 0; i < 40; i++) {
+        var message = Bytes.utf8(round + "/" + i);
+        sent.add(message);
+        nodes.getFirst().sendFromLane(i % 4, to, message);
+        if (i % 10 == 0) nodes.get(random.nextInt(2)).group.spreadOver(random.nextInt(1, 5));
+      }
+      // It tells the sender how many threads the other uses.
+      nodes.getLast().send(1, Bytes.EMPTY);
+      while (!sent.isEmpty()) {
+        var message = target.received.take();
+        if (message.length() > 0) assertThat(sent.remove(message)).isTrue();
+      }
+    }
+
+    nodes.forEach(node -> assertThat(node.lost).isEmpty());
+  }
+
+  /** Waits until what the node's last thread sends takes the link of that thread. */
+  private static void awaitLink(TestNetwork.Node from, int to, boolean isCall, int thread) {
+    TestLoops.await(() -> {
+      var link = from.mesh.peer(to).linkFor(LinkKind.BULK, 1, isCall);
+      return link.isOpen() && link.thread().index() == thread;
+    });
   }
 
   @Test
@@ -182,7 +218,7 @@ class MeshTest {
     var two = network.start(2);
     one.assertReaches(two);
 
-    one.loops.forEach(NettyLoop::close);
+    one.group.close();
 
     assertThat(two.lost.take()).isEqualTo(1);
   }

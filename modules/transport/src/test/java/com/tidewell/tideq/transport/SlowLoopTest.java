@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -29,9 +30,9 @@ class SlowLoopTest {
   }
 
   @Test
-  void itHoldsBackTheSenderOfALinkThatAnotherLoopReadsAndLosesNothing() throws Exception {
+  void itHoldsBackTheSenderOfALinkThatAnotherThreadReadsAndLosesNothing() throws Exception {
     var one = network.startWithOneLoop(1);
-    var two = network.start(2);
+    var two = network.start(2, 2, 2);
     one.send(2, MESSAGE);
     two.received.take();
     var stall = new CountDownLatch(1);
@@ -82,7 +83,7 @@ class SlowLoopTest {
     assertThat(doneInTurn.get()).isEqualTo(50);
   }
 
-  private static void keepBusy(NettyLoop loop, CompletableFuture<?> until) {
+  private static void keepBusy(Loop loop, CompletableFuture<?> until) {
     if (!until.isDone()) loop.execute(() -> keepBusy(loop, until));
   }
 }

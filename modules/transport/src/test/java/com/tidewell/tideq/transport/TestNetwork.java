@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Greeter;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Ports;
 import java.io.IOException;
@@ -19,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Nodes on real loopback sockets, which record what reaches them. */
@@ -33,10 +33,7 @@ final class TestNetwork implements AutoCloseable {
   final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   long idleMillis = 60_000;
 
-  /** The last loop of each node that starts reads its CPU time here. The others seem idle. */
-  LongSupplier lastLoopsCpuNanos = () -> 0;
-
-  private final List<NettyLoop> running = new ArrayList<>();
+  private final List<LoopGroup> running = new ArrayList<>();
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
 
   Node start(int id) throws IOException {
@@ -44,21 +41,27 @@ final class TestNetwork implements AutoCloseable {
   }
 
   Node start(int id, LinkSecurity security) throws IOException {
-    return new Node(id, security, 2);
+    return new Node(id, security, 2, 1);
   }
 
   Node startWithOneLoop(int id) throws IOException {
-    return new Node(id, LinkSecurity.loopbackOnly(SECRET), 1);
+    return new Node(id, LinkSecurity.loopbackOnly(SECRET), 1, 1);
+  }
+
+  Node start(int id, int loops, int threads) throws IOException {
+    return new Node(id, LinkSecurity.loopbackOnly(SECRET), loops, threads);
   }
 
   @Override
   public void close() {
-    running.forEach(NettyLoop::close);
+    running.forEach(LoopGroup::close);
     assertThat(failures).isEmpty();
   }
 
   final class Node implements Greeter {
-    final List<NettyLoop> loops = new ArrayList<>();
+    final LoopGroup group;
+    final List<Loop> loops;
+    final Mesh mesh;
     final BlockingQueue<Bytes> received = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> lost = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> greetedBy = new LinkedBlockingQueue<>();
@@ -72,16 +75,14 @@ final class TestNetwork implements AutoCloseable {
     volatile long lastStamp;
 
     private final int id;
-    private final Mesh mesh;
 
-    private Node(int id, LinkSecurity security, int lanes) throws IOException {
+    private Node(int id, LinkSecurity security, int lanes, int threads) throws IOException {
       this.id = id;
-      for (int lane = 0; lane < lanes; lane++) {
-        LongSupplier cpuNanos = lane == lanes - 1 ? lastLoopsCpuNanos : () -> 0;
-        loops.add(new NettyLoop("loop-" + lane, failures::add, cpuNanos));
-      }
-      running.addAll(loops);
-      mesh = new Mesh(security, id, loops, this, addresses::get, idleMillis);
+      group = TestLoops.onOwnThreads(lanes, failures::add);
+      TestLoops.spreadOver(group, threads);
+      loops = group.loops();
+      running.add(group);
+      mesh = new Mesh(security, id, group, this, addresses::get, idleMillis);
       Peers peers = mesh.peers(lanes - 1);
       peers.listen(PORT, (_, message) -> received.add(message.rest()));
       peers.onLinkLost(lost::add);

@@ -7,6 +7,8 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.transport.WirePropertiesTest.Contents;
+import com.tidewell.tideq.transport.WirePropertiesTest.Parcel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,11 +17,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Each run tries the seeds. To search, set {@code JAZZER_FUZZ=1} and run one method. */
 class WireFuzzTest {
   static Stream<byte[]> seeds() {
-    var batch = new Batch();
-    batch.add(300, out -> out.text("invoice 881"));
+    var parcels = List.of(new Parcel(300, Bytes.utf8("invoice 881")));
     var contents =
         List.of(
-            batch.finish(7, new ClusterClock.Reading(1, 2, 0, 3)),
+            new Contents(parcels, 7, 2, new ClusterClock.Reading(1, 2, 0, 3)).toBytes(),
             new Hello(1, 2, 3, Bytes.utf8("greeting"), LinkKind.BULK).toBytes(),
             Bytes.EMPTY);
     return Stream.concat(
@@ -38,13 +39,8 @@ class WireFuzzTest {
       assertThat(Hello.decode(new Decoder(hello.toBytes()))).isEqualTo(hello);
     });
     unlessMalformed(() -> {
-      var contents = Batch.decode(Bytes.wrap(input));
-      var batch = new Batch();
-      contents
-          .parcels()
-          .forEach(parcel -> batch.add(parcel.port(), out -> out.raw(parcel.message())));
-      assertThat(Batch.decode(batch.finish(contents.stamp(), contents.clock())))
-          .isEqualTo(contents);
+      var contents = Contents.read(new Batch(), Bytes.wrap(input));
+      assertThat(Contents.read(new Batch(), contents.toBytes())).isEqualTo(contents);
     });
   }
 

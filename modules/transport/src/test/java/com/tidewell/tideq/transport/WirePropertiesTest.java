@@ -3,9 +3,11 @@ package com.tidewell.tideq.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.buffer.Unpooled;
@@ -18,6 +20,26 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 
 class WirePropertiesTest {
+  record Parcel(int port, Bytes message) {}
+
+  record Contents(List<Parcel> parcels, long stamp, int threads, ClusterClock.Reading clock)
+      implements Encodable {
+    static Contents read(Batch batch, Bytes frame) {
+      batch.open(new Decoder(frame));
+      var parcels = new ArrayList<Parcel>();
+      while (batch.next()) parcels.add(new Parcel(batch.port(), batch.message().rest()));
+      var in = batch.clock();
+      var clock = new ClusterClock.Reading(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+      return new Contents(parcels, batch.stamp(), batch.threads(), clock);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      parcels.forEach(parcel -> Batch.add(out, parcel.port, tail -> tail.raw(parcel.message)));
+      Batch.finish(out, stamp, threads, clock);
+    }
+  }
+
   @Property(tries = 200)
   void framesComeBackHoweverTheStreamIsCut(
       @ForAll @Size(max = 8) List<byte[]> contents,
@@ -47,15 +69,14 @@ class WirePropertiesTest {
       @ForAll long stamp) {
     var parcels =
         messages.stream()
-            .map(message -> new Batch.Parcel(port ^ message.length, Bytes.wrap(message)))
+            .map(message -> new Parcel(port ^ message.length, Bytes.wrap(message)))
             .toList();
-    var batch = new Batch();
     var clock = new ClusterClock.Reading(stamp + 1, stamp + 2, stamp + 3, stamp + 4);
+    var contents = new Contents(parcels, stamp, 3, clock);
+    var batch = new Batch();
 
     for (int round = 0; round < 2; round++) {
-      parcels.forEach(parcel -> batch.add(parcel.port(), out -> out.raw(parcel.message())));
-      assertThat(Batch.decode(batch.finish(stamp, clock)))
-          .isEqualTo(new Batch.Contents(parcels, stamp, clock));
+      assertThat(Contents.read(batch, contents.toBytes())).isEqualTo(contents);
     }
   }
 
@@ -89,7 +110,9 @@ class WirePropertiesTest {
   static byte[] wire(List<Bytes> contents) {
     var wire = new java.io.ByteArrayOutputStream();
     for (var content : contents) {
-      var frame = Frames.frame(new EmbeddedChannel(), content);
+      var frame =
+          new Frames()
+              .frame(new EmbeddedChannel(), content.array(), content.offset(), content.length());
       wire.writeBytes(io.netty.buffer.ByteBufUtil.getBytes(frame));
       frame.release();
     }
@@ -98,11 +121,12 @@ class WirePropertiesTest {
 
   static List<Bytes> read(byte[] wire, int pieceBytes) {
     var frames = new Frames();
+    var arrays = new ArrayPool(1 << 20);
     var found = new ArrayList<Bytes>();
     for (int start = 0; start < wire.length; start += pieceBytes) {
       var piece = Unpooled.wrappedBuffer(wire, start, Math.min(pieceBytes, wire.length - start));
-      Bytes frame;
-      while ((frame = frames.next(piece, Hello.MAX_BYTES)) != null) found.add(frame);
+      Decoder frame;
+      while ((frame = frames.next(piece, Hello.MAX_BYTES, arrays)) != null) found.add(frame.rest());
     }
     return found;
   }

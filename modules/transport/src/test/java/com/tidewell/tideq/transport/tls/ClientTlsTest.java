@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.transport.Acceptor;
 import com.tidewell.tideq.transport.ConnectionLimit;
-import com.tidewell.tideq.transport.NettyLoop;
+import com.tidewell.tideq.transport.LoopGroup;
+import com.tidewell.tideq.transport.TestLoops;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -43,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ClientTlsTest {
   @TempDir private Path dir;
 
-  private final NettyLoop loop = new NettyLoop("echo", Throwable::printStackTrace);
+  private final LoopGroup group = TestLoops.onOwnThreads(2, Throwable::printStackTrace);
   private final ExecutorService handshakes = Executors.newSingleThreadExecutor();
   private Authority authority;
   private Identity first;
@@ -59,7 +60,7 @@ class ClientTlsTest {
     var listener =
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            List.of(loop),
+            group,
             new ConnectionLimit(1_000),
             (channel, _) -> {
               tls.secure(channel);
@@ -70,7 +71,7 @@ class ClientTlsTest {
 
   @AfterEach
   void stop() {
-    loop.close();
+    group.close();
     handshakes.shutdownNow();
   }
 
@@ -90,7 +91,6 @@ class ClientTlsTest {
 
   @Test
   void aConnectionThatMovesBetweenLoopsLosesNoByte() throws Exception {
-    var loops = List.of(loop, new NettyLoop("other", Throwable::printStackTrace));
     var threads = ConcurrentHashMap.<Thread>newKeySet();
     var mover =
         new Acceptor.Server() {
@@ -101,15 +101,15 @@ class ClientTlsTest {
             Runnable move =
                 () -> {
                   channel.config().setAutoRead(false);
-                  Acceptor.move(channel, loops, this);
+                  TestLoops.moveClient(group, channel, index, 1 - index, this);
                 };
-            if (channel.isOpen()) loops.get(index).schedule(1, move);
+            if (channel.isOpen()) group.loops().get(index).schedule(1, move);
           }
         };
     var listener =
         Acceptor.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            loops,
+            group,
             new ConnectionLimit(1_000),
             (channel, index) -> {
               tls.secure(channel);
@@ -127,8 +127,6 @@ class ClientTlsTest {
         socket.getOutputStream().write(i);
         assertThat(socket.getInputStream().read()).isEqualTo(i & 0xFF);
       }
-    } finally {
-      loops.getLast().close();
     }
   }
 

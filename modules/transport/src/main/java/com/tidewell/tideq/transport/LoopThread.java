@@ -1,0 +1,218 @@
+package com.tidewell.tideq.transport;
+
+import com.tidewell.tideq.base.Invariant;
+import io.netty.channel.Channel;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that takes turns for its sockets and for the loops that it hosts: input, then timers and
+ * tasks, then end-of-turn work, then output. With no loops and no traffic it never wakes.
+ */
+final class LoopThread implements Executor {
+  /** A turn goes back for new tasks only this long. */
+  private static final long TASK_SLICE_NANOS = 10_000_000;
+
+  /** End-of-turn work may make tasks, such as a call for a shard on this same thread. */
+  private static final int ROUNDS_PER_TURN = 4;
+
+  private static final long WAIT_FOR_EVER = 0;
+  private static final long DO_NOT_WAIT = -1;
+
+  private final LoopGroup group;
+  private final int index;
+  private final Consumer<Throwable> onFailure;
+  private final Thread thread;
+  private final ManualIoEventLoop events;
+  private final Linger linger = new Linger();
+  private final List<MovableLoop> loops = new ArrayList<>();
+  private final TaskQueue tasks = new TaskQueue();
+  private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> output = new ArrayDeque<>();
+  private @Nullable TimedIoHandler io;
+  private volatile long busyNanos;
+
+  LoopThread(LoopGroup group, int index, Consumer<Throwable> onFailure) {
+    this.group = group;
+    this.index = index;
+    this.onFailure = onFailure;
+    thread = new FastThreadLocalThread(() -> guard(this::takeTurns), "loop-" + index);
+    thread.setDaemon(true);
+    events =
+        new ManualIoEventLoop(
+            thread, executor -> io = new TimedIoHandler(Sockets.ioHandler().newHandler(executor))) {
+          @Override
+          protected boolean canBlock() {
+            return !hasWork();
+          }
+        };
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Closes its connections, and ends it. */
+  void close() {
+    events.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  int index() {
+    return index;
+  }
+
+  boolean isCurrent() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  EventLoop events() {
+    return events;
+  }
+
+  Linger linger() {
+    return linger;
+  }
+
+  /** All the time that it has neither waited nor lingered. Safe for any thread. */
+  long busyNanos() {
+    return busyNanos;
+  }
+
+  /** Safe for any thread. */
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    wake();
+  }
+
+  /** Ends a wait for input, but not a linger. Safe for any thread. */
+  void wake() {
+    if (!isCurrent()) events.wakeup();
+  }
+
+  void schedule(long delayMillis, Runnable task) {
+    var _ = events.schedule(() -> guard(task), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  void atEndOfTurn(Runnable task) {
+    endOfTurn.add(task);
+  }
+
+  void afterTurn(Runnable task) {
+    output.add(task);
+  }
+
+  void takeOn(MovableLoop loop) {
+    loops.add(loop);
+  }
+
+  /** Runs code that Netty has called, which would otherwise log what it throws and carry on. */
+  void guard(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  void fail(Throwable cause) {
+    onFailure.accept(cause);
+  }
+
+  /**
+   * Registers the channel here, and runs the task on this thread before anything is read. The
+   * listener goes on first: added later from another thread, it could run after the first read,
+   * whose bytes would then reach no handler.
+   */
+  void adopt(Channel channel, Runnable task) {
+    var registered = new DefaultChannelPromise(channel, events);
+    registered.addListener(done -> {
+      if (done.isSuccess()) guard(task);
+    });
+    var _ = events().register(registered);
+  }
+
+  private void takeTurns() {
+    var timedIo = Invariant.present(io, "the handler of sockets");
+    while (!events.isTerminated()) {
+      long startNanos = System.nanoTime();
+      events.run(waitNanos(), TASK_SLICE_NANOS);
+      startNanos += timedIo.takeWaitedNanos();
+      boolean finished = work();
+      sendOutput();
+      letLoopsGo();
+      long endNanos = System.nanoTime();
+      busyNanos = busyNanos() + endNanos - startNanos;
+      group.reviewIfDue(endNanos);
+      long restNanos = finished ? linger.restNanos(endNanos - startNanos) : 0;
+      if (restNanos > 0) LockSupport.parkNanos(restNanos);
+    }
+  }
+
+  private long waitNanos() {
+    long dueNanos = Long.MAX_VALUE;
+    for (int i = 0; i < loops.size(); i++)
+      dueNanos = Math.min(dueNanos, loops.get(i).timers.nextDueNanos());
+    if (dueNanos == Long.MAX_VALUE) return WAIT_FOR_EVER;
+    long leftNanos = dueNanos - MovableLoop.uptimeNanos();
+    return leftNanos > 0 ? leftNanos : DO_NOT_WAIT;
+  }
+
+  /** Returns whether it came to an end of its tasks. */
+  private boolean work() {
+    long deadlineNanos = System.nanoTime() + TASK_SLICE_NANOS;
+    for (int round = 0; round < ROUNDS_PER_TURN; round++) {
+      for (int i = 0; i < loops.size(); i++) loops.get(i).tasks.run(deadlineNanos);
+      tasks.run(deadlineNanos);
+      // After the messages from other threads, so that a long turn makes nobody look silent.
+      if (round == 0) runTimers();
+      drain(endOfTurn);
+      if (!hasWork()) return true;
+      if (System.nanoTime() - deadlineNanos >= 0) break;
+    }
+    return false;
+  }
+
+  private void runTimers() {
+    long nowNanos = MovableLoop.uptimeNanos();
+    for (int i = 0; i < loops.size(); i++) loops.get(i).timers.runDue(nowNanos);
+  }
+
+  private boolean hasWork() {
+    for (int i = 0; i < loops.size(); i++) {
+      if (!loops.get(i).tasks.isEmpty()) return true;
+    }
+    return !tasks.isEmpty();
+  }
+
+  private void sendOutput() {
+    while (!endOfTurn.isEmpty() || !output.isEmpty()) {
+      drain(endOfTurn);
+      drain(output);
+    }
+  }
+
+  private void letLoopsGo() {
+    for (int i = loops.size() - 1; i >= 0; i--) {
+      if (!loops.get(i).isReadyToMove() || events.isShuttingDown()) continue;
+      // Netty tells the handlers of a closed connection in tasks, which belong to the loop.
+      events.runNonBlockingTasks(0);
+      sendOutput();
+      loops.remove(i).move();
+    }
+  }
+
+  private static void drain(ArrayDeque<Runnable> queue) {
+    while (!queue.isEmpty()) queue.remove().run();
+  }
+}

@@ -1,0 +1,171 @@
+package com.tidewell.tideq.transport;
+
+import com.tidewell.tideq.base.ClusterClock;
+import com.tidewell.tideq.base.Loop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * A loop that any of a node's threads can run. Its tasks and timers go with it, but sockets do not:
+ * it has clients only on its home thread, the one with its own number, and leaves that only once
+ * they have all gone.
+ */
+final class MovableLoop implements Loop {
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
+  static final ClusterClock CLUSTER_CLOCK =
+      new ClusterClock(MovableLoop::uptimeMillis, System.currentTimeMillis());
+
+  /** Longer than any process runs, and short enough that sums of it do not overflow. */
+  private static final long MAX_DELAY_MILLIS = TimeUnit.DAYS.toMillis(50 * 365);
+
+  final TaskQueue tasks = new TaskQueue();
+  final Timers timers = new Timers(this);
+
+  private final LoopGroup group;
+  private final LoopThread home;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /** Only the present host changes it, between turns. */
+  private volatile LoopThread host;
+
+  private volatile LoopThread wantedHost;
+  private int clients;
+  private final ChannelFutureListener uncountClient = _ -> clients--;
+
+  MovableLoop(LoopGroup group, LoopThread home) {
+    this.group = group;
+    this.home = home;
+    host = home;
+    wantedHost = home;
+  }
+
+  static long uptimeNanos() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    host.wake();
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    return timers.add(uptimeNanos() + toNanos(delayMillis), task);
+  }
+
+  /** To the nanosecond, or timers set at different moments of a millisecond would wake apart. */
+  @Override
+  public Timer onBeatAfter(long delayMillis, long periodMillis, Runnable task) {
+    long periodNanos = toNanos(periodMillis);
+    return timers.add(
+        ((uptimeNanos() + toNanos(delayMillis)) / periodNanos + 1) * periodNanos, task);
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable task) {
+    if (isCurrent()) host.atEndOfTurn(task);
+    else execute(() -> atEndOfTurn(task));
+  }
+
+  @Override
+  public void afterTurn(Runnable task) {
+    if (isCurrent()) host.afterTurn(task);
+    else execute(() -> afterTurn(task));
+  }
+
+  @Override
+  public long nowMillis() {
+    return uptimeMillis();
+  }
+
+  @Override
+  public ClusterClock clusterClock() {
+    return CLUSTER_CLOCK;
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public boolean keepsClient(int hash) {
+    return group.loopOfClient(hash) == home.index();
+  }
+
+  LoopThread host() {
+    return host;
+  }
+
+  /** Whether the caller is the thread that runs this loop. */
+  boolean isCurrent() {
+    return host.isCurrent();
+  }
+
+  /** Safe for any thread. */
+  void askToMove(LoopThread target) {
+    if (target.equals(wantedHost)) return;
+    wantedHost = target;
+    host.execute(() -> {});
+  }
+
+  boolean isReadyToMove() {
+    return !wantedHost.equals(host) && clients == 0;
+  }
+
+  /** The caller must not touch this loop afterwards. */
+  void move() {
+    var target = wantedHost;
+    host = target;
+    group.loopHasMoved();
+    target.execute(() -> target.takeOn(this));
+  }
+
+  /** Sets a client's connection up here, or on the first loop if this one is not at home. */
+  void addClient(Channel channel, Acceptor.Server server) {
+    execute(() -> {
+      if (!host.equals(home)) {
+        group.loop(0).addClient(channel, server);
+        return;
+      }
+      home.adopt(
+          channel,
+          () -> {
+            clients++;
+            channel.closeFuture().addListener(uncountClient);
+            server.serve(channel, home.index());
+          });
+    });
+  }
+
+  /** Takes the connection off this loop's thread, and then runs the task. */
+  void removeClient(Channel channel, Runnable then) {
+    channel
+        .deregister()
+        .addListener(_ -> {
+          if (!channel.isOpen()) return;
+          channel.closeFuture().removeListener(uncountClient);
+          clients--;
+          then.run();
+        });
+  }
+
+  static long uptimeMillis() {
+    return uptimeNanos() / 1_000_000;
+  }
+
+  private static long toNanos(long millis) {
+    return Math.clamp(millis, 0, MAX_DELAY_MILLIS) * 1_000_000;
+  }
+}

@@ -1,0 +1,78 @@
+package com.tidewell.tideq.transport;
+
+import java.util.stream.IntStream;
+
+/**
+ * This node's links with one other, and the choice among them. Safe for any thread.
+ *
+ * <p>A link joins the threads of the same number on both nodes. Only threads that are active on
+ * both carry traffic, so no node wakes a thread that the other has put to rest.
+ */
+final class Peer {
+  /** With no more peers than this, or than threads, pooling would only leave some threads idle. */
+  private static final int FEW_PEERS = 4;
+
+  private final Mesh mesh;
+  private final int node;
+  private final OutboundLink[] bulk;
+  private final OutboundLink[] urgent;
+  private volatile int activeThreads = 1;
+
+  Peer(Mesh mesh, int node) {
+    this.mesh = mesh;
+    this.node = node;
+    bulk = links(LinkKind.BULK);
+    urgent = links(LinkKind.URGENT);
+  }
+
+  /** Takes what the last frame from that node said. */
+  void hasActiveThreads(int count) {
+    if (activeThreads != count) activeThreads = count;
+  }
+
+  OutboundLink link(LinkKind kind, int thread) {
+    return (kind == LinkKind.BULK ? bulk : urgent)[thread];
+  }
+
+  /** The link for a message that is sent on that thread. */
+  OutboundLink linkFor(LinkKind kind, int thread, boolean isCall) {
+    var wanted = link(kind, carrier(kind, thread, isCall));
+    var used = orFirst(kind, wanted);
+    if (!used.equals(wanted)) wanted.connectSoon();
+    return used;
+  }
+
+  boolean isCongested(int thread) {
+    return isCongested(thread, false) || isCongested(thread, true);
+  }
+
+  private boolean isCongested(int thread, boolean isCall) {
+    return orFirst(LinkKind.BULK, bulk[carrier(LinkKind.BULK, thread, isCall)]).isCongested();
+  }
+
+  /** A link that is being opened holds only one batch, and would lose most of a steady flow. */
+  private OutboundLink orFirst(LinkKind kind, OutboundLink wanted) {
+    return wanted.isOpen() || !link(kind, 0).isOpen() ? wanted : link(kind, 0);
+  }
+
+  private int carrier(LinkKind kind, int thread, boolean isCall) {
+    int width = Math.min(activeThreads, mesh.group().activeThreads());
+    if (width == 1) return 0;
+    if (kind == LinkKind.URGENT) return thread % width;
+    // A thread replicates to a few peers, but calls all. In a large cluster each of its own links
+    // would carry one call a frame, so all threads use one, which both nodes pick alike.
+    if (isCall && mesh.peerCount() > Math.max(FEW_PEERS, width)) {
+      int pooled = Math.floorMod(mesh.self() + node, width);
+      if (!mesh.group().isOverworked(pooled)) return pooled;
+    }
+    return mesh.group().isOverworked(thread)
+        ? (thread + 1 + node % (width - 1)) % width
+        : thread % width;
+  }
+
+  private OutboundLink[] links(LinkKind kind) {
+    return IntStream.range(0, mesh.group().size())
+        .mapToObj(thread -> new OutboundLink(mesh, mesh.outbox(thread), node, kind))
+        .toArray(OutboundLink[]::new);
+  }
+}
