@@ -67,11 +67,6 @@ public interface Loop extends Executor {
     return true;
   }
 
-  /** Whether it is busier than the node's other loops, so that clients should go to those. */
-  default boolean isAboveItsShare() {
-    return false;
-  }
-
   /** Not for secrets. */
   RandomGenerator random();
 }

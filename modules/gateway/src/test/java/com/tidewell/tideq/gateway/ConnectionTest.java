@@ -54,11 +54,11 @@ class ConnectionTest {
   }
 
   @Test
-  void aBusyLoopGivesUpOneClientAtATimeWithoutClosingIt() {
+  void aLoopGivesUpAClientThatBelongsElsewhereWithoutClosingIt() {
     node.shards.holding = true;
     var send = node.request("SendMessage", SEND);
     var sockets = List.of(node.connect().write(send), node.connect().write(send));
-    node.loop.overworked = true;
+    node.loop.keptClients = hash -> hash != sockets.getFirst().channel().hashCode();
 
     node.shards.held.forEach(held -> held.complete(new Reply.Sent(List.of(1L))));
 
@@ -76,7 +76,7 @@ class ConnectionTest {
     node.shards.holding = true;
     var send = node.request("SendMessage", SEND);
     var socket = node.connect().write(send + send);
-    node.loop.overworked = true;
+    node.loop.keptClients = _ -> false;
 
     node.shards.held.getFirst().complete(new Reply.Sent(List.of(1L)));
 

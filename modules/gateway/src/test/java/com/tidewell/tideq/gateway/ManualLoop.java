@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Loop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /** A loop whose time moves only when a test says so. */
@@ -19,7 +20,7 @@ final class ManualLoop implements Loop {
   private long nowMillis;
 
   private final ClusterClock clusterClock = new ClusterClock(this::nowMillis, START_WALL_MILLIS);
-  boolean overworked;
+  IntPredicate keptClients = _ -> true;
 
   void runFor(long millis) {
     long end = nowMillis + millis;
@@ -69,8 +70,8 @@ final class ManualLoop implements Loop {
   }
 
   @Override
-  public boolean isAboveItsShare() {
-    return overworked;
+  public boolean keepsClient(int hash) {
+    return keptClients.test(hash);
   }
 
   @Override

@@ -62,6 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final HttpService service;
   private final Runnable moveAway;
   private final boolean encrypted;
+  private final int channelHash;
   private final ChannelFutureListener onClose = _ -> close();
 
   private Phase phase = Phase.IDLE;
@@ -99,6 +100,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.service = service;
     answer = new AnswerCharge(connections.answers());
     encrypted = channel.pipeline().get(SslHandler.class) != null;
+    channelHash = channel.hashCode();
     signed = channel.hasAttr(SIGNED);
   }
 
@@ -163,6 +165,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   AnswerCharge answer() {
     return answer;
+  }
+
+  int channelHash() {
+    return channelHash;
   }
 
   boolean isEncrypted() {

@@ -20,8 +20,8 @@ public final class Connections {
   /** Time enough to drain the kernel's backlog of connections. */
   private static final long TURN_AWAY_MILLIS = 1_000;
 
-  /** A loop's load takes some tenths of a second to show what a move has changed. */
-  private static final long MOVE_GAP_MILLIS = 10;
+  /** Moving more idle connections at once would hold the loop up. */
+  private static final int MOVES_PER_SWEEP = 1_000;
 
   private final Loop loop;
   private final ConnectionBudget footprints;
@@ -41,7 +41,6 @@ public final class Connections {
   /** The next such time, once the loop has run for long enough after it. */
   private long drainingMillis;
 
-  private long nextMoveMillis;
   private @Nullable Runnable whenEmpty;
   private long turnAwayUntilMillis = Long.MIN_VALUE;
 
@@ -83,8 +82,7 @@ public final class Connections {
 
   /** Takes a connection that has just been answered, and so is likely to bring more work. */
   void considerMoving(Connection connection) {
-    if (!loop.isAboveItsShare() || awakeMillis < nextMoveMillis) return;
-    nextMoveMillis = awakeMillis + MOVE_GAP_MILLIS;
+    if (belongsHere(connection)) return;
     // As a task of its own, since the answer may have come in the middle of a read.
     loop.execute(connection::moveIfIdle);
   }
@@ -132,6 +130,10 @@ public final class Connections {
     if (whenEmpty != null && open.isEmpty()) whenEmpty.run();
   }
 
+  private boolean belongsHere(Connection connection) {
+    return loop.keepsClient(connection.channelHash());
+  }
+
   private boolean makeRoom(int bytes) {
     while (!footprints.tryHold(bytes)) {
       if (!evict()) {
@@ -157,6 +159,11 @@ public final class Connections {
         .filter(connection -> connection.isOverdue(now))
         .toList()
         .forEach(Connection::expire);
+    open.all().stream()
+        .filter(connection -> connection.isIdle() && !belongsHere(connection))
+        .limit(MOVES_PER_SWEEP)
+        .toList()
+        .forEach(Connection::moveIfIdle);
     sweepLater();
   }
 
