@@ -16,7 +16,8 @@ record Memory(MemorySegment segment, @Nullable Arena arena) {
     if (onHeap) {
       return new Memory(MemorySegment.ofArray(new long[Math.toIntExact(bytes / Long.BYTES)]), null);
     }
-    var arena = Arena.ofConfined();
+    // Not confined, since a loop can change threads.
+    var arena = Arena.ofShared();
     return new Memory(arena.allocate(bytes, Long.BYTES), arena);
   }
 
