@@ -58,7 +58,7 @@ class ConnectionTest {
     node.shards.holding = true;
     var send = node.request("SendMessage", SEND);
     var sockets = List.of(node.connect().write(send), node.connect().write(send));
-    node.loop.keptClients = hash -> hash != sockets.getFirst().channel().hashCode();
+    node.loop.keptClients = _ -> !node.movedAway.isEmpty();
 
     node.shards.held.forEach(held -> held.complete(new Reply.Sent(List.of(1L))));
 
@@ -69,6 +69,17 @@ class ConnectionTest {
     node.serve(moved.channel());
     assertThat(moved.channel().config().isAutoRead()).isTrue();
     assertThat(moved.write(HEALTH).read().body()).isEqualTo("ready\n");
+  }
+
+  @Test
+  void aSilentClientThatBelongsElsewhereMovesToo() {
+    var socket = node.connect();
+    node.loop.keptClients = _ -> false;
+
+    node.loop.runFor(2_000);
+
+    assertThat(node.movedAway).containsExactly(socket.channel());
+    assertThat(socket.channel().isOpen()).isTrue();
   }
 
   @Test
