@@ -41,9 +41,8 @@ final class Admission {
   }
 
   boolean mayGrow(QueueView view) {
-    var charge = view.charge();
-    return charge.isWithinShare(Margin.NONE)
-        && (noticedUntilMillis.isEmpty() || !isNoticed(charge.account()));
+    return (memory.isAmple() || view.charge().isWithinShare(Margin.NONE))
+        && (noticedUntilMillis.isEmpty() || !isNoticed(view.charge().account()));
   }
 
   void noticed(long account) {
@@ -52,9 +51,8 @@ final class Admission {
 
   /** Takes a queue that has changed on a follower. */
   void watch(QueueView view) {
-    var charge = view.charge();
-    if (charge.bytes() == 0 || charge.isWithinShare(Margin.NARROW)) return;
-    long account = charge.account();
+    if (!view.isCharged() || view.charge().isWithinShare(Margin.NARROW)) return;
+    long account = view.charge().account();
     if (reported.put(account, view.subject()) == 0) loop.execute(() -> report(account));
   }
 

@@ -33,7 +33,7 @@ final class Agenda {
   }
 
   void addToLine(QueueView view, long nowMillis) {
-    view.chores().inLine = true;
+    view.inLine = true;
     line.enqueue(nowMillis + GATHER_MILLIS);
     line.enqueue(view.subject());
   }
@@ -58,7 +58,7 @@ final class Agenda {
     }
     line.dequeueLong();
     var view = views.ifLoaded(line.dequeueLong());
-    if (view != null) view.chores().inLine = false;
+    if (view != null) view.inLine = false;
     return view;
   }
 

@@ -2,7 +2,6 @@ package com.tidewell.tideq.queue;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +13,7 @@ final class Attempts {
   /** 16 bytes in a table that is a quarter full, as it is just before it shrinks. */
   static final int ENTRY_BYTES = 64;
 
-  /**
-   * One entry, unless its sequence number is 0. Most queues never hold more, and so need no table.
-   */
+  /** One entry, unless its sequence number is 0. A lone straggler needs no table. */
   private long loneAttempt;
 
   private long loneSequence;
@@ -64,16 +61,14 @@ final class Attempts {
     if (sequences.isEmpty()) sequences = null;
   }
 
-  /** In rising order. */
-  LongList of(long attempt) {
-    var found = new LongArrayList();
+  /** Fills an empty list, in rising order. */
+  void find(long attempt, LongList found) {
     if (loneSequence != 0 && loneAttempt == attempt) found.add(loneSequence);
     for (int slot = 0; sequences != null && slot < SLOTS; slot++) {
       long sequence = sequences.get(key(attempt, slot));
       if (sequence != 0) found.add(sequence);
     }
     found.sort(null);
-    return found;
   }
 
   private static long key(long attempt, int slot) {

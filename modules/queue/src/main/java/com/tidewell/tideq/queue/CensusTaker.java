@@ -46,8 +46,8 @@ final class CensusTaker {
         new Census.Figures(
             subject,
             sent,
-            view.visible().count(sent),
-            view.inFlight().count(),
+            view.visibleCount(sent),
+            view.inFlightCount(),
             view.delayedCount(),
             ageMillis,
             nearingRetention(view, ageMillis),
@@ -59,6 +59,6 @@ final class CensusTaker {
     long nearMillis = view.rules().retentionSeconds() * 1000L * 4 / 5;
     if (oldestAgeMillis <= nearMillis) return 0;
     long last = stores.stream().lastBefore(view.subject(), stores.streamMillis() - nearMillis);
-    return view.visible().countThrough(last) + view.inFlight().countThrough(last);
+    return view.undelayedThrough(last);
   }
 }

@@ -18,7 +18,7 @@ import java.util.TreeSet;
  * only while it has a record or the search has passed one of its messages. A group remembers a few
  * of those. Past them it remembers only where to search again, so a deep backlog costs no memory.
  */
-final class GroupOrder implements Order {
+final class GroupOrder {
   private static final int REMEMBERED_PER_GROUP = 32;
   private static final int SEARCH_STEPS = 8192;
 
@@ -93,26 +93,23 @@ final class GroupOrder implements Order {
     this.stream = stream;
   }
 
-  @Override
-  public LongList pick(int max) {
+  /** Fills the list with up to {@code max} visible messages that are not reserved. */
+  void pick(int max, LongList picked) {
     stepsLeft = SEARCH_STEPS;
-    var picked = deliverable(max);
+    findDeliverable(max, picked);
     if (picked.size() < max && searchedThrough < view.lastSequence()) {
       wanted = max - picked.size();
       search(view.lastSequence(), true);
-      picked = deliverable(max);
+      findDeliverable(max, picked);
     }
     moreToSearch = stepsLeft <= 0;
-    return picked;
   }
 
-  @Override
-  public boolean hasMoreToSearch() {
+  boolean hasMoreToSearch() {
     return moreToSearch;
   }
 
-  @Override
-  public boolean mayFollow(long sequence, long tag, LongList ahead) {
+  boolean mayFollow(long sequence, long tag, LongList ahead) {
     var group = groups.get(Tag.group(tag));
     if (group == null) return false;
     for (long member : group.members) {
@@ -122,19 +119,15 @@ final class GroupOrder implements Order {
     return false;
   }
 
-  @Override
-  public void offered(long sequence) {}
-
-  @Override
-  public void changed(long sequence, long tag) {
+  /** The message has a record, and has gone into flight or has come out of it. */
+  void changed(long sequence, long tag) {
     var group = groups.computeIfAbsent(Tag.group(tag), Group::new);
     group.add(sequence);
     rank(group);
   }
 
   /** A follower picks nothing, so this is where its search keeps up with its leader's. */
-  @Override
-  public void finished(long sequence, long tag) {
+  void finished(long sequence, long tag) {
     stepsLeft = SEARCH_STEPS;
     search(Math.min(sequence, view.lastSequence()), false);
     var group = groups.get(Tag.group(tag));
@@ -144,8 +137,7 @@ final class GroupOrder implements Order {
     rank(group);
   }
 
-  @Override
-  public void closedThrough(long last) {
+  void closedThrough(long last) {
     searchedThrough = Math.max(searchedThrough, last);
     for (var group : List.copyOf(groups.values())) {
       group.members.removeIf((long member) -> member <= last);
@@ -154,13 +146,13 @@ final class GroupOrder implements Order {
     }
   }
 
-  @Override
-  public long heapBytes() {
+  long heapBytes() {
     return groups.isEmpty() ? 0 : (long) groups.size() * GROUP_BYTES + memberBytes;
   }
 
-  private LongList deliverable(int max) {
-    var picked = new LongArrayList(max);
+  private void findDeliverable(int max, LongList picked) {
+    picked.clear();
+    if (unblocked.isEmpty()) return;
     var groupsLeft = unblocked.iterator();
     while (picked.size() < max && groupsLeft.hasNext()) {
       var group = groupsLeft.next();
@@ -178,7 +170,6 @@ final class GroupOrder implements Order {
         picked.add(member);
       }
     }
-    return picked;
   }
 
   /** For a pick it stops once it has what is wanted, or at the first message that is delayed. */
@@ -196,7 +187,7 @@ final class GroupOrder implements Order {
             searchedThrough = sequence - 1;
             return false;
           }
-          if (delayed || view.visible().contains(sequence)) found(sequence, tag);
+          if (delayed || view.isVisible(sequence)) found(sequence, tag);
           return true;
         });
   }
@@ -231,7 +222,7 @@ final class GroupOrder implements Order {
               && owner.knownThrough >= from
               && owner.knownThrough < sequence
               && owner.hasRoom()) {
-            if (view.visible().contains(sequence) || view.isDelayed(sequence)) owner.add(sequence);
+            if (view.isVisible(sequence) || view.isDelayed(sequence)) owner.add(sequence);
             owner.knowThrough(sequence);
             rank(owner);
           }
@@ -242,7 +233,7 @@ final class GroupOrder implements Order {
   }
 
   private boolean isFree(long sequence) {
-    return view.visible().contains(sequence) && !view.isReserved(sequence);
+    return view.isVisible(sequence) && !view.isReserved(sequence);
   }
 
   /** Puts the group where it now belongs, which is nowhere if it has no message left. */
@@ -251,7 +242,7 @@ final class GroupOrder implements Order {
     long rank = head > group.knownThrough ? group.knownThrough + 1 : head;
     if (rank == SequenceSet.NONE && groups.remove(group.id, group))
       memberBytes -= group.memberBytes();
-    if (rank == SequenceSet.NONE || (rank == head && view.inFlight().contains(head))) rank = 0;
+    if (rank == SequenceSet.NONE || (rank == head && view.isInFlight(head))) rank = 0;
     if (rank == group.rank) return;
     if (group.rank != 0) unblocked.remove(group);
     group.rank = rank;

@@ -1,21 +1,24 @@
 package com.tidewell.tideq.queue;
 
 /**
- * A queue's messages that are under a running lease, or on their way to another queue. Deadlines
- * are in the state group's time.
+ * An overflow's messages that are under a running lease, or on their way to another queue.
+ * Deadlines are in the state group's time.
  */
 final class InFlight extends TimedSet {
-  private final Stores stores;
+  private final ViewContext context;
   private final long subject;
 
-  InFlight(Stores stores, long subject) {
-    this.stores = stores;
+  InFlight(ViewContext context, long subject) {
+    this.context = context;
     this.subject = subject;
   }
 
   @Override
   long deadlineMillis(long sequence) {
-    var lease = stores.lease(subject, sequence);
-    return lease == null ? NEVER : lease.untilMillis();
+    return deadlineMillis(context.read(subject, sequence));
+  }
+
+  static long deadlineMillis(MessageRecord record) {
+    return record.isLeased() ? record.untilMillis() : NEVER;
   }
 }

@@ -1,8 +1,8 @@
 package com.tidewell.tideq.queue;
 
+import com.google.common.collect.MapMaker;
 import com.tidewell.tideq.base.FairShare;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 
@@ -37,7 +37,9 @@ public final class QueueMemory {
   private final long limitBytes;
   private final LongUnaryOperator accountOf;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final Map<Long, Long> bytesByAccount = new ConcurrentHashMap<>();
+
+  /** Each charge holds on to its account's counter, so one that is collected was at 0. */
+  private final Map<Long, AtomicLong> bytesByAccount = new MapMaker().weakValues().makeMap();
 
   /** Takes what gives a subject's account, on any loop. */
   public QueueMemory(long limitBytes, LongUnaryOperator accountOf) {
@@ -57,54 +59,62 @@ public final class QueueMemory {
     return new Charge(subject);
   }
 
+  /** Whether all tenants together hold less than one may, so that no share need be looked up. */
+  boolean isAmple() {
+    long used = usedBytes();
+    return FairShare.admits(used, used, limitBytes);
+  }
+
   boolean isWithinShare(long account, Margin margin) {
-    long held = bytesByAccount.getOrDefault(account, 0L);
-    return FairShare.admits(held / margin.factor, usedBytes(), limitBytes);
+    return admits(counterOf(account).get(), margin);
   }
 
-  private void add(long account, long bytes) {
-    if (bytes == 0) return;
-    usedBytes.addAndGet(bytes);
-    bytesByAccount.merge(account, bytes, (held, more) -> held + more == 0 ? null : held + more);
+  private boolean admits(long heldBytes, Margin margin) {
+    return FairShare.admits(heldBytes / margin.factor, usedBytes(), limitBytes);
   }
 
-  /** What one structure of one queue takes. It belongs to the queue's loop. */
+  private AtomicLong counterOf(long account) {
+    return bytesByAccount.computeIfAbsent(account, _ -> new AtomicLong());
+  }
+
+  /** What one queue takes. It belongs to the queue's loop. */
   final class Charge {
     private final long subject;
     private long account = NO_ACCOUNT;
+    private AtomicLong accountBytes = counterOf(NO_ACCOUNT);
     private long bytes;
 
     private Charge(long subject) {
       this.subject = subject;
     }
 
-    long bytes() {
-      return bytes;
-    }
-
     void set(long heapBytes) {
       long next = Math.ceilDiv(heapBytes, STEP_BYTES) * STEP_BYTES;
       if (next == bytes) return;
-      add(account(), next - bytes);
+      accountBytes().addAndGet(next - bytes);
+      usedBytes.addAndGet(next - bytes);
       bytes = next;
     }
 
-    /** While all tenants together hold less than one may, nobody's share is looked up. */
     boolean isWithinShare(Margin margin) {
-      long used = usedBytes();
-      return FairShare.admits(used, used, limitBytes)
-          || QueueMemory.this.isWithinShare(account(), margin);
+      return isAmple() || admits(accountBytes().get(), margin);
     }
 
     long account() {
       if (account == NO_ACCOUNT) {
         account = accountOf.applyAsLong(subject);
         if (account != NO_ACCOUNT) {
-          add(NO_ACCOUNT, -bytes);
-          add(account, bytes);
+          accountBytes.addAndGet(-bytes);
+          accountBytes = counterOf(account);
+          accountBytes.addAndGet(bytes);
         }
       }
       return account;
+    }
+
+    private AtomicLong accountBytes() {
+      account();
+      return accountBytes;
     }
   }
 }

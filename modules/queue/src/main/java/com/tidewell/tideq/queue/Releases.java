@@ -23,35 +23,52 @@ final class Releases {
     return ranges;
   }
 
-  /** Takes the queue's finished messages off its reminder, as far as the budget goes. */
+  /**
+   * Adds all that lies before the oldest live message, whether it was deleted, purged or has
+   * expired, around the messages that are being moved. Usually that is all there is to release.
+   */
+  void addPrefix(QueueView view) {
+    long prefixThrough = Math.min(view.oldest() - 1, view.lastSequence());
+    long done = stream.releasedThrough(view.subject());
+    while (done < prefixThrough && !budget.isSpent()) {
+      long first = view.departures() == null ? done + 1 : firstToRelease(view, done);
+      if (first > prefixThrough) break;
+      done =
+          Math.min(
+              Math.min(prefixThrough, first + budget.left() - 1), view.nextDeparture(first) - 1);
+      add(view, first, done);
+    }
+  }
+
+  /** Takes the finished messages behind a live one off the view, as far as the budget goes. */
   void takeFinished(QueueView view) {
-    var finished = view.chores().finished;
-    if (finished.isEmpty()) return;
-    finished.removeThrough(stream.releasedThrough(view.subject()));
+    view.forgetFinishedThrough(view.oldest() - 1);
     long last = 0;
-    for (long first = finished.first();
+    for (long first = view.nextFinished(0);
         first != SequenceSet.NONE && !budget.isSpent();
-        first = finished.next(last + 1)) {
+        first = view.nextFinished(last + 1)) {
       last = first;
-      while (last - first + 1 < budget.left() && finished.contains(last + 1)) last++;
+      while (last - first + 1 < budget.left() && view.nextFinished(last + 1) == last + 1) last++;
       add(view, first, last);
     }
-    finished.removeThrough(last);
+    view.forgetFinishedThrough(last);
   }
 
   /** After a release that may have failed: reminds each queue again, and reports it. */
   void putBack(Consumer<QueueView> reminded) {
     for (int i = 0; i < ranges.size(); i++) {
-      owners.get(i).chores().finished.addRange(ranges.get(i).first(), ranges.get(i).last());
-      reminded.accept(owners.get(i));
+      var view = owners.get(i);
+      var range = ranges.get(i);
+      if (range.last() >= view.oldest())
+        view.ensureOverflow().finished.addRange(range.first(), range.last());
+      reminded.accept(view);
     }
   }
 
-  /** On a follower: trims the queue's reminder to what is unreleased. Returns whether it shrank. */
-  boolean forgetReleased(QueueView view) {
-    var finished = view.chores().finished;
+  /** On a follower: trims an overflow's reminder to what is unreleased. Says whether it shrank. */
+  boolean forgetReleased(QueueView view, SequenceSet finished) {
     long before = finished.size();
-    finished.removeThrough(stream.releasedThrough(view.subject()));
+    finished.removeThrough(view.oldest() - 1);
     long sequence = finished.first();
     while (sequence != SequenceSet.NONE && !budget.isSpent()) {
       if (stream.isReleased(view.subject(), sequence)) finished.remove(sequence);
@@ -59,26 +76,6 @@ final class Releases {
       sequence = finished.next(sequence + 1);
     }
     return finished.size() < before;
-  }
-
-  /**
-   * Adds a purged or expired backlog by ranges, around the messages that are being moved. Returns
-   * whether there was any.
-   */
-  boolean addClosed(QueueView view) {
-    long closedThrough = Math.min(view.floor(), view.lastSequence());
-    long done = stream.releasedThrough(view.subject());
-    boolean any = false;
-    while (done < closedThrough && !budget.isSpent()) {
-      long first = firstToRelease(view, done);
-      if (first > closedThrough) break;
-      done =
-          Math.min(
-              Math.min(closedThrough, first + budget.left() - 1), view.nextDeparture(first) - 1);
-      add(view, first, done);
-      any = true;
-    }
-    return any;
   }
 
   private long firstToRelease(QueueView view, long after) {

@@ -1,36 +1,38 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.Invariant;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
- * For each message, how many of this leader's writes are under way or about to be. All of a shard's
- * queues share one small table, which stays in the processor's cache where theirs would not.
+ * The reservations that do not fit their views' own words: far from the others, or the second of
+ * one message. It counts them for all of a shard's queues.
  */
 final class Reservations {
   private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap(256);
-  private long bases;
+  private long views;
 
-  /** A view adds this to its sequence numbers. Bases lie scattered over all 64 bits. */
-  long newBase() {
-    return HashCommon.murmurHash3(++bases);
+  /** A number for a view. One that is loaded again gets another, and so starts with none. */
+  long newView() {
+    return ++views;
   }
 
-  boolean contains(long key) {
-    return counts.containsKey(key);
+  boolean contains(long view, long sequence) {
+    return counts.containsKey(key(view, sequence));
   }
 
-  /** Returns whether it is the first. */
-  boolean add(long key) {
-    return counts.addTo(key, 1) == 0;
+  void add(long view, long sequence) {
+    counts.addTo(key(view, sequence), 1);
   }
 
-  /** Returns whether it was the last. */
-  boolean remove(long key) {
-    int count = counts.remove(key);
-    Invariant.check(count > 0, "a message was not reserved");
-    if (count > 1) counts.put(key, count - 1);
-    return count == 1;
+  /** Returns whether there was one. */
+  boolean remove(long view, long sequence) {
+    int count = counts.remove(key(view, sequence));
+    if (count > 1) counts.put(key(view, sequence), count - 1);
+    return count > 0;
+  }
+
+  /** Views lie scattered over all 64 bits, far apart. */
+  private static long key(long view, long sequence) {
+    return HashCommon.murmurHash3(view) + sequence;
   }
 }

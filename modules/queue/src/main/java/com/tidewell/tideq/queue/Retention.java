@@ -21,17 +21,18 @@ final class Retention {
   /** One comparison, except when the oldest message that it last saw has reached its age. */
   boolean isDue(QueueView view) {
     long nowMillis = stores.streamMillis();
-    return nowMillis >= view.chores().expiryMillis && nowMillis >= nextExpiryMillis(view);
+    return nowMillis >= view.expiryMillis && nowMillis >= nextExpiryMillis(view);
   }
 
   /** In the stream's time. {@link Chores#NEVER} if the queue is empty. */
   long nextExpiryMillis(QueueView view) {
-    var oldest = stores.entryAfter(view.subject(), view.oldest() - 1);
+    long sequence = view.oldest();
+    var oldest =
+        sequence > view.lastSequence() ? null : stores.entryAfter(view.subject(), sequence - 1);
     long sentMillis =
         oldest == null ? stores.stream().replica().appliedTimeMillis() : oldest.timeMillis();
-    view.chores().expiryMillis =
-        (sentMillis / STEP_MILLIS + 1) * STEP_MILLIS + retentionMillis(view);
-    return oldest == null ? Chores.NEVER : view.chores().expiryMillis;
+    view.expiryMillis = (sentMillis / STEP_MILLIS + 1) * STEP_MILLIS + retentionMillis(view);
+    return oldest == null ? Chores.NEVER : view.expiryMillis;
   }
 
   /** False means "not known". */

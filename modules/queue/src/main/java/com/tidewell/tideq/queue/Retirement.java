@@ -1,14 +1,9 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.queue.MessageState.Finished;
-import com.tidewell.tideq.queue.MessageState.Leased;
-import com.tidewell.tideq.queue.MessageState.Moving;
-import com.tidewell.tideq.raft.Replica;
-import com.tidewell.tideq.state.Revisioned;
-import com.tidewell.tideq.state.Write;
+import com.tidewell.tideq.raft.Proposal;
+import com.tidewell.tideq.state.StateStore;
+import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -23,76 +18,48 @@ final class Retirement {
   private static final long INTERVAL_MILLIS = 60_000;
 
   private final Stores stores;
+  private final Supplier<Runnable> begin;
+  private final MessageRecord record = new MessageRecord();
 
-  Retirement(Stores stores) {
+  /** {@code begin} gives what to run when a search's writes have their outcomes. */
+  Retirement(Stores stores, Supplier<Runnable> begin) {
     this.stores = stores;
+    this.begin = begin;
   }
 
-  /**
-   * Searches on if it is time, and returns whether it did.
-   *
-   * @param begin gives what to run when a write has its outcome
-   */
-  boolean step(QueueView view, Quota budget, Supplier<Runnable> begin) {
+  /** Searches on if it is time, and returns whether it did. */
+  boolean step(QueueView view, Quota budget) {
     var chores = view.chores();
     long nowMillis = stores.stateMillis();
-    boolean due = chores.retireAfter != 0 || nowMillis >= chores.retireMillis;
-    if (budget.isSpent() || !(due || view.profile().dropped())) return false;
+    boolean due = chores.retireAfter != 0 || nowMillis >= view.retireMillis;
+    if (budget.isSpent() || !(due || view.isDropped())) return false;
     if (chores.retireAfter == 0) beginSearch(view, nowMillis);
-    var search = new Search(view, budget, nowMillis);
-    long space = Spaces.messages(view.subject());
-    long after = chores.retireAfter;
-    chores.retireAfter = 0;
-    stores.state().scan(space, after, search);
-    for (var write : search.singles) write(view, write, begin.get());
-    if (search.prefixThrough != 0) retirePrefix(view, search.prefixThrough, begin.get());
+    new Search(view, budget, nowMillis).run();
     return true;
-  }
-
-  private void retirePrefix(QueueView view, long last, Runnable ended) {
-    stores.raiseFloor(
-        view.subject(),
-        last,
-        raised -> {
-          if (raised)
-            write(view, new Write.RetireClosed(Spaces.messages(view.subject()), last), ended);
-          else tryAgainLater(view, ended);
-        });
   }
 
   private static void beginSearch(QueueView view, long nowMillis) {
     var chores = view.chores();
-    chores.retireMillis = Chores.NEVER;
+    view.retireMillis = Chores.NEVER;
     if (nowMillis < chores.nextSettledMillis) return;
     chores.settledThrough = chores.nextSettledThrough;
-    chores.nextSettledThrough = view.visible().tailAfter();
+    chores.nextSettledThrough = view.tailAfter();
     chores.nextSettledMillis = nowMillis + Chores.KEEP_FINISHED_MILLIS;
   }
 
-  private void write(QueueView view, Write write, Runnable ended) {
-    stores.write(
-        write,
-        Replica.NO_DEADLINE,
-        outcome -> {
-          if (outcome instanceof WriteOutcome.Failed) tryAgainLater(view, ended);
-          else ended.run();
-        });
-  }
-
-  private void tryAgainLater(QueueView view, Runnable ended) {
-    view.chores().retireBy(stores.stateMillis() + INTERVAL_MILLIS);
-    ended.run();
-  }
-
-  private final class Search implements java.util.function.BiPredicate<Long, Revisioned> {
+  /** It also waits for all of its writes. */
+  private final class Search implements WriteListener {
     private final QueueView view;
     private final Chores chores;
     private final Quota budget;
     private final long nowMillis;
     private final long releasedThrough;
-    private final List<Write> singles = new ArrayList<>();
+    private final Runnable ended = begin.get();
     private boolean inPrefix;
     private long prefixThrough;
+
+    /** The writes without an outcome, and the search itself while it runs. */
+    private int unfinished = 1;
 
     Search(QueueView view, Quota budget, long nowMillis) {
       this.view = view;
@@ -103,34 +70,69 @@ final class Retirement {
       this.inPrefix = chores.retireAfter == 0;
     }
 
+    void run() {
+      long key = stores.recordAfter(view.subject(), chores.retireAfter);
+      chores.retireAfter = 0;
+      while (key != StateStore.NO_KEY && visit(key)) key = stores.recordAfter(view.subject(), key);
+      if (prefixThrough == 0) finishOne();
+      else stores.raiseFloor(view.subject(), prefixThrough, this::retirePrefix);
+    }
+
     @Override
-    public boolean test(Long key, Revisioned record) {
-      long dueMillis = dueMillis(key, record);
-      boolean due = dueMillis <= nowMillis && stores.stream().isReleased(view.subject(), key);
+    public void written(long revision) {
+      finishOne();
+    }
+
+    @Override
+    public void refused(WriteOutcome.Refused why) {
+      finishOne();
+    }
+
+    @Override
+    public void failed(Proposal.Failure why) {
+      view.retireBy(stores.stateMillis() + INTERVAL_MILLIS);
+      finishOne();
+    }
+
+    /** Returns whether to go on. */
+    private boolean visit(long key) {
+      record.read(stores.state(), view.subject(), key);
+      long dueMillis = dueMillis(key);
+      boolean due =
+          dueMillis <= nowMillis
+              && (key <= releasedThrough || stores.stream().isReleased(view.subject(), key));
       inPrefix &= due && key <= releasedThrough;
       if (inPrefix) {
         prefixThrough = key;
       } else if (due) {
-        singles.add(new Write.Retire(Spaces.messages(view.subject()), key, record.revision()));
+        unfinished++;
+        stores.retire(view.subject(), key, record.revision(), this);
       } else if (dueMillis != Chores.NEVER) {
-        chores.retireBy(Math.max(dueMillis, nowMillis + INTERVAL_MILLIS));
+        view.retireBy(Math.max(dueMillis, nowMillis + INTERVAL_MILLIS));
         if (key > chores.settledThrough) return false;
       }
       budget.take(1);
       if (!budget.isSpent()) return true;
-      if (inPrefix) chores.retireBy(nowMillis);
+      if (inPrefix) view.retireBy(nowMillis);
       else chores.retireAfter = key;
       return false;
     }
 
-    private long dueMillis(long key, Revisioned record) {
-      return switch (MessageState.of(record)) {
-        // A deleted queue answers no repeated delete.
-        case Finished _ when view.profile().dropped() -> nowMillis;
-        case Finished finished -> finished.finishedMillis() + Chores.KEEP_FINISHED_MILLIS;
-        case Leased _ -> key <= view.floor() ? nowMillis : Chores.NEVER;
-        case Moving _ -> Chores.NEVER;
-      };
+    private long dueMillis(long key) {
+      if (!record.isFinished())
+        return record.isLeased() && key <= view.floor() ? nowMillis : Chores.NEVER;
+      // A deleted queue answers no repeated delete.
+      if (view.isDropped()) return nowMillis;
+      return record.finishedMillis() + Chores.KEEP_FINISHED_MILLIS;
+    }
+
+    private void retirePrefix(boolean floorRaised) {
+      if (floorRaised) stores.retireClosed(view.subject(), prefixThrough, this);
+      else failed(Proposal.Failure.UNKNOWN);
+    }
+
+    private void finishOne() {
+      if (--unfinished == 0) ended.run();
     }
   }
 }

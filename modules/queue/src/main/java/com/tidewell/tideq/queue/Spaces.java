@@ -7,7 +7,7 @@ final class Spaces {
 
   private Spaces() {}
 
-  /** Holds a {@link MessageState} under each sequence number that has one. */
+  /** Holds a {@link MessageRecord} under each sequence number that has one. */
   static long messages(long subject) {
     return subject << 1;
   }

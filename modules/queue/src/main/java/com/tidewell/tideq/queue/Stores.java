@@ -2,14 +2,10 @@ package com.tidewell.tideq.queue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.raft.Replica;
-import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.StateStore;
-import com.tidewell.tideq.state.Write;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import com.tidewell.tideq.stream.Stream;
@@ -70,30 +66,9 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
       stream.read(subject, entries.get(i).sequence, bodies.slot(i));
   }
 
-  @Nullable Revisioned record(long subject, long sequence) {
-    return state.get(Spaces.messages(subject), sequence);
-  }
-
   /** The first key after that one which has a record, or {@link SequenceSet#NONE}. */
   long recordAfter(long subject, long afterSequence) {
-    long[] found = {SequenceSet.NONE};
-    state.scan(
-        Spaces.messages(subject),
-        afterSequence,
-        (key, _) -> {
-          found[0] = key;
-          return false;
-        });
-    return found[0];
-  }
-
-  @Nullable Leased lease(long subject, long sequence) {
-    var record = record(subject, sequence);
-    return record != null && MessageState.of(record) instanceof Leased lease ? lease : null;
-  }
-
-  void write(Write write, long deadlineMillis, Consumer<WriteOutcome> done) {
-    state.write(write, position(stream.replica()), deadlineMillis, done);
+    return state.keyAfter(Spaces.messages(subject), afterSequence);
   }
 
   /** Returns whether the message has a record. */
@@ -122,6 +97,16 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
         listener);
   }
 
+  void retire(long subject, long sequence, long revision, WriteListener listener) {
+    state.retire(
+        Spaces.messages(subject), sequence, revision, position(stream.replica()), listener);
+  }
+
+  void retireClosed(long subject, long lastSequence, WriteListener listener) {
+    state.retireClosed(
+        Spaces.messages(subject), lastSequence, position(stream.replica()), listener);
+  }
+
   /** Applies the change to the profile, again if it loses a race. False means "not known". */
   void updateProfile(long subject, UnaryOperator<Profile> change, Consumer<Boolean> done) {
     long space = Spaces.profile(subject);
@@ -131,8 +116,15 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     if (after.equals(before)) {
       state.replica().barrier(done);
     } else {
-      var write = replacing(space, Spaces.PROFILE_KEY, seen, after, false);
-      writeOrRepeat(write, () -> updateProfile(subject, change, done), done);
+      state.put(
+          space,
+          Spaces.PROFILE_KEY,
+          seen == null ? 0 : seen.revision(),
+          after,
+          /* pinned= */ false,
+          position(stream.replica()),
+          Replica.NO_DEADLINE,
+          repeatIfChanged(() -> updateProfile(subject, change, done), done));
     }
   }
 
@@ -143,8 +135,12 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     if (floor.key() >= sequence) {
       done.accept(true);
     } else {
-      var write = new Write.RaiseFloor(space, floor.revision(), sequence);
-      writeOrRepeat(write, () -> raiseFloor(subject, sequence, done), done);
+      state.raiseFloor(
+          space,
+          floor.revision(),
+          sequence,
+          position(stream.replica()),
+          repeatIfChanged(() -> raiseFloor(subject, sequence, done), done));
     }
   }
 
@@ -173,20 +169,10 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     return replica.lossesAccepted() << 48 | replica.appliedIndex();
   }
 
-  private void writeOrRepeat(Write write, Runnable repeat, Consumer<Boolean> done) {
-    write(
-        write,
-        Replica.NO_DEADLINE,
-        outcome -> {
-          if (outcome == WriteOutcome.Refused.CHANGED) repeat.run();
-          else done.accept(outcome instanceof WriteOutcome.Written);
-        });
-  }
-
-  private static Write replacing(
-      long space, long key, @Nullable Revisioned seen, Encodable value, boolean pinned) {
-    return seen == null
-        ? new Write.Create(space, key, value.toBytes(), pinned)
-        : new Write.Swap(space, key, seen.revision(), value.toBytes(), pinned);
+  private static WriteListener repeatIfChanged(Runnable repeat, Consumer<Boolean> done) {
+    return WriteListener.of(outcome -> {
+      if (outcome == WriteOutcome.Refused.CHANGED) repeat.run();
+      else done.accept(outcome instanceof WriteOutcome.Written);
+    });
   }
 }

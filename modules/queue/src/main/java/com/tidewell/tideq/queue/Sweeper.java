@@ -17,7 +17,6 @@ final class Sweeper {
   private static final long BEHIND_PAUSE_MILLIS = 10;
   private static final int QUEUES_PER_ROUND = 512;
   private static final int MESSAGES_PER_ROUND = 4096;
-  private static final int FOLLOWER_TOLERATES_FINISHED = 256;
 
   /** A deleted queue is in no tenant's quota, so it must not stay in memory for long. */
   private static final long DROPPED_REVISIT_MILLIS = 2_000;
@@ -35,6 +34,7 @@ final class Sweeper {
   /** The round's writes that have no outcome yet. The next round waits for them. */
   private int unfinished;
 
+  private final Runnable endOne = this::endOne;
   private boolean closed;
 
   Sweeper(Stores stores, Views views, Retention retention) {
@@ -43,20 +43,16 @@ final class Sweeper {
     this.views = views;
     this.retention = retention;
     this.agenda = new Agenda(views);
-    this.retirement = new Retirement(stores);
+    this.retirement = new Retirement(stores, this::begin);
   }
 
-  /** A short run of finished messages takes no memory, and can wait for a promotion. */
+  /** What is in a view's window takes no memory, and can wait for a promotion. */
   static boolean followerShouldVisit(QueueView view) {
-    var finished = view.chores().finished;
-    return finished.isFragmented()
-        || finished.size() > FOLLOWER_TOLERATES_FINISHED
-        || view.hasDelayed()
-        || view.profile().dropped();
+    return view.overflow() != null || view.isDropped();
   }
 
   void notice(QueueView view) {
-    if (view.chores().inLine) return;
+    if (view.inLine) return;
     agenda.addToLine(view, loop.nowMillis());
     setTimer();
   }
@@ -108,13 +104,16 @@ final class Sweeper {
     if (views.forgetIfGone(view)) return Chores.NEVER;
     long idleMillis =
         stores.isLeader() ? lead(view, releases, budget) : follow(view, releases, budget);
+    view.dropOverflowIfEmpty();
     view.recharge();
-    return view.profile().dropped() ? Math.min(idleMillis, DROPPED_REVISIT_MILLIS) : idleMillis;
+    return view.isDropped() ? Math.min(idleMillis, DROPPED_REVISIT_MILLIS) : idleMillis;
   }
 
   private static long follow(QueueView view, Releases releases, Quota budget) {
-    if (releases.forgetReleased(view) && budget.isSpent()) return 0;
-    return view.chores().finished.isEmpty() ? Chores.NEVER : Agenda.GATHER_MILLIS;
+    var overflow = view.overflow();
+    if (overflow == null) return Chores.NEVER;
+    if (releases.forgetReleased(view, overflow.finished) && budget.isSpent()) return 0;
+    return overflow.finished.isEmpty() ? Chores.NEVER : Agenda.GATHER_MILLIS;
   }
 
   private long lead(QueueView view, Releases releases, Quota budget) {
@@ -123,12 +122,12 @@ final class Sweeper {
       retention.enforce(view, _ -> enforced.run());
     }
     releases.takeFinished(view);
-    boolean wrote = releases.addClosed(view);
-    wrote |= retirement.step(view, budget, this::begin);
+    releases.addPrefix(view);
+    boolean wrote = retirement.step(view, budget);
     if (budget.isSpent()) return 0;
     if (wrote) return Agenda.GATHER_MILLIS;
     long expiry = QueueView.millisUntil(retention.nextExpiryMillis(view), stores.streamMillis());
-    long retire = QueueView.millisUntil(view.chores().retireMillis, stores.stateMillis());
+    long retire = QueueView.millisUntil(view.retireMillis, stores.stateMillis());
     // Leases are lapsed as they end, so that no later call has to do millions at once.
     return Math.max(
         Agenda.GATHER_MILLIS, Math.min(Math.min(expiry, retire), view.millisUntilTimed()));
@@ -137,9 +136,11 @@ final class Sweeper {
   /** Returns what to run once the work is over. */
   private Runnable begin() {
     unfinished++;
-    return () -> {
-      unfinished--;
-      setTimer();
-    };
+    return endOne;
+  }
+
+  private void endOne() {
+    unfinished--;
+    setTimer();
   }
 }

@@ -1,8 +1,5 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.state.Revisioned;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Builds a queue's view from the stores, reading only the records of unreleased messages.
  *
@@ -15,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class ViewLoader {
   private final Stores stores;
   private final QueueView view;
+  private final MessageRecord absent = new MessageRecord();
+  private final MessageRecord record = new MessageRecord();
 
   /** {@link SequenceSet#NONE} once all records have been read. */
   private long recordsThrough;
@@ -42,7 +41,7 @@ final class ViewLoader {
     return delaysThrough == SequenceSet.NONE;
   }
 
-  void onWritten(long sequence, @Nullable Revisioned before, Revisioned after) {
+  void onWritten(long sequence, MessageRecord before, MessageRecord after) {
     if (sequence <= recordsThrough) view.onWritten(sequence, before, after);
   }
 
@@ -80,14 +79,16 @@ final class ViewLoader {
     var unreleased = stores.entryAfter(subject, done);
     long releasedThrough =
         unreleased == null ? Math.max(done, view.lastSequence()) : unreleased.sequence() - 1;
-    if (releasedThrough > done) view.visible().removeFromTail(done + 1, releasedThrough);
+    if (releasedThrough > done) view.removeFromTail(done + 1, releasedThrough);
     recordsThrough =
         Math.min(
             stores.recordAfter(subject, releasedThrough),
             stores.state().retiredAfter(Spaces.messages(subject), releasedThrough));
-    var record = recordsThrough == SequenceSet.NONE ? null : stores.record(subject, recordsThrough);
-    if (record != null) view.onWritten(recordsThrough, null, record);
-    else if (recordsThrough != SequenceSet.NONE) view.visible().remove(recordsThrough);
+    if (recordsThrough != SequenceSet.NONE) {
+      if (record.read(stores.state(), subject, recordsThrough))
+        view.onWritten(recordsThrough, absent, record);
+      else view.removeVisible(recordsThrough);
+    }
     view.recharge();
   }
 }

@@ -39,7 +39,9 @@ final class Views implements Stream.Listener, StateStore.Listener {
   private final Long2ObjectLinkedOpenHashMap<ViewLoader> partial =
       new Long2ObjectLinkedOpenHashMap<>();
   private final LongArrayFIFOQueue unloaded = new LongArrayFIFOQueue();
-  private final Reservations reservations = new Reservations();
+  private final ViewContext context;
+  private final MessageRecord before = new MessageRecord();
+  private final MessageRecord after = new MessageRecord();
   private long unlistedFrom = ALL_LISTED;
   private boolean loading;
   private boolean closed;
@@ -48,6 +50,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
     this.limits = limits;
     this.stores = stores;
     this.observer = observer;
+    this.context = new ViewContext(stores, limits.memory());
   }
 
   void start() {
@@ -81,12 +84,12 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   /** Forgets a deleted queue that has left nothing, and returns whether it did. */
   boolean forgetIfGone(QueueView view) {
-    return view.profile().dropped() && forgetIfEmpty(view);
+    return view.isDropped() && forgetIfEmpty(view);
   }
 
   /** The view and its spaces are loaded again if they are ever needed. */
   private boolean forgetIfEmpty(QueueView view) {
-    if (view.profile().activeRedrive() != null
+    if (view.isRedriving()
         || stores.entryAfter(view.subject(), 0) != null
         || stores.recordAfter(view.subject(), 0) != SequenceSet.NONE) {
       return false;
@@ -111,6 +114,8 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   @Override
   public void appended(long subject, long sequence, long timeMillis, long tag, int bodyBytes) {
+    // The tail of a view needs no upkeep, and a follower has nobody to wake.
+    if (Tag.delaySeconds(tag) == 0 && !stores.isLeader() && loaded.containsKey(subject)) return;
     var view = loadedBefore(subject);
     if (view == null) return;
     view.onAppended(sequence, timeMillis, tag);
@@ -119,24 +124,8 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   @Override
   public void written(Change change) {
-    long space = change.space();
-    long key = change.key();
-    var before =
-        change.revisionBefore() == 0
-            ? null
-            : new Revisioned(change.revisionBefore(), change.valueBefore().rest());
-    var after = new Revisioned(change.revision(), change.value().rest());
-    var loader = loaderOf(space);
-    if (loader != null) {
-      if (Spaces.isProfile(space)) loader.view().onProfile(Profile.of(after));
-      else loader.onWritten(key, before, after);
-      return;
-    }
-    var view = loadedBefore(Spaces.subject(space));
-    if (view == null) return;
-    if (Spaces.isProfile(space)) profileWritten(view, Profile.of(after));
-    else view.onWritten(key, before, after);
-    observer.changed(view);
+    if (Spaces.isProfile(change.space())) profileWritten(change);
+    else messageWritten(change);
   }
 
   @Override
@@ -169,19 +158,44 @@ final class Views implements Stream.Listener, StateStore.Listener {
     return view;
   }
 
-  private void profileWritten(QueueView view, Profile next) {
+  private void messageWritten(Change change) {
+    if (change.revisionBefore() == 0) before.clear(0);
+    else before.decode(change.revisionBefore(), change.valueBefore());
+    after.decode(change.revision(), change.value());
+    var view = (QueueView) change.attachment();
+    if (view == null) {
+      var loader = loaderOf(change.space());
+      if (loader != null) loader.onWritten(change.key(), before, after);
+      view = loadedBefore(Spaces.subject(change.space()));
+      if (view == null) return;
+      stores.state().attach(change.space(), view);
+    }
+    view.onWritten(change.key(), before, after);
+    observer.changed(view);
+  }
+
+  private void profileWritten(Change change) {
+    var next = Profile.of(new Revisioned(change.revision(), change.value().rest()));
+    var loader = loaderOf(change.space());
+    if (loader != null) loader.view().onProfile(next);
+    var view = loadedBefore(Spaces.subject(change.space()));
+    if (view == null) return;
     var previous = view.profile();
     view.onProfile(next);
     if (next.delaysFrom() != previous.delaysFrom())
       ViewLoader.findDelayed(stores, view, 0, new Quota(Long.MAX_VALUE));
     if (next.version() != previous.version() || next.dropped()) {
-      view.chores().expiryMillis = 0;
+      view.expiryMillis = 0;
       observer.rerouted(view.subject());
     }
+    observer.changed(view);
   }
 
   private void discardAll() {
-    loaded.values().forEach(QueueView::discard);
+    for (var view : loaded.values()) {
+      view.discard();
+      stores.state().attach(Spaces.messages(view.subject()), null);
+    }
     loaded.values().forEach(observer::discarded);
     loaded.clear();
     partial.values().forEach(loader -> loader.view().discard());
@@ -194,7 +208,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
     if (closed || isLoading(subject)) return null;
     var record = stores.state().get(Spaces.profile(subject), Spaces.PROFILE_KEY);
     if (record == null) return null;
-    var view = new QueueView(stores, reservations, limits.memory(), subject, Profile.of(record));
+    var view = new QueueView(context, subject, Profile.of(record));
     return load(new ViewLoader(stores, view), steps);
   }
 

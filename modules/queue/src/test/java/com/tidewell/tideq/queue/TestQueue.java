@@ -190,7 +190,10 @@ final class TestQueue {
   List<Long> recordKeys() {
     var keys = new ArrayList<Long>();
     var state = shards.local(shards.leader(part.shard()), part.shard()).state();
-    state.scan(Spaces.messages(part.subject()), 0, (key, _) -> keys.add(key));
+    long space = Spaces.messages(part.subject());
+    for (long key = state.keyAfter(space, 0);
+        key != SequenceSet.NONE;
+        key = state.keyAfter(space, key)) keys.add(key);
     return keys;
   }
 }

@@ -10,10 +10,8 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.queue.MessageState.Leased;
 import com.tidewell.tideq.queue.TestQueue.Tally;
-import com.tidewell.tideq.raft.Replica;
-import com.tidewell.tideq.state.Write;
+import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -173,9 +171,10 @@ class ViewTest {
     var queue = shards.queue(STANDARD);
     var leader = shards.local(shards.leader(0), 0);
     long nextStreamIndex = leader.stream().replica().appliedIndex() + 1;
-    var write = new Write.RaiseFloor(Spaces.messages(404), 0, 1);
-    shards.simulation.<WriteOutcome>await(
-        done -> leader.state().write(write, nextStreamIndex, Replica.NO_DEADLINE, done));
+    shards.simulation.<WriteOutcome>await(done ->
+        leader
+            .state()
+            .raiseFloor(Spaces.messages(404), 0, 1, nextStreamIndex, WriteListener.of(done)));
     var replies = new ArrayList<Reply>();
     queue.start(new Call.Count(), replies::add);
     shards.simulation.runFor(1000);
@@ -258,13 +257,13 @@ class ViewTest {
             subject,
             floor,
             (sequence, timeMillis, tag, _) -> {
-              var record = stores.record(subject, sequence);
-              if (record == null) {
+              var record = new MessageRecord();
+              if (!stores.read(subject, sequence, record)) {
                 boolean delayed =
                     timeMillis + Tag.delaySeconds(tag) * 1000L > stores.streamMillis();
                 expected.put(sequence, delayed ? Message.State.DELAYED : Message.State.VISIBLE);
-              } else if (MessageState.of(record) instanceof Leased lease) {
-                boolean hidden = lease.untilMillis() > stores.stateMillis();
+              } else if (record.isLeased()) {
+                boolean hidden = record.untilMillis() > stores.stateMillis();
                 expected.put(sequence, hidden ? Message.State.IN_FLIGHT : Message.State.VISIBLE);
               }
               return true;

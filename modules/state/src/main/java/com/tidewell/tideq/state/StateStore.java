@@ -2,11 +2,8 @@ package com.tidewell.tideq.state;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Replica;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,36 +77,6 @@ public interface StateStore {
    */
   void retireClosed(long space, long key, long reliesOn, WriteListener listener);
 
-  /** For rare writes, which may allocate. Only a create or a swap can have a deadline. */
-  default void write(Write write, long reliesOn, long deadlineMillis, Consumer<WriteOutcome> done) {
-    var listener = WriteListener.of(done);
-    switch (write) {
-      case Write.Create w ->
-          put(
-              w.space(),
-              w.key(),
-              0,
-              out -> out.raw(w.value()),
-              w.pinned(),
-              reliesOn,
-              deadlineMillis,
-              listener);
-      case Write.Swap w ->
-          put(
-              w.space(),
-              w.key(),
-              w.revision(),
-              out -> out.raw(w.value()),
-              w.pinned(),
-              reliesOn,
-              deadlineMillis,
-              listener);
-      case Write.Retire w -> retire(w.space(), w.key(), w.revision(), reliesOn, listener);
-      case Write.RaiseFloor w -> raiseFloor(w.space(), w.revision(), w.floor(), reliesOn, listener);
-      case Write.RetireClosed w -> retireClosed(w.space(), w.key(), reliesOn, listener);
-    }
-  }
-
   /** The highest {@code reliesOn} that has been applied here. */
   long reliedOn();
 
@@ -130,13 +97,6 @@ public interface StateStore {
 
   /** The first key after that one which has a record, or {@link #NO_KEY}. */
   long keyAfter(long space, long afterKey);
-
-  /** Visits copies of records in the order of their keys, until the visitor gives false. */
-  default void scan(long space, long afterKey, BiPredicate<Long, Revisioned> visitor) {
-    for (long key = keyAfter(space, afterKey); key != NO_KEY; key = keyAfter(space, key)) {
-      if (!visitor.test(key, Invariant.present(get(space, key), "a listed record"))) return;
-    }
-  }
 
   Floor floor(long space);
 

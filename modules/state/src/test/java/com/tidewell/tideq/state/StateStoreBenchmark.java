@@ -48,7 +48,8 @@ final class StateStoreBenchmark {
   }
 
   private void write(Write write, LongConsumer then) {
-    store.write(
+    Write.to(
+        store,
         write,
         0,
         Replica.NO_DEADLINE,

@@ -32,7 +32,7 @@ class StateStoreTest {
 
   private WriteOutcome write(Write write) {
     var store = leader();
-    return nodes.simulation().await(done -> store.write(write, 0, Replica.NO_DEADLINE, done));
+    return nodes.simulation().await(done -> Write.to(store, write, 0, Replica.NO_DEADLINE, done));
   }
 
   private long create(long key, boolean pinned) {
@@ -41,7 +41,9 @@ class StateStoreTest {
 
   private static List<Long> keys(StateStore store, long space) {
     var keys = new ArrayList<Long>();
-    store.scan(space, 0, (key, _) -> keys.add(key));
+    for (long key = store.keyAfter(space, 0);
+        key != StateStore.NO_KEY;
+        key = store.keyAfter(space, key)) keys.add(key);
     return keys;
   }
 
@@ -51,12 +53,12 @@ class StateStoreTest {
     var outcomes = new ArrayList<WriteOutcome>();
 
     for (int i = 0; i < 200; i++) {
-      leader()
-          .write(
-              new Write.Swap(SPACE, 1, revision, Bytes.utf8("worker " + i), false),
-              0,
-              Replica.NO_DEADLINE,
-              outcomes::add);
+      Write.to(
+          leader(),
+          new Write.Swap(SPACE, 1, revision, Bytes.utf8("worker " + i), false),
+          0,
+          Replica.NO_DEADLINE,
+          outcomes::add);
     }
     nodes.simulation().runUntil(() -> outcomes.size() == 200);
 
@@ -133,12 +135,14 @@ class StateStoreTest {
     var store = leader();
     var outcomes = new ArrayList<WriteOutcome>();
 
-    store.write(
+    Write.to(
+        store,
         new Write.Create(SPACE, 1, VALUE, false),
         0,
         store.replica().timeMillis() - 1,
         outcomes::add);
-    store.write(
+    Write.to(
+        store,
         new Write.Create(SPACE, 2, VALUE, false),
         9,
         store.replica().timeMillis() + 1_000,
@@ -198,7 +202,7 @@ class StateStoreTest {
       var store = nodes.get(node);
       assertThat(nodes.simulation().<Boolean>await(store.replica()::barrier)).isTrue();
       var found = new TreeMap<Long, Revisioned>();
-      store.scan(SPACE, 0, (key, record) -> found.put(key, record) == null);
+      for (long key : keys(store, SPACE)) found.put(key, store.get(SPACE, key));
       assertThat(found).isEqualTo(model);
     }
   }

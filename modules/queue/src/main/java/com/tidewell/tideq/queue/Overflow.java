@@ -1,0 +1,58 @@
+package com.tidewell.tideq.queue;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a queue's view that can grow: its messages from before the {@link MessageWindow}, and
+ * those that are delayed or on the move. All of it is charged to the tenant.
+ */
+final class Overflow {
+  /** This object and its empty sets. */
+  private static final int OBJECT_BYTES = 384;
+
+  final SequenceSet visible = new SequenceSet();
+  final TimedSet inFlight;
+
+  /** Their bodies may not be released yet. */
+  final SequenceSet finished = new SequenceSet();
+
+  /** Of the leases from before the window, lapsed ones included. */
+  final Attempts attempts = new Attempts();
+
+  /** It may have members in the window, which are in none of the window's words. */
+  @Nullable Delayed delayed;
+
+  /** Null if no move is under way. */
+  @Nullable Departures departures;
+
+  Overflow(TimedSet inFlight) {
+    this.inFlight = inFlight;
+  }
+
+  boolean isEmpty() {
+    return oldest() == SequenceSet.NONE && finished.isEmpty() && departures == null;
+  }
+
+  /** The oldest live message. */
+  long oldest() {
+    long oldest = Math.min(visible.first(), inFlight.first());
+    return delayed == null ? oldest : Math.min(oldest, delayed.first());
+  }
+
+  long heapBytes() {
+    return OBJECT_BYTES
+        + visible.heapBytes()
+        + inFlight.heapBytes()
+        + finished.heapBytes()
+        + attempts.heapBytes()
+        + (delayed == null ? 0 : delayed.heapBytes())
+        + (departures == null ? 0 : departures.heapBytes());
+  }
+
+  void removeThrough(long last) {
+    visible.removeThrough(last);
+    inFlight.removeThrough(last);
+    attempts.removeThrough(last);
+    if (delayed != null) delayed.removeThrough(last);
+  }
+}
