@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Loop;
 /** All that the gateway needs of the cluster. Each loop of a node has its own. */
 public record Backend(
     Loop loop,
+    Calls calls,
     Queues queues,
     Directory directory,
     Tenants tenants,

@@ -19,8 +19,10 @@ import com.tidewell.tideq.cluster.hosting.LaneHost;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.hosting.SetAsideWatch;
 import com.tidewell.tideq.cluster.hosting.ShardSizes;
-import com.tidewell.tideq.cluster.routing.Post;
+import com.tidewell.tideq.cluster.routing.Budget;
 import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.routing.ShardTransport;
+import com.tidewell.tideq.cluster.rpc.Lobby;
 import com.tidewell.tideq.queue.QueueMemory;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
   /** The part of the node's memory that held calls may take. */
   private static final int HELD_CALLS_DIVISOR = 8;
+
+  /** The part of that which may lie unused, for the next calls. */
+  private static final int SPARE_CALLS_DIVISOR = 16;
 
   /** Calls to shards that do not answer may pin half of what the gateway has for all calls. */
   private static final int STALLED_CALLS_DIVISOR = 32;
@@ -91,9 +97,10 @@ public final class Node {
     admission.follow(catalog.revocations());
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
-    var posts = Post.connect(loops, peers, catalog.topology().lanes(loops.size()));
-    long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR / loops.size();
-    long stalledBytes = spec.memoryBytes() / STALLED_CALLS_DIVISOR / loops.size();
+    long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR;
+    var budget = new Budget(heldBytes, spec.memoryBytes() / STALLED_CALLS_DIVISOR);
+    long spareBytes = heldBytes / SPARE_CALLS_DIVISOR / loops.size();
+    var inLobbies = new AtomicLong();
     var dedupBudget =
         new DedupBudget(
             Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES), index::accountOf);
@@ -103,14 +110,16 @@ public final class Node {
     var hosts = new ArrayList<LaneHost>();
     var routers = new ArrayList<Router>();
     var directories = new ArrayList<LaneDirectory>();
-    for (var post : posts) {
-      var router = new Router(post, catalog.topology(), heldBytes, stalledBytes);
-      post.loop().execute(router::start);
+    for (int lane = 0; lane < loops.size(); lane++) {
+      var loop = loops.get(lane);
+      var transport = new ShardTransport(lane, loop, peers.get(lane));
+      var router =
+          new Router(transport, catalog.topology(), catalog.revocations(), budget, spareBytes);
+      loop.execute(router::start);
       routers.add(router);
-      hosts.add(new LaneHost(post, router, raft, catalog, index, sizes, holdings));
-      directories.add(
-          new LaneDirectory(
-              post.loop(), catalog, index, tenantIndex, router, lobbyBytes / loops.size()));
+      hosts.add(new LaneHost(transport, router, raft, catalog, index, sizes, holdings));
+      var lobby = new Lobby(loop, lobbyBytes, inLobbies);
+      directories.add(new LaneDirectory(loop, catalog, index, tenantIndex, router, lobby));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
     var control =
@@ -130,6 +139,7 @@ public final class Node {
       backends.add(
           new Backend(
               loop,
+              routers.get(backends.size()),
               directory.queues(),
               directory.directory(),
               directory.tenants(),

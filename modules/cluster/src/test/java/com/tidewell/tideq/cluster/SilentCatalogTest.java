@@ -103,8 +103,7 @@ class SilentCatalogTest {
             node -> node.directory().update(ACCOUNT, queue.name(), _ -> TestCluster.settings(5)));
     cluster.simulation.runFor(500);
 
-    // Each of the two loops has half.
-    assertOnlySoManyWait(FIT / 2, via, node -> directory(node).queue(ACCOUNT, queue.name()));
+    assertOnlySoManyWait(FIT, via, node -> directory(node).queue(ACCOUNT, queue.name()));
   }
 
   @Test

@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 
 /** What the calls to a shard that is slow or down cost everyone else. */
 class SlowShardTest {
-  /** A test node's 64 MB leave each loop 1 MB for stalled shards. */
+  /** A test node's 64 MB leave 2 MB for stalled shards, whichever loops call them. */
   private static final int FIT = 100;
 
-  private static final int PINNED_BYTES = (1 << 20) / FIT;
+  private static final int PINNED_BYTES = (2 << 20) / FIT;
 
   @Test
   void callsToShardsThatAreDownLeaveMemoryForTheOthers() {

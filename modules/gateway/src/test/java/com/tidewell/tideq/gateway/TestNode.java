@@ -34,7 +34,14 @@ final class TestNode {
   final FakeShards shards = new FakeShards(catalog);
 
   private final Backend backend =
-      new Backend(loop, shards, catalog, tenants, catalog, new FakeActivity(loop));
+      new Backend(
+          loop,
+          new FakeCalls(loop, shards),
+          shards,
+          catalog,
+          tenants,
+          catalog,
+          new FakeActivity(loop));
   private final Gateway gateway;
 
   TestNode() {

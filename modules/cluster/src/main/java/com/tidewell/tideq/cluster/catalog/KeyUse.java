@@ -1,7 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 
 /**
@@ -9,16 +8,30 @@ import com.tidewell.tideq.base.Encoder;
  *
  * @param asOf the gateway's copy of the catalog showed nothing newer
  */
-public record KeyUse(String keyId, long asOf) implements Encodable {
-  /** For the cluster's own calls. No copy is new enough to judge it. */
-  public static final KeyUse NONE = new KeyUse("", Long.MAX_VALUE);
+public record KeyUse(String keyId, long asOf) {
+  /** For the cluster's own calls. No copy is new enough to judge them. */
+  static final long NEVER = Long.MAX_VALUE;
 
-  @Override
-  public void encode(Encoder out) {
-    out.text(keyId).number(asOf);
+  /** Character by character, since every call has one and a conversion would allocate. */
+  static void write(Encoder out, String keyId, long asOf) {
+    out.fixed64(asOf);
+    for (int i = 0; i < keyId.length(); i++) out.number(keyId.charAt(i));
   }
 
+  /** Leaves the decoder where it was. */
+  static long peekAsOf(Decoder use) {
+    int start = use.position();
+    int length = use.remaining();
+    long asOf = use.fixed64();
+    use.borrow(use.array(), start, length);
+    return asOf;
+  }
+
+  /** Takes all that is left. */
   public static KeyUse decode(Decoder in) {
-    return new KeyUse(in.text(), in.number());
+    long asOf = in.fixed64();
+    var keyId = new StringBuilder();
+    while (in.remaining() > 0) keyId.append((char) in.number());
+    return new KeyUse(keyId.toString(), asOf);
   }
 }

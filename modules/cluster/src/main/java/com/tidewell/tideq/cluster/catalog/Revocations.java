@@ -3,6 +3,8 @@ package com.tidewell.tideq.cluster.catalog;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import java.util.List;
@@ -46,10 +48,20 @@ public final class Revocations {
     });
   }
 
-  /** For a key that this node's copy has just shown to work. */
-  public KeyUse useOf(String keyId) {
+  /**
+   * Writes the {@link KeyUse} of a key that this node's copy has just shown to work, or of none.
+   */
+  public void writeUse(String keyId, Encoder out) {
     var known = sources;
-    return known == null ? KeyUse.NONE : new KeyUse(keyId, known.copy.newestShown());
+    KeyUse.write(
+        out, keyId, known == null || keyId.isEmpty() ? KeyUse.NEVER : known.copy.newestShown());
+  }
+
+  /** As the next, for an encoded use. It looks up nothing unless some key has changed since. */
+  public @Nullable Refusal objection(Decoder use) {
+    if (KeyUse.peekAsOf(use) >= accessRevision()) return null;
+    return objection(
+        KeyUse.decode(new Decoder().borrow(use.array(), use.position(), use.remaining())));
   }
 
   /** Null unless this node knows all that the gateway did, and that the key does not work. */

@@ -1,13 +1,18 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Backups;
+import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
+import java.util.function.Consumer;
 
 /** Puts together one loop's access to the catalog, and its calls under the catalog's routes. */
 public final class LaneDirectory {
@@ -27,14 +32,14 @@ public final class LaneDirectory {
       QueueIndex index,
       TenantIndex tenantIndex,
       Router router,
-      long maxStalledBytes) {
+      Lobby lobby) {
     this.tenantIndex = tenantIndex;
     this.router = router;
     tenants = new LaneTenants(loop, catalog, tenantIndex);
     this.loop = loop;
     this.catalog = catalog;
     this.index = index;
-    routes = new Routes(catalog, router, new Lobby(loop, maxStalledBytes));
+    routes = new Routes(catalog, router, lobby);
     changes =
         new QueueChanges(
             loop,
@@ -43,7 +48,8 @@ public final class LaneDirectory {
             index.deadLetterLinks(),
             routes,
             new ShardPicker(loop, router, index, catalog.topology()));
-    queues = new RoutedQueues(loop, router, routes, catalog.revocations());
+    queues = new RoutedQueues(loop, router, "");
+    router.refreshWith(this::refresh);
   }
 
   public Directory directory() {
@@ -66,5 +72,21 @@ public final class LaneDirectory {
   public void startChores() {
     new Housekeeping(catalog, index, tenantIndex, changes).start(loop);
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
+  }
+
+  private void refresh(CallContext context, Consumer<Refusal> done) {
+    var _ =
+        Job.startPinning(
+                loop,
+                context.pinnedBytes(),
+                job -> routes.refresh(job, context.queue(), () -> job.refuse(Refusal.STALE_ROUTE)))
+            .whenComplete((_, failure) -> {
+              var refusal =
+                  failure instanceof RefusedException refused
+                      ? refused.refusal()
+                      : Refusal.UNAVAILABLE;
+              // As a task of its own, or the future would swallow what the caller throws.
+              loop.execute(() -> done.accept(refusal));
+            });
   }
 }

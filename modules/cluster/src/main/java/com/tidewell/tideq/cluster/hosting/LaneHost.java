@@ -6,9 +6,9 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.cluster.routing.Post;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardHost;
+import com.tidewell.tideq.cluster.routing.ShardTransport;
 import com.tidewell.tideq.queue.QueueEngine;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.state.ReplicatedStateStore;
@@ -22,7 +22,7 @@ public final class LaneHost {
   private static final long TICK_MILLIS = 100;
 
   private final Loop loop;
-  private final Post post;
+  private final ShardTransport transport;
   private final Router router;
   private final RaftNode raft;
   private final Catalog catalog;
@@ -36,7 +36,7 @@ public final class LaneHost {
   private boolean leaving;
 
   public LaneHost(
-      Post post,
+      ShardTransport transport,
       Router router,
       RaftNode raft,
       Catalog catalog,
@@ -45,8 +45,8 @@ public final class LaneHost {
       Holdings holdings) {
     this.holdings = holdings;
     this.index = index;
-    this.loop = post.loop();
-    this.post = post;
+    this.loop = transport.loop();
+    this.transport = transport;
     this.router = router;
     this.raft = raft;
     this.catalog = catalog;
@@ -87,7 +87,7 @@ public final class LaneHost {
   }
 
   private Hosted startCatalog(List<Integer> founders) {
-    var host = raft.host(Groups.CATALOG, loop, post.peers(), founders);
+    var host = raft.host(Groups.CATALOG, loop, transport.peers(), founders);
     var replica = catalog.host(host);
     Runnable stopAndDrop =
         () -> {
@@ -96,7 +96,7 @@ public final class LaneHost {
           host.storage().drop();
         };
     return new Hosted(
-        post.peers().self(),
+        transport.peers().self(),
         ImmutableSortedMap.of(Groups.CATALOG, replica),
         null,
         stopAndDrop,
@@ -104,8 +104,8 @@ public final class LaneHost {
   }
 
   private Hosted startShard(int shard, List<Integer> founders) {
-    var streamHost = raft.host(Groups.stream(shard), loop, post.peers(), founders);
-    var stateHost = raft.host(Groups.state(shard), loop, post.peers(), founders);
+    var streamHost = raft.host(Groups.stream(shard), loop, transport.peers(), founders);
+    var stateHost = raft.host(Groups.state(shard), loop, transport.peers(), founders);
     var stream =
         new ReplicatedStream(
             streamHost, sizes.stream(), () -> catalog.topology().placement(shard).hosts());
@@ -113,7 +113,7 @@ public final class LaneHost {
     var engine = new QueueEngine(shard, loop, stream, state, router.courier(), sizes.engine());
     var door =
         new ShardHost(
-            shard, post, engine, state.replica(), catalog.topology(), catalog.revocations());
+            shard, transport, engine, state.replica(), catalog.topology(), catalog.revocations());
     door.start();
     var local =
         new LocalShard(
@@ -140,7 +140,7 @@ public final class LaneHost {
           streamHost.storage().drop();
         };
     return new Hosted(
-        post.peers().self(),
+        transport.peers().self(),
         ImmutableSortedMap.of(
             streamHost.group(), stream.replica(), stateHost.group(), state.replica()),
         local,

@@ -13,7 +13,7 @@ final class Lines {
   private final Peers peers;
 
   /** By peer, how to send each call, the oldest first. No line is empty. */
-  private final Map<Integer, LinkedHashMap<Held, Runnable>> byPeer = new LinkedHashMap<>();
+  private final Map<Integer, LinkedHashMap<PendingCall, Runnable>> byPeer = new LinkedHashMap<>();
 
   Lines(Peers peers) {
     this.peers = peers;
@@ -24,13 +24,13 @@ final class Lines {
   }
 
   /** A call that is in that line already keeps its place. */
-  void join(int peer, Held call, Runnable send) {
+  void join(int peer, PendingCall call, Runnable send) {
     if (call.inLineFor != peer) leave(call);
     call.inLineFor = peer;
     byPeer.computeIfAbsent(peer, _ -> new LinkedHashMap<>()).put(call, send);
   }
 
-  void leave(Held call) {
+  void leave(PendingCall call) {
     if (call.inLineFor == 0) return;
     byPeer.computeIfPresent(
         call.inLineFor,

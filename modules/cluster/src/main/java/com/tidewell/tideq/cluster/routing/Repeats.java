@@ -1,9 +1,9 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallKind;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /** Tells the receives and visibility changes that have come too late, or twice. */
 final class Repeats {
@@ -16,10 +16,13 @@ final class Repeats {
    */
   static final int MOST_FOR_RECEIVES = 4_096;
 
+  /** A late change would do harm, so past this many notes a repeated one is refused instead. */
+  static final int MOST = 2 * MOST_FOR_RECEIVES;
+
   private record Repeat(int attempt, long atMillis) {}
 
   /** The latest attempt at each call that a router has repeated lately, the oldest first. */
-  private final LinkedHashMap<CallId, Repeat> byCall = new LinkedHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Repeat> byCall = new Long2ObjectLinkedOpenHashMap<>();
 
   /** By the upper half of an ID, which stands for one run of one router: the highest such ID. */
   private final Long2LongMap newestChanges = new Long2LongOpenHashMap();
@@ -28,29 +31,42 @@ final class Repeats {
    * Whether this first attempt at a change may have been here before. A router's IDs rise, so one
    * number for each router will do, where a note of every change would fill the heap.
    */
-  boolean mayBeCopy(ToShard.Ask ask) {
-    if (ask.attempt() > 1 || !(ask.request().call() instanceof Call.ChangeVisibility)) return false;
-    long run = ask.id() >> Integer.SIZE;
-    if (newestChanges.containsKey(run) && ask.id() <= newestChanges.get(run)) return true;
-    newestChanges.put(run, ask.id());
+  boolean mayBeCopy(Attempt attempt, CallKind kind) {
+    if (attempt.number > 1 || kind != CallKind.CHANGE_VISIBILITY) return false;
+    long run = attempt.id >> Integer.SIZE;
+    if (newestChanges.containsKey(run) && attempt.id <= newestChanges.get(run)) return true;
+    newestChanges.put(run, attempt.id);
     return false;
   }
 
-  /** Notes the attempt. Nobody waits for an overtaken one: see {@link Held#needsLatestAnswer}. */
-  boolean isOvertaken(ToShard.Ask ask, long nowMillis) {
-    if (ask.attempt() == 1 && byCall.isEmpty()) return false;
+  /**
+   * Notes the attempt. Nobody waits for an overtaken one: see {@link
+   * PendingCall#needsLatestAnswer}.
+   */
+  boolean isOvertaken(Attempt attempt, CallKind kind, long nowMillis) {
+    if (attempt.number == 1 && byCall.isEmpty()) return false;
+    forgetOld(nowMillis);
+    var latest = byCall.get(attempt.id);
+    if (latest != null && latest.attempt >= attempt.number) return true;
+    if (attempt.number > 1 && (latest != null || hasRoomFor(kind)))
+      byCall.putAndMoveToLast(attempt.id, new Repeat(attempt.number, nowMillis));
+    return false;
+  }
+
+  /** Whether this attempt at a change must be refused, since it could not be noted. */
+  boolean isTooMany(Attempt attempt, CallKind kind, long nowMillis) {
+    if (attempt.number == 1 || kind != CallKind.CHANGE_VISIBILITY) return false;
+    forgetOld(nowMillis);
+    return byCall.size() >= MOST && !byCall.containsKey(attempt.id);
+  }
+
+  private void forgetOld(long nowMillis) {
     while (!byCall.isEmpty()
-        && byCall.firstEntry().getValue().atMillis < nowMillis - STRAGGLE_MILLIS)
-      byCall.pollFirstEntry();
-    var id = CallId.of(ask);
-    var latest = byCall.get(id);
-    if (latest != null && latest.attempt >= ask.attempt()) return true;
-    if (ask.attempt() > 1 && (latest != null || hasRoomFor(ask.request().call())))
-      byCall.putLast(id, new Repeat(ask.attempt(), nowMillis));
-    return false;
+        && byCall.get(byCall.firstLongKey()).atMillis < nowMillis - STRAGGLE_MILLIS)
+      byCall.removeFirst();
   }
 
-  private boolean hasRoomFor(Call<?> call) {
-    return !(call instanceof Call.Receive) || byCall.size() < MOST_FOR_RECEIVES;
+  private boolean hasRoomFor(CallKind kind) {
+    return kind != CallKind.RECEIVE || byCall.size() < MOST_FOR_RECEIVES;
   }
 }

@@ -4,11 +4,13 @@ import static com.tidewell.tideq.cluster.rpc.Lobby.STALL_MILLIS;
 
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.ReplyKind;
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.ClusterClock;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.catalog.Topology;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,29 +37,37 @@ final class Route {
    */
   private static final long BUSY_MILLIS = 2_000;
 
-  private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
-  private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
-  private static final Reply NO_ROOM_TO_WAIT = new Reply.Refused(Refusal.NO_ROOM_TO_WAIT);
+  /** What the routes of one router share. */
+  record Shared(
+      ShardTransport transport,
+      Topology topology,
+      Budget budget,
+      Lines lines,
+      Outcomes outcomes,
+      ArrayPool arrays,
+      Ask ask) {}
 
   private final int shard;
-  private final Post post;
+  private final ShardTransport transport;
   private final ClusterClock clock;
   private final Topology topology;
   private final Budget budget;
   private final Lines lines;
-  private final Caller direct;
+  private final Outcomes outcomes;
+  private final Ask ask;
+  private final int self;
   private final Pinned pinned;
-  private final Lead lead = new Lead();
-  private final Losses losses = new Losses();
-  private final Long2ObjectLinkedOpenHashMap<Held> calls = new Long2ObjectLinkedOpenHashMap<>();
+  private final LeaderCache lead = new LeaderCache();
+  private final RetransmitPolicy losses = new RetransmitPolicy();
+  private final CallSlots calls;
   private long bytes;
 
   /** How many calls should be answered promptly, and since when there have been any. */
   private int prompt;
 
   private long promptSinceMillis;
-  private long probedMillis = Lead.NEVER;
-  private long servedMillis = Lead.NEVER;
+  private long probedMillis = LeaderCache.NEVER;
+  private long servedMillis = LeaderCache.NEVER;
 
   /** The node last probed on its own. Asking it once a tick keeps stale hints from looping. */
   private int guess;
@@ -68,15 +78,18 @@ final class Route {
   /** Whether the router ticks this route. */
   boolean ticking;
 
-  Route(int shard, Post post, Topology topology, Budget budget, Lines lines) {
-    this.lines = lines;
+  Route(int shard, Shared shared) {
     this.shard = shard;
-    this.post = post;
-    clock = post.loop().clusterClock();
-    this.topology = topology;
-    this.budget = budget;
+    transport = shared.transport;
+    topology = shared.topology;
+    budget = shared.budget;
+    lines = shared.lines;
+    outcomes = shared.outcomes;
+    ask = shared.ask;
+    clock = transport.loop().clusterClock();
+    self = transport.peers().self();
     pinned = new Pinned(budget);
-    direct = new Caller(post.peers().self(), post.lane(), 0);
+    calls = new CallSlots(slot -> new PendingCall(this, slot, shared.arrays));
   }
 
   /** 0 while unknown. */
@@ -98,45 +111,58 @@ final class Route {
     return servedMillis >= millis;
   }
 
-  /** Returns why not, or null. */
-  @Nullable Refusal hold(Held call) {
-    if (!mayWait(call)) return Refusal.NO_ROOM_TO_WAIT;
-    if (!budget.take(call.bytes, bytes)) return Refusal.OVERLOADED;
+  /** An empty slot, which must be given to {@link #hold} once it is filled. */
+  PendingCall newCall() {
+    return calls.take();
+  }
+
+  /** Returns false if the call is going to be refused. */
+  boolean hold(PendingCall call, Encoder keyAndCall, int callAt) {
+    call.expect(keyAndCall);
+    boolean mayWait = mayWait(call);
+    if (!mayWait || !budget.take(call.bytes, bytes)) {
+      calls.abandon(call);
+      outcomes.refuseSoon(call, mayWait ? Refusal.OVERLOADED : Refusal.NO_ROOM_TO_WAIT);
+      return false;
+    }
+    call.keep(keyAndCall, callAt);
     long now = call.startMillis;
     bytes += call.bytes;
     pinned.add(call.pinnedBytes);
-    calls.put(call.id, call);
+    call.isHeld = true;
     if (!call.parks() && prompt++ == 0) promptSinceMillis = now;
     send(call, now);
     if (!lead.isUsable(now) && guess == 0) {
       probeGuess(lead.node != 0 ? lead.node : topology.placement(shard).preferred(), now);
     }
-    return null;
+    return true;
   }
 
-  void cancel(long id) {
-    var call = calls.get(id);
-    if (call == null) return;
+  /** Stops holding a call that has no answer, if it still does. */
+  void withdraw(PendingCall call) {
+    if (!call.isHeld) return;
     release(call);
-    withdraw(call);
+    calls.abandon(call);
+    int node = call.sentTo != 0 ? call.sentTo : lead.node;
+    if (call.parks() && call.attempts > 0 && node != 0)
+      transport.cancel(node, lead.via, shard, call.id);
   }
 
-  void receive(FromShard message, long now) {
-    var beacon = message.beacon();
+  /** The attempt is null if the beacon came alone. */
+  void receive(Beacon beacon, @Nullable Attempt attempt, Decoder reply, long now) {
     int epoch = lead.epoch;
     boolean wasUsable = lead.isUsable(now);
     if (beacon.isFromLeader()) {
       lead.claimed(beacon, now);
     } else {
-      lead.disclaimed(beacon, now, direct.node());
-      if (!calls.isEmpty() && !lead.isUsable(now) && beacon.leader() != 0)
-        probeGuess(beacon.leader(), now);
+      lead.disclaimed(beacon, now, self);
+      if (!calls.isEmpty() && !lead.isUsable(now) && beacon.leader != 0)
+        probeGuess(beacon.leader, now);
     }
-    if (message instanceof FromShard.Answered answered) answered(answered, now);
+    if (attempt != null) answered(attempt, reply, now);
     if (lead.isUsable(now) && (lead.epoch != epoch || !wasUsable)) {
-      for (var call : calls.values()) {
-        if (call.sentTo == 0 || call.epoch != lead.epoch) send(call, now);
-      }
+      for (var call : calls.select(held -> held.sentTo == 0 || held.epoch != lead.epoch))
+        send(call, now);
     }
   }
 
@@ -152,6 +178,7 @@ final class Route {
     if (now >= dueMillis) attendToCalls(now);
     if (calls.isEmpty()) {
       lead.stopProbing();
+      calls.trim();
       pinned.setRationed(false);
       return false;
     }
@@ -174,29 +201,38 @@ final class Route {
     boolean wasRationed = pinned.isRationed();
     pinned.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
     if (wasRationed || pinned.hasRoomFor(0)) return;
-    for (var call : List.copyOf(calls.values()).reversed()) {
+    for (var call : calls.select(_ -> true).reversed()) {
       if (pinned.hasRoomFor(0) || calls.size() <= 1) return;
-      if (call.pinnedBytes > 0) giveUp(call, NO_ROOM_TO_WAIT);
+      if (call.pinnedBytes > 0) giveUp(call, Refusal.NO_ROOM_TO_WAIT);
     }
   }
 
   /** One call may always wait, or nothing would show that the stall is over. */
-  private boolean mayWait(Held call) {
-    return calls.isEmpty() || call.pinnedBytes == 0 || pinned.hasRoomFor(call.pinnedBytes);
+  private boolean mayWait(PendingCall call) {
+    return calls.size() == 1 || call.pinnedBytes == 0 || pinned.hasRoomFor(call.pinnedBytes);
   }
 
-  private void answered(FromShard.Answered answer, long now) {
-    var call = calls.get(answer.id());
+  private void answered(Attempt attempt, Decoder reply, long now) {
+    var call = calls.find(attempt.slot, attempt.id);
     if (call == null) return;
-    boolean latest = answer.attempt() == call.attempts;
+    boolean latest = attempt.number == call.attempts;
     losses.answered(call, latest, now);
     if (!latest && call.needsLatestAnswer()) return;
-    boolean busy = answer.reply().equals(OVERLOADED) && now - call.startMillis < BUSY_MILLIS;
-    if (!busy && !(answer.reply() instanceof Reply.Retry)) {
+    var kind = ReplyKind.peek(reply);
+    var refusal =
+        kind == ReplyKind.REFUSED ? ((Reply.Refused) Reply.decode(reply)).refusal() : null;
+    boolean busy = refusal == Refusal.OVERLOADED && now - call.startMillis < BUSY_MILLIS;
+    if (!busy && kind != ReplyKind.RETRY) {
       servedMillis = now;
       pinned.setRationed(false);
       release(call);
-      call.end(answer.reply());
+      if (refusal == null) {
+        calls.recycle(call);
+        outcomes.reply(call, reply);
+      } else {
+        calls.abandon(call);
+        outcomes.refuse(call, refusal);
+      }
     } else if (latest && call.attempts == 1 && !busy) {
       send(call, now);
     } else if (latest) {
@@ -207,23 +243,28 @@ final class Route {
 
   private void attendToCalls(long now) {
     dueMillis = Long.MAX_VALUE;
-    var late = new ArrayList<Held>();
-    for (var call : calls.values()) {
+    var late = new ArrayList<PendingCall>();
+    for (var call : calls.select(held -> isDue(held, now))) {
       if (now >= call.giveUpMillis) {
         late.add(call);
-      } else if (now < call.dueMillis) {
-        postpone(call, call.dueMillis);
       } else if (call.sentTo == 0 || losses.picksToRepeat(call, now)) {
         send(call, now);
       } else {
         postpone(call, now);
       }
     }
-    late.forEach(call -> giveUp(call, UNAVAILABLE));
+    late.forEach(call -> giveUp(call, Refusal.UNAVAILABLE));
   }
 
-  private void send(Held call, long now) {
-    if (call.hasPayload() && lead.node != direct.node() && lines.mustWait(lead.firstHop())) {
+  /** Notes when the others will be. */
+  private boolean isDue(PendingCall call, long now) {
+    if (now >= Math.min(call.dueMillis, call.giveUpMillis)) return true;
+    dueMillis = Math.min(dueMillis, call.dueMillis);
+    return false;
+  }
+
+  private void send(PendingCall call, long now) {
+    if (call.hasPayload() && lead.node != self && lines.mustWait(lead.firstHop())) {
       lines.join(lead.firstHop(), call, () -> sendInTurn(call, clock.nowMillis()));
       call.sentTo = 0;
       postpone(call, call.giveUpMillis);
@@ -233,38 +274,36 @@ final class Route {
     }
   }
 
-  private void sendInTurn(Held call, long now) {
+  private void sendInTurn(PendingCall call, long now) {
     if (clock.isBeforeGap(call.arrivedMillis)) call.giveUpMillis = now;
     if (!lead.isUsable(now) || now >= call.giveUpMillis) {
       call.sentTo = 0;
       postpone(call, call.giveUpMillis);
     } else {
-      var request = call.nextAttempt(lead, now);
+      call.nextAttempt(ask, lead, now);
       call.sentTo = lead.node;
       call.epoch = lead.epoch;
       postpone(
           call, now + call.waitLeftMillis(now) + (RESEND_MILLIS << Math.min(call.attempts - 1, 2)));
-      post.toShard(
-          lead.node,
-          shard,
-          new ToShard.Ask(caller(), call.id, call.attempts, lead.term, call.key, request));
+      transport.ask(lead.node, lead.via, shard, ask);
     }
   }
 
-  private void postpone(Held call, long untilMillis) {
+  private void postpone(PendingCall call, long untilMillis) {
     call.dueMillis = Math.min(untilMillis, call.giveUpMillis);
     dueMillis = Math.min(dueMillis, call.dueMillis);
   }
 
-  private void giveUp(Held call, Reply refusal) {
+  private void giveUp(PendingCall call, Refusal refusal) {
     // An earlier callback may have cancelled it.
-    if (!calls.containsKey(call.id)) return;
-    cancel(call.id);
-    call.end(refusal);
+    if (!call.isHeld) return;
+    withdraw(call);
+    outcomes.refuse(call, refusal);
   }
 
-  private void release(Held call) {
-    calls.remove(call.id);
+  private void release(PendingCall call) {
+    call.isHeld = false;
+    call.dropBytes();
     lines.leave(call);
     if (!call.parks()) prompt--;
     bytes -= call.bytes;
@@ -272,29 +311,19 @@ final class Route {
     budget.giveBack(call.bytes);
   }
 
-  private void withdraw(Held call) {
-    int node = call.sentTo != 0 ? call.sentTo : lead.node;
-    if (call.parks() && call.attempts > 0 && node != 0)
-      post.toShard(node, shard, new ToShard.Cancel(caller(), call.id));
-  }
-
   private void probeGuess(int node, long now) {
     if (guess == node) return;
     guess = node;
     lead.probed(now);
-    post.toShard(node, shard, new ToShard.Probe(direct));
+    transport.probe(node, 0, shard);
   }
 
   private void probeAll(long now) {
     probedMillis = now;
     lead.probed(now);
     var hosts = topology.placement(shard).hosts();
-    for (int node : hosts) post.toShard(node, shard, new ToShard.Probe(direct));
+    for (int node : hosts) transport.probe(node, 0, shard);
     if (lead.node != 0 && (lead.via != 0 || !hosts.contains(lead.node)))
-      post.toShard(lead.node, shard, new ToShard.Probe(caller()));
-  }
-
-  private Caller caller() {
-    return lead.via == 0 ? direct : new Caller(direct.node(), direct.lane(), lead.via);
+      transport.probe(lead.node, lead.via, shard);
   }
 }

@@ -1,33 +1,35 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.api.CallContext;
+import com.tidewell.tideq.api.CallHead;
+import com.tidewell.tideq.api.Calls;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.ClusterClock;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.cluster.catalog.KeyUse;
+import com.tidewell.tideq.cluster.catalog.Revocations;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Holds one loop's calls until their shards have answered them. It belongs to that loop. */
-public final class Router {
-  /** Takes a call's reply. */
+public final class Router implements Calls {
+  /** Waits until the directory has a newer route than the call's, or none. */
   @FunctionalInterface
-  public interface Listener {
-    /**
-     * Runs once.
-     *
-     * @param repeated whether there was another attempt, of whose effect the reply may say nothing
-     */
-    void answered(Reply reply, boolean repeated);
+  public interface Refresher {
+    /** Gives STALE_ROUTE, or why that could not be had. */
+    void refresh(CallContext context, Consumer<Refusal> done);
   }
 
   private static final long TICK_MILLIS = 50;
@@ -38,13 +40,22 @@ public final class Router {
   /** A silent leader is replaced a little later than this. */
   private static final long OUTAGE_MILLIS = 400;
 
-  private final Post post;
+  private final ShardTransport transport;
   private final Loop loop;
   private final ClusterClock clock;
   private final Topology topology;
-  private final Budget budget;
+  private final Revocations revocations;
+  private final Route.Shared shared;
   private final Lines lines;
   private final @Nullable Route[] routes;
+
+  /** Every call is written here first, where the memory is warm, and then held at its true size. */
+  private final Encoder scratch = new Encoder(0);
+
+  private final Decoder written = new Decoder();
+  private final CallHead head = new CallHead();
+  private final Beacon beacon = new Beacon();
+  private final Attempt answered = new Attempt();
 
   /**
    * The routes that held calls at the last tick, or have since. There is a timer only if there are
@@ -57,13 +68,31 @@ public final class Router {
   private long lastId;
   private long troubleMillis;
 
-  public Router(Post post, Topology topology, long maxHeldBytes, long maxStalledBytes) {
-    this.post = post;
-    this.loop = post.loop();
+  /** The budget is the node's. This router may keep {@code spareBytes} more for its next calls. */
+  public Router(
+      ShardTransport transport,
+      Topology topology,
+      Revocations revocations,
+      Budget budget,
+      long spareBytes) {
+    this.transport = transport;
+    this.loop = transport.loop();
     clock = loop.clusterClock();
     this.topology = topology;
-    budget = new Budget(maxHeldBytes, maxStalledBytes);
-    lines = new Lines(post.peers());
+    this.revocations = revocations;
+    lines = new Lines(transport.peers());
+    var ask = new Ask();
+    ask.attempt.node = transport.peers().self();
+    ask.attempt.lane = transport.lane();
+    shared =
+        new Route.Shared(
+            transport,
+            topology,
+            budget.share(),
+            lines,
+            new Outcomes(loop),
+            new ArrayPool(spareBytes),
+            ask);
     routes = new Route[topology.shards()];
   }
 
@@ -71,72 +100,36 @@ public final class Router {
     // So that an answer meant for an earlier run of this node, or another loop, matches nothing.
     lastId = loop.random().nextLong();
     troubleMillis = clock.nowMillis();
-    post.start(this::receive);
-    post.peers().onLinkLost(this::linkLost);
+    transport.start(this::receive);
+    transport.peers().onLinkLost(this::linkLost);
+  }
+
+  public void refreshWith(Refresher refresher) {
+    shared.outcomes().refreshWith(refresher);
+  }
+
+  @Override
+  public Ticket call(int shard, long subject, long version, Encodable call, CallContext context) {
+    var pending = hold(shard, subject, version, call, context, Job.PATIENCE_MILLIS);
+    pending.isRouted = true;
+    return pending;
   }
 
   /**
-   * Holds and repeats a call for that long, not counting a receive's wait. The reply is never a
-   * {@code Retry}, and never comes inside this call.
-   *
-   * @return what {@link #cancel} takes
+   * Holds and repeats a call of the cluster's own for that long. The reply is never a {@code
+   * Retry}, and never comes inside this call.
    */
-  @CanIgnoreReturnValue
-  public long call(
+  public void call(
       Part part, long version, Call<?> call, long patienceMillis, Consumer<Reply> done) {
-    return call(
-        part,
-        version,
-        call,
-        KeyUse.NONE,
-        clock.nowMillis(),
-        0,
-        patienceMillis,
-        (reply, _) -> done.accept(reply));
+    var context = new OwnCall(clock.nowMillis(), done);
+    hold(part.shard(), part.subject(), version, call, context, patienceMillis).isRouted = false;
   }
 
-  /** For a client's call, which arrived at that time of the cluster clock, and pins memory. */
-  @CanIgnoreReturnValue
-  public long call(
-      Part part,
-      long version,
-      Call<?> call,
-      KeyUse key,
-      long arrivedMillis,
-      long pinnedBytes,
-      long patienceMillis,
-      Listener done) {
-    long now = clock.nowMillis();
-    var route = route(part.shard());
-    long id = ++lastId;
-    noticePause(now);
-    lines.advance();
-    var refusal =
-        route.hold(
-            new Held(
-                id,
-                part.subject(),
-                version,
-                call,
-                key,
-                done,
-                now,
-                arrivedMillis,
-                pinnedBytes,
-                patienceMillis));
-    if (refusal != null) {
-      loop.atEndOfTurn(() -> done.answered(new Reply.Refused(refusal), /* repeated= */ false));
-    } else if (!route.ticking) {
-      route.ticking = true;
-      ticking.add(route);
-      setTimer(now);
-    }
-    return id;
-  }
-
-  /** Ends a call without a reply. */
-  public void cancel(int shard, long id) {
-    route(shard).cancel(id);
+  @Override
+  public @Nullable String forwardsTo(int shard) {
+    int node = route(shard).leader();
+    var member = node == transport.peers().self() ? null : topology.member(node);
+    return member == null ? null : member.endpoint();
   }
 
   /** Whether the shard has answered one of this loop's calls within that time. */
@@ -149,33 +142,59 @@ public final class Router {
     return clock.nowMillis() - troubleMillis;
   }
 
-  /** The shard's leader as last heard, unless it is unknown or this node. */
-  public Optional<Member> remoteLeader(int shard) {
-    int node = route(shard).leader();
-    return node == post.peers().self()
-        ? Optional.empty()
-        : Optional.ofNullable(topology.member(node));
-  }
-
   /** How this loop's engines reach other shards. */
   public Engine.Courier courier() {
     return (part, call, done) ->
         call(part, Request.ANY_VERSION, call, Engine.Courier.LIFE_MILLIS, done);
   }
 
+  private PendingCall hold(
+      int shard,
+      long subject,
+      long version,
+      Encodable call,
+      CallContext context,
+      long patienceMillis) {
+    scratch.clear();
+    revocations.writeUse(context.keyId(), scratch);
+    int callAt = scratch.size();
+    call.encode(scratch);
+    head.read(written.borrow(scratch.array(), callAt, scratch.size() - callAt));
+
+    long now = clock.nowMillis();
+    noticePause(now);
+    lines.advance();
+    var route = route(shard);
+    var pending = route.newCall();
+    pending.id = ++lastId;
+    pending.subject = subject;
+    pending.version = version;
+    pending.begin(context, head, now, patienceMillis);
+    if (route.hold(pending, scratch, callAt) && !route.ticking) {
+      route.ticking = true;
+      ticking.add(route);
+      setTimer(now);
+    }
+    if (scratch.size() > ArrayPool.MAX_POOLED_BYTES) scratch.release();
+    return pending;
+  }
+
   private Route route(int shard) {
     var route = routes[shard];
     if (route == null) {
-      route = new Route(shard, post, topology, budget, lines);
+      route = new Route(shard, shared);
       routes[shard] = route;
     }
     return route;
   }
 
-  private void receive(FromShard message) {
+  private void receive(int sender, Decoder message) {
     long now = clock.nowMillis();
     noticePause(now);
-    route(message.beacon().shard()).receive(message, now);
+    beacon.read(message);
+    boolean isAnswer = message.remaining() > 0;
+    if (isAnswer) answered.read(message);
+    route(beacon.shard).receive(beacon, isAnswer ? answered : null, message, now);
   }
 
   private void linkLost(int node) {

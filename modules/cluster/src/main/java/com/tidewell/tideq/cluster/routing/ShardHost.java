@@ -1,63 +1,40 @@
 package com.tidewell.tideq.cluster.routing;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallHead;
+import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Request;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.catalog.Revocations;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Puts this node's engine for a shard within reach of routers. It belongs to the shard's loop. */
 public final class ShardHost {
   /** How long after its probe a router is told that this replica has come to lead. */
   static final long WATCH_MILLIS = 10_000;
 
-  private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
-
-  private static final int MOST_RETRIED = 1_024;
-
-  /** A receive or a visibility change that the engine has not answered. */
-  private static final class Waiting {
-    /** Whether it came as a client's retry, and not as a router's repeat. */
-    final boolean isRetry;
-
-    ToShard.Ask latest;
-    Runnable cancel = () -> {};
-
-    Waiting(ToShard.Ask ask) {
-      isRetry =
-          ask.attempt() == 1
-              && ask.request().call() instanceof Call.Receive receive
-              && receive.replay();
-      latest = ask;
-    }
-  }
+  private static final Reply STALE_ROUTE = new Reply.Refused(Refusal.STALE_ROUTE);
 
   private final int shard;
-  private final Post post;
+  private final ShardTransport transport;
   private final Engine engine;
   private final Replica<?> state;
   private final Topology topology;
   private final Revocations revocations;
   private final SendMeter sends = new SendMeter();
   private final WorkMeter work = new WorkMeter();
-  private final Map<CallId, Waiting> underWay = new LinkedHashMap<>();
-
-  /** The receives among them, by {@link #attemptKey}. */
-  private final Long2ObjectMap<Waiting> receives = new Long2ObjectOpenHashMap<>();
-
-  /** The receives that clients have retried lately, by {@link #attemptKey}, the oldest first. */
-  private final LongLinkedOpenHashSet retried = new LongLinkedOpenHashSet();
+  private final OpenCalls calls;
+  private final Ask ask = new Ask();
+  private final CallHead head = new CallHead();
+  private final Answer answer = new Answer();
 
   /** When each router last probed, the oldest first. */
   private final LinkedHashMap<Caller, Long> watchers = new LinkedHashMap<>();
@@ -70,7 +47,7 @@ public final class ShardHost {
 
   public ShardHost(
       int shard,
-      Post post,
+      ShardTransport transport,
       Engine engine,
       Replica<?> state,
       Topology topology,
@@ -78,16 +55,18 @@ public final class ShardHost {
     this.revocations = revocations;
     this.topology = topology;
     this.shard = shard;
-    this.post = post;
+    this.transport = transport;
     this.engine = engine;
     this.state = state;
+    calls = new OpenCalls(engine, this::answer);
   }
 
   public void start() {
-    post.attach(shard, this);
+    transport.peers().listen(Ports.shard(shard), (_, message) -> receive(message));
     state.onLeaderChange(this::leaderChanged);
-    stopWatchingLinks = post.peers().onLinkLost(this::linkLost);
-    stopWatchingKeys = revocations.onRevocation(() -> post.loop().execute(this::endRevokedPolls));
+    stopWatchingLinks = transport.peers().onLinkLost(this::linkLost);
+    stopWatchingKeys =
+        revocations.onRevocation(() -> transport.loop().execute(this::endRevokedPolls));
     leaderChanged();
   }
 
@@ -100,188 +79,129 @@ public final class ShardHost {
   }
 
   public void close() {
-    post.detach(shard);
+    transport.peers().stopListening(Ports.shard(shard));
     stopWatchingLinks.run();
     stopWatchingKeys.run();
   }
 
-  void receive(ToShard message) {
-    switch (message) {
-      case ToShard.Ask ask -> ask(ask);
-      case ToShard.Cancel(var caller, long id) -> cancel(new CallId(caller.node(), id));
-      case ToShard.Probe(var caller) -> {
+  private void receive(Decoder message) {
+    switch (message.choice(ToShard.ALL)) {
+      case ASK -> ask(message);
+      case CANCEL -> calls.cancel(message.fixed64());
+      case PROBE -> {
+        var caller = Caller.decode(message);
         forgetOldWatchers();
-        watchers.putLast(caller, post.loop().nowMillis());
-        post.toRouter(caller, beacon(caller));
+        watchers.putLast(caller, transport.loop().nowMillis());
+        sendBeacon(caller);
       }
     }
   }
 
-  private void ask(ToShard.Ask ask) {
-    if (refusesKey(ask)) return;
-    if (state.isLeader()) work.count(ask.request().call());
-    if (ask.request().call() instanceof Call.Send send)
-      sends.count(ask.request().subject(), send.messages().size(), post.loop().nowMillis());
-    if (!state.isLeader() || !Deadlines.isPlausible(ask.request(), engine.time())) {
-      answer(ask, new Reply.Retry(state.leader()));
-    } else if (ask.request().call() instanceof Call.Admit && ask.term() != term) {
+  private void ask(Decoder message) {
+    ask.read(message);
+    head.peek(ask.call);
+    var attempt = ask.attempt;
+    if (refusesKey(attempt, revocations.objection(ask.key))) return;
+    boolean leads = state.isLeader();
+    if (leads) work.count(head);
+    if (head.kind() == CallKind.SEND)
+      sends.count(ask.subject, head.count(), transport.loop().nowMillis());
+    if (!leads || !Deadlines.isPlausible(ask, head.waitMillis(), engine)) {
+      answer(attempt, retry());
+    } else if (head.kind() == CallKind.ADMIT && ask.term != term) {
       // Log time stands still in an outage, so its deadline has not passed, yet its source may have
       // given it up.
-      answer(ask, new Reply.Retry(state.leader()));
-    } else if (isClosed(ask.request())) {
-      answer(ask, new Reply.Refused(Refusal.STALE_ROUTE));
-    } else if (ask.request().call() instanceof Call.Receive
-        || ask.request().call() instanceof Call.ChangeVisibility) {
-      handleUnlessLate(ask);
-    } else if (wouldOverflowLink(ask)) {
-      answer(ask, OVERLOADED);
+      answer(attempt, retry());
+    } else if (head.kind() != CallKind.DROP && topology.isClosed(shard, ask.subject)) {
+      answer(attempt, STALE_ROUTE);
+    } else if (OpenCalls.isExclusive(head)) {
+      handleUnlessLate(attempt);
     } else {
-      engine.handle(ask.request(), reply -> answer(ask, reply));
+      handle();
     }
-  }
-
-  /** The gateway may not have heard of a revocation yet. */
-  @CanIgnoreReturnValue
-  private boolean refusesKey(ToShard.Ask ask) {
-    var objection = revocations.objection(ask.key());
-    if (objection == null) return false;
-    dismiss(ask, new Reply.Refused(objection));
-    revocations.inform(ask.caller().node());
-    return true;
-  }
-
-  /** Other calls under way are about to end, and may have taken effect. */
-  private void endRevokedPolls() {
-    underWay.values().stream()
-        .map(waiting -> waiting.latest)
-        .filter(ask -> Deadlines.waitMillis(ask.request().call()) > 0)
-        .toList()
-        .forEach(this::refusesKey);
-  }
-
-  /** A link drops what it cannot hold, and by then a receive has claimed its messages. */
-  private boolean wouldOverflowLink(ToShard.Ask ask) {
-    return ask.request().call() instanceof Call.Fetch fetch
-        && fetch.allowance().isLarge()
-        && post.peers()
-            .isCongested(ask.caller().via() != 0 ? ask.caller().via() : ask.caller().node());
-  }
-
-  private boolean isClosed(Request request) {
-    return topology.isClosed(shard, request.subject()) && !(request.call() instanceof Call.Drop);
   }
 
   /**
    * Nothing is known here of the attempts that another term's leader answered. A router that still
    * waits for a call asks again when it is told to.
    */
-  private void handleUnlessLate(ToShard.Ask ask) {
-    if (ask.term() != term || repeats.mayBeCopy(ask)) {
-      answer(ask, new Reply.Retry(state.leader()));
-    } else if (!repeats.isOvertaken(ask, post.loop().nowMillis())) {
-      handleOnce(ask);
+  private void handleUnlessLate(Attempt attempt) {
+    long nowMillis = transport.loop().nowMillis();
+    if (ask.term != term || repeats.mayBeCopy(attempt, head.kind())) {
+      answer(attempt, retry());
+    } else if (repeats.isTooMany(attempt, head.kind(), nowMillis)) {
+      answer(attempt, OVERLOADED);
+    } else if (!repeats.isOvertaken(attempt, head.kind(), nowMillis) && !calls.join(attempt)) {
+      handle();
     }
   }
 
-  /** A second attempt joins one that is still under way, or both could take effect. */
-  private void handleOnce(ToShard.Ask ask) {
-    var id = CallId.of(ask);
-    var waiting = new Waiting(ask);
-    var earlier = underWay.putIfAbsent(id, waiting);
-    if (earlier != null) {
-      if (ask.attempt() > earlier.latest.attempt()) earlier.latest = ask;
-      return;
-    }
-    if (ask.request().call() instanceof Call.Receive receive && !admit(waiting, receive)) {
-      dismiss(ask, UNAVAILABLE);
-      return;
-    }
-    if (wouldOverflowLink(ask)) {
-      dismiss(ask, OVERLOADED);
-      return;
-    }
-    waiting.cancel =
-        engine.handle(
-            ask.request(),
-            reply -> {
-              forget(id, waiting);
-              answer(waiting.latest, reply);
-            });
+  /** A link drops what it cannot hold, and by then a receive has claimed its messages. */
+  private void handle() {
+    if (head.expectsLargeReply() && transport.peers().isCongested(ask.attempt.firstHop()))
+      answer(ask.attempt, OVERLOADED);
+    else calls.begin(ask, head);
   }
 
-  /**
-   * A client's retry through another gateway ends its first attempt, whichever comes first. That
-   * one could otherwise claim messages that nobody gets.
-   */
-  private boolean admit(Waiting waiting, Call.Receive receive) {
-    if (receive.isWatch()) return true;
-    long key = attemptKey(waiting.latest, receive);
-    if (!receive.replay() && retried.contains(key)) return false;
-    var twin = receives.put(key, waiting);
-    if (twin != null && twin.isRetry && !waiting.isRetry) {
-      receives.put(key, twin);
-      return false;
-    }
-    if (twin != null && receive.replay()) dismiss(twin.latest, UNAVAILABLE);
-    if (waiting.isRetry && retried.add(key) && retried.size() > MOST_RETRIED)
-      retried.removeFirstLong();
+  /** The gateway may not have heard of a revocation yet. */
+  @CanIgnoreReturnValue
+  private boolean refusesKey(Attempt attempt, @Nullable Refusal objection) {
+    if (objection == null) return false;
+    revocations.inform(attempt.node);
+    calls.dismiss(attempt, new Reply.Refused(objection));
     return true;
   }
 
-  private void cancel(CallId id) {
-    var waiting = underWay.get(id);
-    if (waiting == null) return;
-    forget(id, waiting);
-    waiting.cancel.run();
-  }
-
-  private void dismiss(ToShard.Ask ask, Reply reply) {
-    cancel(CallId.of(ask));
-    answer(ask, reply);
-  }
-
-  private void forget(CallId id, Waiting waiting) {
-    underWay.remove(id, waiting);
-    if (waiting.latest.request().call() instanceof Call.Receive receive)
-      receives.remove(attemptKey(waiting.latest, receive), waiting);
-  }
-
-  /** The same for a receive and for its client's retries. */
-  private static long attemptKey(ToShard.Ask ask, Call.Receive receive) {
-    return receive.attempt() ^ HashCommon.mix(ask.request().subject());
+  /** Other calls under way are about to end, and may have taken effect. */
+  private void endRevokedPolls() {
+    for (var poll : calls.select(OpenCalls.Open::isPoll))
+      refusesKey(poll, revocations.objection(poll.key()));
   }
 
   /** The polls of a dead gateway would claim messages that nobody gets. A live one asks again. */
   private void linkLost(int node) {
-    var orphans =
-        underWay.values().stream()
-            .map(waiting -> waiting.latest)
-            .filter(ask -> ask.caller().node() == node && ask.caller().via() == 0)
-            .toList();
-    for (var ask : orphans) dismiss(ask, new Reply.Retry(state.leader()));
+    for (var orphan : calls.select(call -> call.node == node && call.via == 0))
+      calls.dismiss(orphan, retry());
   }
 
-  private void answer(ToShard.Ask ask, Reply reply) {
-    post.toRouter(
-        ask.caller(), new FromShard.Answered(beacon(ask.caller()), ask.id(), ask.attempt(), reply));
+  private Reply retry() {
+    return new Reply.Retry(state.leader());
+  }
+
+  private void answer(Attempt attempt, Encodable reply) {
+    updateBeacon(attempt.via);
+    answer.attempt.copyFrom(attempt);
+    answer.reply = reply;
+    transport.answer(answer);
+    answer.reply = null;
+  }
+
+  private void sendBeacon(Caller to) {
+    updateBeacon(to.via());
+    transport.beacon(to, answer.beacon);
   }
 
   private void leaderChanged() {
     term = state.status().term();
     if (!state.isLeader()) return;
     forgetOldWatchers();
-    watchers.keySet().forEach(caller -> post.toRouter(caller, beacon(caller)));
+    watchers.keySet().forEach(this::sendBeacon);
   }
 
   private void forgetOldWatchers() {
-    long oldest = post.loop().nowMillis() - WATCH_MILLIS;
+    long oldest = transport.loop().nowMillis() - WATCH_MILLIS;
     while (!watchers.isEmpty() && watchers.firstEntry().getValue() < oldest)
       watchers.pollFirstEntry();
   }
 
-  private FromShard.Beacon beacon(Caller to) {
-    int self = post.peers().self();
-    int leader = state.leader() == self && !state.isLeader() ? 0 : state.leader();
-    return new FromShard.Beacon(shard, self, to.via(), leader, term, engine.time());
+  private void updateBeacon(int via) {
+    var beacon = answer.beacon;
+    beacon.shard = shard;
+    beacon.sender = transport.peers().self();
+    beacon.via = via;
+    beacon.leader = state.leader() == beacon.sender && !state.isLeader() ? 0 : state.leader();
+    beacon.term = term;
+    beacon.streamMillis = engine.streamMillis();
+    beacon.stateMillis = engine.stateMillis();
   }
 }

@@ -1,6 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallHead;
 
 /** Counts what a replica has done for clients as its shard's leader. It belongs to their loop. */
 public final class WorkMeter {
@@ -11,13 +11,12 @@ public final class WorkMeter {
     return total;
   }
 
-  void count(Call<?> call) {
+  void count(CallHead call) {
     total +=
-        switch (call) {
-          case Call.Send send -> send.messages().size();
-          case Call.Delete delete -> delete.receipts().size();
+        switch (call.kind()) {
+          case SEND, DELETE -> call.count();
           // The cluster's own calls come in waves that say nothing of the traffic to come.
-          case Call.Configure _, Call.Check _, Call.Drop _, Call.Crowded _ -> 0;
+          case CONFIGURE, CHECK, DROP, CROWDED -> 0;
           default -> 1;
         };
   }

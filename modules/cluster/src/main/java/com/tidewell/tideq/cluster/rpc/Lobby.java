@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the memory that jobs pin while they wait for something that has stopped answering. While
@@ -21,12 +22,18 @@ public final class Lobby {
   /** The oldest first. */
   private final LinkedHashSet<Job<?>> jobs = new LinkedHashSet<>();
 
-  private long pinnedBytes;
+  private final AtomicLong pinnedBytes;
   private long silentSinceMillis;
   private boolean stalled;
   private boolean ticking;
 
   public Lobby(Loop loop, long maxStalledBytes) {
+    this(loop, maxStalledBytes, new AtomicLong());
+  }
+
+  /** The lobbies that share a count share the bound. */
+  public Lobby(Loop loop, long maxStalledBytes, AtomicLong pinnedBytes) {
+    this.pinnedBytes = pinnedBytes;
     this.loop = loop;
     this.maxStalledBytes = maxStalledBytes;
   }
@@ -34,12 +41,12 @@ public final class Lobby {
   /** Returns false if it has refused the job. One may always wait, to show that a stall is over. */
   public boolean admit(Job<?> job) {
     if (job.pinnedBytes == 0 || jobs.contains(job)) return true;
-    if (stalled && !jobs.isEmpty() && pinnedBytes + job.pinnedBytes > maxStalledBytes) {
+    if (stalled && !jobs.isEmpty() && pinnedBytes.get() + job.pinnedBytes > maxStalledBytes) {
       refuse(job);
       return false;
     }
     jobs.add(job);
-    pinnedBytes += job.pinnedBytes;
+    pinnedBytes.addAndGet(job.pinnedBytes);
     if (!ticking) {
       ticking = true;
       silentSinceMillis = loop.nowMillis();
@@ -49,7 +56,7 @@ public final class Lobby {
   }
 
   public void leave(Job<?> job) {
-    if (jobs.remove(job)) pinnedBytes -= job.pinnedBytes;
+    if (jobs.remove(job)) pinnedBytes.addAndGet(-job.pinnedBytes);
   }
 
   /** What the jobs wait for has given an answer. */
@@ -67,7 +74,7 @@ public final class Lobby {
     if (!ticking) return;
     loop.onNextBeat(TICK_MILLIS, this::tick);
     List.copyOf(jobs).stream().filter(Job::isOver).forEach(this::leave);
-    while (stalled && pinnedBytes > maxStalledBytes && jobs.size() > 1) {
+    while (stalled && pinnedBytes.get() > maxStalledBytes && jobs.size() > 1) {
       var newest = jobs.getLast();
       leave(newest);
       refuse(newest);

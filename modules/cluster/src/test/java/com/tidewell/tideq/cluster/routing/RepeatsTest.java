@@ -2,17 +2,13 @@ package com.tidewell.tideq.cluster.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.Request;
-import com.tidewell.tideq.api.ShardTime;
-import com.tidewell.tideq.cluster.catalog.KeyUse;
-import java.util.List;
+import com.tidewell.tideq.api.CallKind;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RepeatsTest {
-  private static final Call<?> RECEIVE = new Call.Receive(1, 30, 0, 7, false);
-  private static final Call<?> CHANGE = new Call.ChangeVisibility(List.of());
+  private static final CallKind RECEIVE = CallKind.RECEIVE;
+  private static final CallKind CHANGE = CallKind.CHANGE_VISIBILITY;
   private static final int FLOOD = 100_000;
 
   private final Repeats repeats = new Repeats();
@@ -36,13 +32,28 @@ class RepeatsTest {
     assertThat(isOvertaken(-2, 1, CHANGE)).isTrue();
   }
 
+  @Test
+  void aFloodOfRepeatedChangesIsRefusedUntilItsNotesHaveExpired() {
+    for (long id = 0; id < Repeats.MOST; id++) assertThat(isOvertaken(id, 2, CHANGE)).isFalse();
+
+    assertThat(repeats.isTooMany(attempt(-1, 2), CHANGE, 0)).isTrue();
+    assertThat(repeats.isTooMany(attempt(-1, 1), CHANGE, 0)).isFalse();
+    assertThat(repeats.isTooMany(attempt(0, 3), CHANGE, 0)).isFalse();
+    assertThat(repeats.isTooMany(attempt(-1, 2), CHANGE, 61_000)).isFalse();
+  }
+
   private void repeatReceives() {
     for (long id = 0; id < FLOOD; id++) assertThat(isOvertaken(id, 2, RECEIVE)).isFalse();
   }
 
-  private boolean isOvertaken(long id, int attempt, Call<?> call) {
-    var request = new Request(1, 1, new ShardTime(0, 0), call);
-    return repeats.isOvertaken(
-        new ToShard.Ask(new Caller(1, 0, 0), id, attempt, 1, KeyUse.NONE, request), 0);
+  private boolean isOvertaken(long id, int number, CallKind kind) {
+    return repeats.isOvertaken(attempt(id, number), kind, 0);
+  }
+
+  private static Attempt attempt(long id, int number) {
+    var attempt = new Attempt();
+    attempt.id = id;
+    attempt.number = number;
+    return attempt;
   }
 }

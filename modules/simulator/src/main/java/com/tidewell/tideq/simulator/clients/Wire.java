@@ -139,6 +139,7 @@ final class Wire {
     var queues = new RequestQueues(backend.queues(), arrivedMillis);
     return new Backend(
         backend.loop(),
+        backend.calls(),
         queues,
         backend.directory(),
         backend.tenants(),

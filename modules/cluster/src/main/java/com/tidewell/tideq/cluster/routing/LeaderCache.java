@@ -1,10 +1,9 @@
 package com.tidewell.tideq.cluster.routing;
 
-import com.tidewell.tideq.api.ShardTime;
 import com.tidewell.tideq.base.CallLimits;
 
 /** What one router believes about who leads one shard, and how to reach it. */
-final class Lead {
+final class LeaderCache {
   static final long NEVER = Long.MIN_VALUE / 2;
 
   /** A deposed leader has stepped down by then, so whoever says that it leads may be believed. */
@@ -27,9 +26,10 @@ final class Lead {
   /** Rises whenever the attempts under way must be taken for lost. */
   int epoch;
 
-  /** The last that a leader reported. */
-  ShardTime time = new ShardTime(0, 0);
+  /** The log times that a leader reported last. */
+  long streamMillis;
 
+  long stateMillis;
   long heardMillis = NEVER;
 
   /** When the first probe was sent that no leader has answered. */
@@ -58,28 +58,29 @@ final class Lead {
   }
 
   /** Takes a node's word that it leads, unless a later term is known. */
-  void claimed(FromShard.Beacon beacon, long nowMillis) {
-    if (beacon.term() < term && nowMillis - heardMillis < CLAIM_MILLIS) return;
-    if (beacon.term() != term || beacon.sender() != node) redirect(beacon.sender(), beacon.via());
-    if (beacon.via() == 0) via = 0;
-    term = beacon.term();
-    time = beacon.time();
+  void claimed(Beacon beacon, long nowMillis) {
+    if (beacon.term < term && nowMillis - heardMillis < CLAIM_MILLIS) return;
+    if (beacon.term != term || beacon.sender != node) redirect(beacon.sender, beacon.via);
+    if (beacon.via == 0) via = 0;
+    term = beacon.term;
+    streamMillis = beacon.streamMillis;
+    stateMillis = beacon.stateMillis;
     heardMillis = nowMillis;
     unansweredMillis = NEVER;
   }
 
   /** Takes the word of a node that does not lead. */
-  void disclaimed(FromShard.Beacon beacon, long nowMillis, int self) {
-    if (beacon.term() < term) return;
+  void disclaimed(Beacon beacon, long nowMillis, int self) {
+    if (beacon.term < term) return;
     boolean canRelay =
-        beacon.leader() != 0
-            && beacon.leader() != self
-            && beacon.sender() != self
-            && beacon.sender() != via;
-    if (beacon.sender() == node) {
+        beacon.leader != 0
+            && beacon.leader != self
+            && beacon.sender != self
+            && beacon.sender != via;
+    if (beacon.sender == node) {
       redirect(0, 0);
     } else if (canRelay && ignoredMillis(nowMillis) > RELAY_AFTER_MILLIS) {
-      redirect(beacon.leader(), beacon.sender());
+      redirect(beacon.leader, beacon.sender);
       unansweredMillis = nowMillis;
     }
   }

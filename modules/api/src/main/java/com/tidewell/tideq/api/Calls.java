@@ -1,0 +1,29 @@
+package com.tidewell.tideq.api;
+
+import com.tidewell.tideq.base.Encodable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries encoded calls to shards, from one loop, with nothing allocated. {@link Queues} is the
+ * same path for callers that can afford records and futures.
+ */
+public interface Calls {
+  /** A call that has no outcome yet. Once it has, this may stand for another call. */
+  @FunctionalInterface
+  interface Ticket {
+    /** The context is not called from now on. It ends a receive that is waiting. */
+    void cancel();
+  }
+
+  /**
+   * Finds the shard's leader, and holds and repeats the call through a failover. After 10 seconds,
+   * not counting a receive's wait, it is refused as UNAVAILABLE. The call is encoded before this
+   * returns. If that throws, nothing has been done.
+   */
+  Ticket call(int shard, long subject, long version, Encodable call, CallContext context);
+
+  /**
+   * The client endpoint of the node that this loop's calls to the shard go to, if it is another.
+   */
+  @Nullable String forwardsTo(int shard);
+}
