@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 import java.util.List;
 import java.util.function.Function;
@@ -51,6 +52,19 @@ class CodecTest {
       assertSurvives(
           new Request(12, Request.ANY_VERSION, new ShardTime(1, 2), call), Request::decode);
     }
+  }
+
+  @Test
+  void patchedReceiveIsItsRecordAskedAgain() {
+    var first = new Call.Receive(10, 30, 20_000, -7, false, new Allowance(5_000, true));
+    var out = new Encoder(64).text("a header");
+    int start = out.size();
+    CallHead.again(out.value(first), start, 1_234, true);
+
+    var in = new Decoder(out.toBytes());
+    in.skip(start);
+    assertThat(new CallHead().peek(in).waitMillis()).isEqualTo(1_234);
+    assertThat(Call.decode(in)).isEqualTo(first.again(1_234, true));
   }
 
   static List<Reply> replies() {

@@ -1,13 +1,14 @@
 package com.tidewell.tideq.queue;
 
 import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.api.ShardTime;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.SimulatedNodes;
@@ -18,6 +19,7 @@ import com.tidewell.tideq.stream.ReplicatedStream;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -139,12 +141,26 @@ final class SimulatedShards {
     }
   }
 
-  /** One attempt at one node, with no deadline. */
+  /**
+   * One attempt at one node, with no deadline. Its bytes are overwritten as soon as they may be.
+   *
+   * @return what cancels it, if it has not been answered
+   */
+  @CanIgnoreReturnValue
   Runnable attempt(int node, Part part, long version, Call<?> call, Consumer<Reply> done) {
-    var never = new ShardTime(Replica.NO_DEADLINE, Replica.NO_DEADLINE);
-    return local(node, part.shard())
-        .engine
-        .handle(new Request(part.subject(), version, never, call), done);
+    byte[] bytes = call.toBytes().toArray();
+    var pending =
+        local(node, part.shard())
+            .engine
+            .handle(
+                part.subject(),
+                version,
+                Replica.NO_DEADLINE,
+                Replica.NO_DEADLINE,
+                new Decoder().borrow(bytes, 0, bytes.length),
+                reply -> done.accept(Reply.decode(new Decoder(reply.toBytes()))));
+    Arrays.fill(bytes, (byte) -1);
+    return pending == null ? () -> {} : pending::cancel;
   }
 
   void route(Part part, long version, Call<?> call, Consumer<Reply> done) {
