@@ -253,7 +253,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
       claims.giveBack(claim);
       return;
     }
-    var deadLetter = claim.record.isAbsent() ? null : view.deadLetter();
+    var deadLetter = view.deadLetter();
     if (deadLetter != null && isExhausted(claim.record, deadLetter)) {
       move(view, claim, deadLetter);
     } else if (delivery.mayAdd(claim)) {

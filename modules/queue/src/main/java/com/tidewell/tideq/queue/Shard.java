@@ -23,7 +23,7 @@ final class Shard implements Views.Observer {
     admission = new Admission(id, stores.loop(), courier, limits.memory());
     views = new Views(stores, this, limits);
     retention = new Retention(stores);
-    waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, limits.memory());
+    waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes);
     workspace = new Workspace(this, limits);
     sweeper = new Sweeper(stores, views, retention);
     mover = new Mover(id, stores, views, courier);

@@ -4,8 +4,6 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Pool;
 import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,6 @@ final class WaitingRooms {
     private @Nullable Receive first;
     private @Nullable Receive lastClaimer;
     private @Nullable Receive last;
-    private QueueMemory.@Nullable Charge charge;
     private int count;
     private int timerIndex = TimerHeap.NOT_SET;
     private boolean isStirred;
@@ -86,7 +83,7 @@ final class WaitingRooms {
 
     /** The first is not charged, so that every queue can have one. */
     private void recharge() {
-      Invariant.present(charge, "a charge").set((count - 1L) * EngineLimits.WAITING_RECEIVE_BYTES);
+      view().chargeWaiting((count - 1L) * EngineLimits.WAITING_RECEIVE_BYTES);
     }
   }
 
@@ -94,14 +91,11 @@ final class WaitingRooms {
   private final Retention retention;
   private final BodyBudget bodyBytes;
   private final TimerHeap timers;
-  private final QueueMemory memory;
-  private final Map<QueueView, Room> rooms = new IdentityHashMap<>();
   private final Pool<Room> spareRooms = new Pool<>(MAX_SPARE_ROOMS, Room::new);
   private final ArrayDeque<QueueView> stirred = new ArrayDeque<>();
   private final Runnable serveStirred = this::serveStirred;
 
-  WaitingRooms(Loop loop, Retention retention, BodyBudget bodyBytes, QueueMemory memory) {
-    this.memory = memory;
+  WaitingRooms(Loop loop, Retention retention, BodyBudget bodyBytes) {
     this.loop = loop;
     this.retention = retention;
     this.bodyBytes = bodyBytes;
@@ -109,12 +103,12 @@ final class WaitingRooms {
   }
 
   boolean isOccupied(QueueView view) {
-    return rooms.get(view) != null;
+    return view.room != null;
   }
 
   /** The receive is told when that time of the loop's has come, unless it has left. */
   void enter(QueueView view, Receive receive, long dueMillis) {
-    var room = rooms.get(view) == null ? open(view) : rooms.get(view);
+    var room = view.room == null ? open(view) : view.room;
     room.add(receive);
     room.emptyByMillis = Math.max(room.emptyByMillis, dueMillis);
     timers.setNoLaterThan(receive, dueMillis);
@@ -132,7 +126,7 @@ final class WaitingRooms {
 
   /** Waits for the end of the turn, so that a batch of sends goes into one reply. */
   void stir(QueueView view) {
-    var room = rooms.get(view);
+    var room = view.room;
     if (room == null || room.isStirred) return;
     room.isStirred = true;
     if (stirred.isEmpty()) loop.atEndOfTurn(serveStirred);
@@ -155,8 +149,8 @@ final class WaitingRooms {
 
   private void serveStirred() {
     for (var view = stirred.poll(); view != null; view = stirred.poll()) {
-      if (rooms.get(view) == null) continue;
-      rooms.get(view).isStirred = false;
+      if (view.room == null) continue;
+      view.room.isStirred = false;
       if (retention.isDue(view)) dismiss(view);
       else serve(view);
     }
@@ -191,14 +185,14 @@ final class WaitingRooms {
 
   /** None is needed after the last wait's end, since each receive that enters sets it anew. */
   private void setAlarm(QueueView view, long delayMillis) {
-    var room = rooms.get(view);
+    var room = view.room;
     long nowMillis = loop.nowMillis();
     if (room == null || delayMillis > room.emptyByMillis - nowMillis) return;
     timers.setNoLaterThan(room, nowMillis + Math.max(SOON_MILLIS, delayMillis));
   }
 
-  private @Nullable Receive first(QueueView view) {
-    return rooms.get(view) == null ? null : rooms.get(view).first;
+  private static @Nullable Receive first(QueueView view) {
+    return view.room == null ? null : view.room.first;
   }
 
   private Room open(QueueView view) {
@@ -206,14 +200,13 @@ final class WaitingRooms {
     room.view = view;
     room.isStirred = false;
     room.emptyByMillis = Long.MIN_VALUE;
-    rooms.put(view, room);
-    room.charge = memory.newCharge(view.subject());
+    view.room = room;
     return room;
   }
 
   private void close(Room room) {
     timers.cancel(room);
-    rooms.remove(room.view());
+    room.view().room = null;
     room.view = null;
     spareRooms.giveBack(room);
   }
