@@ -15,16 +15,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Each run tries the seeds. To search, set {@code JAZZER_FUZZ=1}. */
 class CodecFuzzTest {
   static Stream<byte[]> seeds() {
-    return Stream.<Encodable>concat(
-            CodecTest.calls().stream().map(call -> new Request(12, 3, new ShardTime(1, 2), call)),
-            CodecTest.replies().stream())
+    return Stream.<Encodable>concat(CodecTest.calls().stream(), CodecTest.replies().stream())
         .map(value -> value.toBytes().toArray());
   }
 
   @MethodSource("seeds")
   @FuzzTest(maxDuration = "30s")
   void anyBytesAreReadFaithfullyOrRefusedAsMalformed(byte[] input) {
-    assertFaithful(input, Request::decode);
+    assertFaithful(input, Call::decode);
     assertFaithful(input, Reply::decode);
   }
 
@@ -36,7 +34,7 @@ class CodecFuzzTest {
             for (int value : new int[] {0, 1, 2, 0x7f, 0x80, 0xff}) {
               var changed = seed.clone();
               changed[position] = (byte) value;
-              assertFaithful(changed, Request::decode);
+              assertFaithful(changed, Call::decode);
               assertFaithful(changed, Reply::decode);
             }
           }

@@ -8,7 +8,6 @@ import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
-import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.Size;
 
 class CodecPropertiesTest {
@@ -17,21 +16,20 @@ class CodecPropertiesTest {
       @ForAll @Size(max = 10) List<byte[]> bodies,
       @ForAll long key,
       @ForAll long group,
-      @ForAll @IntRange(max = 900) int delay,
-      @ForAll @LongRange(max = 1L << 60) long subject) {
+      @ForAll @IntRange(max = 900) int delay) {
     var messages =
         bodies.stream()
             .map(body ->
                 new Call.Outgoing(
                     new DedupKey(key, ~key, 1_800_000_000), delay, group, Bytes.wrap(body)));
-    var request = new Request(subject, 3, new ShardTime(1, 2), new Call.Send(messages.toList()));
+    var send = new Call.Send(messages.toList());
 
-    assertThat(Request.decode(new Decoder(request.toBytes()))).isEqualTo(request);
+    assertThat(Call.decode(new Decoder(send.toBytes()))).isEqualTo(send);
   }
 
   @Property
   void noiseIsReadFaithfullyOrRefusedAsMalformed(@ForAll byte[] noise) {
-    CodecFuzzTest.assertFaithful(noise, Request::decode);
+    CodecFuzzTest.assertFaithful(noise, Call::decode);
     CodecFuzzTest.assertFaithful(noise, Reply::decode);
   }
 }

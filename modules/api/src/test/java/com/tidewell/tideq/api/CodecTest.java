@@ -48,10 +48,7 @@ class CodecTest {
   @Test
   void everyCallSurvivesTheWire() {
     assertCovers(Call.class, calls());
-    for (var call : calls()) {
-      assertSurvives(
-          new Request(12, Request.ANY_VERSION, new ShardTime(1, 2), call), Request::decode);
-    }
+    for (var call : calls()) assertSurvives(call, Call::decode);
   }
 
   @Test

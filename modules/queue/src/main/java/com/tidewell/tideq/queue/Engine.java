@@ -4,14 +4,15 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Request;
-import com.tidewell.tideq.api.ShardTime;
 import com.tidewell.tideq.base.Decoder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The queues of one shard, on one of its replicas. It belongs to the shard's loop. */
 public interface Engine {
+  /** The version of a call from a node itself, which knows a part but no route. */
+  long ANY_VERSION = Long.MAX_VALUE;
+
   /** How an engine reaches other shards, to move messages there. */
   @FunctionalInterface
   interface Courier {
@@ -32,8 +33,11 @@ public interface Engine {
   /**
    * Takes one attempt at a call. It answers exactly once unless cancelled, perhaps inside this
    * call. A replica that does not lead the state store answers {@code Retry}. A malformed call
-   * throws, and has done nothing. See {@link Request} for the numbers.
+   * throws, and has done nothing.
    *
+   * @param version that of the route which the caller used; a queue's first is at least 1
+   * @param streamDeadlineMillis with {@code stateDeadlineMillis}, the log times past which nothing
+   *     that this attempt proposes takes effect
    * @param call borrowed, from its head to its end
    * @return null if the call has been answered already
    */
@@ -46,41 +50,10 @@ public interface Engine {
       Decoder call,
       Responder responder);
 
-  /**
-   * Answers exactly once unless cancelled, perhaps inside this call. A replica that does not lead
-   * the state store answers {@code Retry}.
-   *
-   * @return what ends the call if it is a receive that is still waiting
-   */
-  default Runnable handle(Request request, Consumer<Reply> done) {
-    boolean[] over = {false};
-    var pending =
-        handle(
-            request.subject(),
-            request.version(),
-            request.deadline().streamMillis(),
-            request.deadline().stateMillis(),
-            new Decoder(request.call().toBytes()),
-            reply -> {
-              over[0] = true;
-              done.accept(Reply.decode(new Decoder(reply.toBytes())));
-            });
-    return () -> {
-      if (over[0] || pending == null || !(request.call() instanceof Call.Receive)) return;
-      over[0] = true;
-      pending.cancel();
-    };
-  }
-
-  /** The shard's log clocks, from which callers work out their deadlines. */
-  default ShardTime time() {
-    return new ShardTime(streamMillis(), stateMillis());
-  }
-
-  /** The stream's half of {@link #time}. */
+  /** The stream's log time. Callers work out their deadlines from the two clocks. */
   long streamMillis();
 
-  /** The state store's half of {@link #time}. */
+  /** The state store's log time. */
   long stateMillis();
 
   /** Answers once, perhaps inside this call. It writes nothing, and asks no other node. */

@@ -6,7 +6,6 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
@@ -229,7 +228,7 @@ final class SimulatedShards {
         () ->
             route(
                 part,
-                Request.ANY_VERSION,
+                Engine.ANY_VERSION,
                 call,
                 reply -> done.accept(courierLosesReplies ? unavailable : reply));
     if (courierIsCut) done.accept(unavailable);

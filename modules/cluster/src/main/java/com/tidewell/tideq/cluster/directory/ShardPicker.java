@@ -5,12 +5,12 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,7 +73,7 @@ final class ShardPicker {
     // No queue has subject 0, but only a shard with a majority can say so.
     router.call(
         new Part(shard, 0),
-        Request.ANY_VERSION,
+        Engine.ANY_VERSION,
         new Call.Check(),
         TRIAL_MILLIS,
         reply ->

@@ -3,13 +3,13 @@ package com.tidewell.tideq.cluster.directory;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.queue.Engine;
 
 /**
  * On the catalog's leader, adds up the bytes of each tenant that has a limit on them, and writes to
@@ -75,7 +75,7 @@ final class StorageMeter {
     Gather.<Part, Reply>all(
         page.stream().flatMap(queue -> queue.parts().stream()).toList(),
         (part, done) ->
-            router.call(part, Request.ANY_VERSION, new Call.Count(), PATIENCE_MILLIS, done),
+            router.call(part, Engine.ANY_VERSION, new Call.Count(), PATIENCE_MILLIS, done),
         replies -> {
           var total = before;
           for (var reply : replies) total = total.plus(reply);

@@ -4,10 +4,10 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Request;
-import com.tidewell.tideq.api.ShardTime;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
@@ -82,14 +82,14 @@ final class Survivors {
   }
 
   void drop(Job<?> job, long subject, Runnable done) {
-    call(job, subject, Request.ANY_VERSION, new Call.Drop(), _ -> done.run());
+    call(job, subject, Engine.ANY_VERSION, new Call.Drop(), _ -> done.run());
   }
 
   private void copyPage(Job<?> job, long from, long to, Progress place, Runnable done) {
     call(
         job,
         from,
-        Request.ANY_VERSION,
+        Engine.ANY_VERSION,
         new Call.ListMessages(place.after, PAGE_MESSAGES),
         reply -> {
           if (!(reply instanceof Reply.Listing listing)
@@ -176,21 +176,21 @@ final class Survivors {
   /** Goes straight to the engine, since the shard refuses routed calls for a closed subject. */
   private void call(Job<?> job, long subject, long version, Call<?> call, Consumer<Reply> next) {
     if (closed) return;
-    var now = local.engine().time();
-    var deadline =
-        new ShardTime(
-            now.streamMillis() + Job.PATIENCE_MILLIS, now.stateMillis() + Job.PATIENCE_MILLIS);
-    local
-        .engine()
-        .handle(
-            new Request(subject, version, deadline, call),
-            reply -> {
-              boolean failed =
-                  reply instanceof Reply.Retry
-                      || (reply instanceof Reply.Refused(var refusal)
-                          && refusal != Refusal.STALE_ROUTE);
-              if (!failed) resume(job, () -> next.accept(reply));
-            });
+    var engine = local.engine();
+    engine.handle(
+        subject,
+        version,
+        engine.streamMillis() + Job.PATIENCE_MILLIS,
+        engine.stateMillis() + Job.PATIENCE_MILLIS,
+        new Decoder(call.toBytes()),
+        encoded -> {
+          var reply = Reply.decode(new Decoder(encoded.toBytes()));
+          boolean failed =
+              reply instanceof Reply.Retry
+                  || (reply instanceof Reply.Refused(var refusal)
+                      && refusal != Refusal.STALE_ROUTE);
+          if (!failed) resume(job, () -> next.accept(reply));
+        });
   }
 
   private void resume(Job<?> job, Runnable step) {

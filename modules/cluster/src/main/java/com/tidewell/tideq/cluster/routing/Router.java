@@ -7,7 +7,6 @@ import com.tidewell.tideq.api.Calls;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Request;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
@@ -145,7 +144,7 @@ public final class Router implements Calls {
   /** How this loop's engines reach other shards. */
   public Engine.Courier courier() {
     return (part, call, done) ->
-        call(part, Request.ANY_VERSION, call, Engine.Courier.LIFE_MILLIS, done);
+        call(part, Engine.ANY_VERSION, call, Engine.Courier.LIFE_MILLIS, done);
   }
 
   private PendingCall hold(
