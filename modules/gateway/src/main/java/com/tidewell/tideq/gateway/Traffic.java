@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway;
 
+import com.google.common.primitives.Ints;
+import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -11,26 +13,8 @@ public final class Traffic {
   public static final List<Integer> BOUNDS_MILLIS =
       List.of(1, 2, 5, 10, 20, 50, 100, 250, 500, 1_000, 2_500, 10_000);
 
+  private static final int[] BOUNDS = Ints.toArray(BOUNDS_MILLIS);
   private static final int BUCKETS = BOUNDS_MILLIS.size() + 1;
-
-  /** A batch counts as one call of its kind. */
-  public enum Kind {
-    SEND,
-    RECEIVE,
-    DELETE,
-    CHANGE_VISIBILITY,
-    OTHER;
-
-    static Kind of(String action) {
-      return switch (action) {
-        case "SendMessage", "SendMessageBatch" -> SEND;
-        case "ReceiveMessage" -> RECEIVE;
-        case "DeleteMessage", "DeleteMessageBatch" -> DELETE;
-        case "ChangeMessageVisibility", "ChangeMessageVisibilityBatch" -> CHANGE_VISIBILITY;
-        default -> OTHER;
-      };
-    }
-  }
 
   /** For each kind, its buckets and then the sum of its milliseconds. */
   private final AtomicLongArray successes =
@@ -38,10 +22,10 @@ public final class Traffic {
 
   private final AtomicLongArray failures = new AtomicLongArray(SqsError.values().length);
 
-  void succeeded(String action, long millis) {
+  void succeeded(Kind kind, long millis) {
     int bucket = 0;
-    while (bucket < BUCKETS - 1 && millis > BOUNDS_MILLIS.get(bucket)) bucket++;
-    int first = firstSlot(Kind.of(action));
+    while (bucket < BUCKETS - 1 && millis > BOUNDS[bucket]) bucket++;
+    int first = firstSlot(kind);
     add(successes, first + bucket, 1);
     add(successes, first + BUCKETS, millis);
   }

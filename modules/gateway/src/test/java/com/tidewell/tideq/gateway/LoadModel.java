@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Quotas;
 import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.gateway.http.ConnectionCount;
 import com.tidewell.tideq.gateway.tenancy.Applicant;
 import com.tidewell.tideq.gateway.tenancy.Callers;
 import com.tidewell.tideq.gateway.tenancy.Gate;
@@ -12,7 +13,6 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A real {@link Gate} before a model of the cluster: one queue that serves ten calls a millisecond,
@@ -119,7 +119,8 @@ final class LoadModel {
         while (flow.backlog() > 0 && flow.open < flow.connections) {
           flow.thousandths -= 1000;
           flow.open++;
-          gate.arrive(callers.known(flow.keyId), new Arrival(flow, loop.nowMillis()));
+          gate.arrive(
+              callers.known(flow.keyId), new Pass(gate, new Arrival(flow, loop.nowMillis())));
         }
       }
       for (int i = 0; i < servedPerMillis && !stalled && !queued.isEmpty(); i++) {
@@ -181,7 +182,7 @@ final class LoadModel {
     }
 
     @Override
-    public void countConnection(AtomicInteger open, int max) {}
+    public void countConnection(ConnectionCount open, int max) {}
 
     @Override
     public void discardBody() {}

@@ -16,8 +16,10 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.AnswerCharge;
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.settings.Limits;
@@ -27,6 +29,7 @@ import com.tidewell.tideq.gateway.tenancy.Pass;
 import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Protocol;
+import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,29 +47,61 @@ public final class Exchange implements Queues {
 
   private final Context context;
   private final HttpCall http;
-  private final ApiRequest request;
+  private final Outcome outcome;
+
+  @SuppressWarnings("NullAway.Init")
+  private ApiRequest request;
+
+  private Result result = Result.NONE;
   private final Pass pass;
-  private final long account;
+  private long account;
   private final Signature signature;
-  private final long startMillis;
+  private long startMillis;
   private final Attempts attempts = new Attempts();
   private @Nullable Invocation invocation;
   private @Nullable Queue called;
 
-  public Exchange(
-      Context context,
-      HttpCall http,
-      ApiRequest request,
-      Pass pass,
-      Signature signature,
-      long startMillis) {
+  public Exchange(Context context, HttpCall http, Pass pass, Signature signature, Outcome outcome) {
     this.context = context;
     this.http = http;
-    this.request = request;
     this.pass = pass;
-    this.account = pass.caller().account();
     this.signature = signature;
-    this.startMillis = startMillis;
+    this.outcome = outcome;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  public void start(long arrivedMillis) {
+    http.forgoReuse();
+    startMillis = arrivedMillis;
+    account = pass.caller().account();
+    CompletableFuture<Result> running;
+    try {
+      request = protocol().parse(http);
+      checkAge();
+      running = Actions.find(request, pass.caller().isAdmin()).run(this);
+    } catch (RuntimeException | Error e) {
+      outcome.fail(e, false);
+      return;
+    }
+    running.whenComplete((made, failure) -> {
+      result = made;
+      if (failure == null) outcome.succeed();
+      else outcome.fail(failure, true);
+    });
+  }
+
+  public void encode(Encoder out) {
+    protocol().writeResult(out, action(), result, http.id());
+  }
+
+  public Kind kind() {
+    return switch (action()) {
+      case "SendMessage", "SendMessageBatch" -> Kind.SEND;
+      case "ReceiveMessage" -> Kind.RECEIVE;
+      case "DeleteMessage", "DeleteMessageBatch" -> Kind.DELETE;
+      case "ChangeMessageVisibility", "ChangeMessageVisibilityBatch" -> Kind.CHANGE_VISIBILITY;
+      default -> Kind.OTHER;
+    };
   }
 
   Context context() {
@@ -209,7 +244,7 @@ public final class Exchange implements Queues {
   /** What queue URLs start with. */
   String baseUrl() {
     if (context.publicUrl() != null) return context.publicUrl();
-    String host = http.headers().get("host", "");
+    String host = http.headers().get(Header.HOST);
     if (!HOST.matcher(host).matches())
       throw SqsError.INVALID_ADDRESS.because("The Host header is not valid.");
     return (http.isEncrypted() ? "https://" : "http://") + host;
@@ -303,14 +338,15 @@ public final class Exchange implements Queues {
    * Where the client would spare a hop by sending its next call on this queue. Behind a public URL
    * the nodes' own addresses are none of its business.
    */
-  public Optional<String> nearerEndpoint() {
+  public @Nullable String nearerEndpoint() {
     return called == null || called.parts().size() > 1 || context.publicUrl() != null
-        ? Optional.empty()
+        ? null
         : context
             .backend()
             .queues()
             .forwardsTo(called.parts().getFirst())
-            .filter(url -> url.length() <= MAX_ENDPOINT_CHARS && VISIBLE.matchesAllOf(url));
+            .filter(url -> url.length() <= MAX_ENDPOINT_CHARS && VISIBLE.matchesAllOf(url))
+            .orElse(null);
   }
 
   /** Waits for a turn at some part of a wide queue, for no longer than the client does. */

@@ -1,58 +1,62 @@
 package com.tidewell.tideq.gateway.auth;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
-import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.RequestHead;
+import com.tidewell.tideq.gateway.http.Words;
 import com.tidewell.tideq.gateway.wire.Form;
-import com.tidewell.tideq.gateway.wire.Protocol;
 import java.util.ArrayList;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Arrays;
+import java.util.Comparator;
 
 /** Writes the form of a request that Signature Version 4 signs. */
 final class CanonicalRequest {
   private static final String HEX_DIGITS = "0123456789ABCDEF";
 
+  private record Field(Bytes name, Bytes value) {}
+
   private CanonicalRequest() {}
 
-  /** All but its last line, which is the hash of the body. */
-  static void write(Encoder out, HttpCall call, String signedHeaders) {
-    line(out, call.method());
-    line(out, call.path().equals("/") ? "/" : escape(call.path(), "/"));
-    line(out, query(call.query()));
-    writeHeaders(out, call.headers(), signedHeaders);
-    line(out.u8('\n'), signedHeaders);
+  /** All but its last line, which is the hash of the body. The range holds the signed names. */
+  static void write(Encoder out, RequestHead head, int namesStart, int namesEnd) {
+    line(out, head, 0, head.methodEnd());
+    for (int at = head.pathStart(); at < head.pathEnd(); at++) {
+      if (head.array()[at] == '/') out.u8('/');
+      else escape(out, head.array()[at]);
+    }
+    out.u8('\n');
+    if (head.queryStart() < head.queryEnd()) writeQuery(out, head);
+    writeHeaders(out.u8('\n'), head, namesStart, namesEnd);
+    line(out.u8('\n'), head, namesStart, namesEnd);
   }
 
-  /** Each character stands for one byte. */
-  static void line(Encoder out, String text) {
-    out.raw(Bytes.wrap(text.getBytes(ISO_8859_1))).u8('\n');
+  static void line(Encoder out, RequestHead head, int start, int end) {
+    out.raw(head.array(), start, end - start).u8('\n');
   }
 
-  private static void writeHeaders(Encoder out, RequestHead head, String names) {
-    int host = head.find("host", 0);
-    int target = head.find(Protocol.TARGET, 0);
+  private static void writeHeaders(Encoder out, RequestHead head, int namesStart, int namesEnd) {
+    byte[] text = head.array();
     boolean coversHost = false;
-    boolean coversTarget = target < 0;
-    var previous = Bytes.EMPTY;
-    for (int start = 0, end; start <= names.length(); start = end + 1) {
-      end = names.indexOf(';', start);
-      if (end < 0) end = names.length();
-      int first = head.find(names, start, end, 0);
+    boolean coversTarget = !head.has(Header.X_AMZ_TARGET);
+    int previous = namesStart;
+    int previousEnd = namesStart;
+    for (int start = namesStart, end; start <= namesEnd; start = end + 1) {
+      end = head.find(';', start, namesEnd);
+      int first = head.findHeader(start, end, 0);
       // Without the order, one long header could be named thousands of times.
-      if (first < 0 || head.name(first).compareTo(previous) <= 0) {
+      if (first < 0 || Arrays.compareUnsigned(text, start, end, text, previous, previousEnd) <= 0) {
         throw SignatureChecker.incomplete(
             "SignedHeaders must name headers of the request, sorted and in lower case.");
       }
-      previous = head.name(first);
-      coversHost |= first == host;
-      coversTarget |= first == target;
-      out.raw(previous);
-      for (int index = first; index >= 0; index = head.find(names, start, end, index + 1)) {
-        writeValue(out.u8(index == first ? ':' : ','), head.value(index));
+      previous = start;
+      previousEnd = end;
+      coversHost |= first == head.indexOf(Header.HOST);
+      coversTarget |= first == head.indexOf(Header.X_AMZ_TARGET);
+      out.raw(text, start, end - start);
+      for (int index = first; index >= 0; index = head.findHeader(start, end, index + 1)) {
+        writeValue(
+            out.u8(index == first ? ':' : ','), text, head.valueStart(index), head.valueEnd(index));
       }
       out.u8('\n');
     }
@@ -61,47 +65,37 @@ final class CanonicalRequest {
   }
 
   /** Each run of blanks becomes one space. */
-  private static void writeValue(Encoder out, Bytes value) {
-    int wordStart = 0;
-    for (int i = 0; i < value.length(); i++) {
-      if ((value.array()[value.offset() + i] & 0xFF) > ' ') continue;
-      if (i > wordStart) out.raw(value.slice(wordStart, i - wordStart)).u8(' ');
-      wordStart = i + 1;
+  private static void writeValue(Encoder out, byte[] text, int start, int end) {
+    for (int at = start; at < end; ) {
+      int visible = Words.firstMarked(Words.markBelow(Words.get(text, at), '!'));
+      at += visible;
+      if (visible == Long.BYTES || at >= end) continue;
+      if (at > start) out.raw(text, start, at - start).u8(' ');
+      start = ++at;
     }
-    out.raw(value.slice(wordStart, value.length() - wordStart));
+    out.raw(text, start, end - start);
   }
 
-  private static String query(String query) {
-    if (query.isEmpty()) return "";
-    var fields = new ArrayList<Map.Entry<String, String>>();
+  private static void writeQuery(Encoder out, RequestHead head) {
+    var fields = new ArrayList<Field>();
     Form.read(
-        Bytes.wrap(query.getBytes(ISO_8859_1)),
-        (name, value) -> fields.add(Map.entry(escape(name), escape(value))));
-    return fields.stream()
-        .sorted(
-            Map.Entry.<String, String>comparingByKey().thenComparing(Map.Entry.comparingByValue()))
-        .map(field -> field.getKey() + "=" + field.getValue())
-        .collect(Collectors.joining("&"));
-  }
-
-  private static String escape(Bytes bytes) {
-    return escape(new String(bytes.toArray(), ISO_8859_1), "");
-  }
-
-  private static String escape(String text, String alsoKept) {
-    var out = new StringBuilder(text.length());
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      if ((c < 0x80 && Character.isLetterOrDigit(c))
-          || "-_.~".indexOf(c) >= 0
-          || alsoKept.indexOf(c) >= 0) {
-        out.append(c);
-      } else {
-        out.append('%')
-            .append(HEX_DIGITS.charAt((c >> 4) & 0xF))
-            .append(HEX_DIGITS.charAt(c & 0xF));
-      }
+        Bytes.wrap(Arrays.copyOfRange(head.array(), head.queryStart(), head.queryEnd())),
+        (name, value) -> fields.add(new Field(escape(name), escape(value))));
+    fields.sort(Comparator.comparing(Field::name).thenComparing(Field::value));
+    for (int i = 0; i < fields.size(); i++) {
+      if (i > 0) out.u8('&');
+      out.raw(fields.get(i).name).u8('=').raw(fields.get(i).value);
     }
-    return out.toString();
+  }
+
+  private static Bytes escape(Bytes text) {
+    var out = new Encoder(text.length());
+    for (int i = 0; i < text.length(); i++) escape(out, text.array()[text.offset() + i]);
+    return out.toBytes();
+  }
+
+  private static void escape(Encoder out, byte b) {
+    if (b > 0 && (Character.isLetterOrDigit(b) || "-_.~".indexOf(b) >= 0)) out.u8(b);
+    else out.u8('%').u8(HEX_DIGITS.charAt((b >> 4) & 0xF)).u8(HEX_DIGITS.charAt(b & 0xF));
   }
 }

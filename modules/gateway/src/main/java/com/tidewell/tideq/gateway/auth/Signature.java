@@ -1,16 +1,59 @@
 package com.tidewell.tideq.gateway.auth;
 
+import com.tidewell.tideq.gateway.http.RequestHead;
+
 /**
- * What a request says about its own signature.
- *
- * @param scope {@code date/region/sqs/aws4_request}
- * @param timestamp as it was signed, such as {@code 20270105T132613Z}
+ * What a request says about its own signature, as offsets into its head. It is reused with that.
  */
-public record Signature(
-    String keyId,
-    String scope,
-    String region,
-    String signedHeaders,
-    String hex,
-    String timestamp,
-    long signedSeconds) {}
+public final class Signature {
+  /** The scope is {@code date/region/sqs/aws4_request}. */
+  static final int DATE_LENGTH = 8;
+
+  static final String SCOPE_END = "/sqs/aws4_request";
+
+  final RequestHead head;
+  int keyIdStart;
+  int keyIdEnd;
+  int scopeEnd;
+  int namesStart;
+  int namesEnd;
+  int hexStart;
+  int hexEnd;
+  long signedSeconds;
+
+  public Signature(RequestHead head) {
+    this.head = head;
+  }
+
+  public int keyIdStart() {
+    return keyIdStart;
+  }
+
+  public int keyIdEnd() {
+    return keyIdEnd;
+  }
+
+  public String keyId() {
+    return head.text(keyIdStart, keyIdEnd);
+  }
+
+  public String region() {
+    return head.text(regionStart(), regionEnd());
+  }
+
+  public long signedSeconds() {
+    return signedSeconds;
+  }
+
+  int scopeStart() {
+    return keyIdEnd + 1;
+  }
+
+  int regionStart() {
+    return scopeStart() + DATE_LENGTH + 1;
+  }
+
+  int regionEnd() {
+    return scopeEnd - SCOPE_END.length();
+  }
+}

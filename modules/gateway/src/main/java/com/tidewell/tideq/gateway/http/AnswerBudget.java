@@ -41,15 +41,19 @@ public final class AnswerBudget {
   }
 
   /** A tenant whose clients do not read is promised nothing, so all its answers are reserved. */
-  int promise(long account) {
+  int promiseFor(long account, long unreportedBytes) {
     if (muchIsUnread && leavesMuchUnread(account)) return 0;
-    int bytes = promisedBytes.get() < limitBytes ? Allowance.SMALL_BYTES : LEAST_PROMISE_BYTES;
-    promisedBytes.addAndGet(bytes);
-    return bytes;
+    boolean few = promisedBytes.get() + unreportedBytes < limitBytes;
+    return few ? Allowance.SMALL_BYTES : LEAST_PROMISE_BYTES;
   }
 
-  void endPromise(int bytes) {
-    promisedBytes.addAndGet(-bytes);
+  void changePromises(long bytes) {
+    promisedBytes.addAndGet(bytes);
+  }
+
+  /** How far a loop's promises may differ from what it has reported. */
+  long sliceBytes() {
+    return limitBytes / 128;
   }
 
   /** One tenant gets up to half. The last three eighths are for those that hold nothing yet. */

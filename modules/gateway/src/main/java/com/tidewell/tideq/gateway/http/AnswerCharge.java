@@ -1,12 +1,10 @@
 package com.tidewell.tideq.gateway.http;
 
-/**
- * What one connection's current answer has taken of the {@link AnswerBudget}. A connection carries
- * one call at a time, so this is reused.
- */
+/** What one call's answer has taken of the {@link AnswerBudget}. It is reused with its slot. */
 public final class AnswerCharge {
   private static final int NOT_ASKED = -1;
 
+  private final LoopBudget loop;
   private final AnswerBudget budget;
   private long account = AnswerBudget.NOBODY;
   private int promisedBytes = NOT_ASKED;
@@ -14,8 +12,9 @@ public final class AnswerCharge {
   private long unreadBytes;
   private int bufferBytes;
 
-  AnswerCharge(AnswerBudget budget) {
-    this.budget = budget;
+  AnswerCharge(LoopBudget loop) {
+    this.loop = loop;
+    budget = loop.answers();
   }
 
   public long largestReservationBytes() {
@@ -24,7 +23,7 @@ public final class AnswerCharge {
 
   /** How many bytes of messages the call may fetch without a reservation. */
   public int promisedBytes() {
-    if (promisedBytes == NOT_ASKED) promisedBytes = budget.promise(account);
+    if (promisedBytes == NOT_ASKED) promisedBytes = loop.promise(account);
     return promisedBytes;
   }
 
@@ -58,6 +57,17 @@ public final class AnswerCharge {
     return true;
   }
 
+  /** Moves the charge to one that can outlast the call. */
+  AnswerCharge detach() {
+    var heir = new AnswerCharge(loop);
+    heir.account = account;
+    heir.promisedBytes = promisedBytes;
+    heir.reservedBytes = reservedBytes;
+    promisedBytes = NOT_ASKED;
+    reservedBytes = 0;
+    return heir;
+  }
+
   /** For a buffer that the socket has not taken. A reserved answer is always kept. */
   boolean tryKeep(long bytes) {
     if (reservedBytes > 0) {
@@ -72,7 +82,7 @@ public final class AnswerCharge {
   }
 
   void release() {
-    if (promisedBytes > 0) budget.endPromise(promisedBytes);
+    if (promisedBytes > 0) loop.changePromises(-promisedBytes);
     if (unreadBytes > 0) budget.changeUnread(account, -unreadBytes);
     unreserve(reservedBytes);
     account = AnswerBudget.NOBODY;

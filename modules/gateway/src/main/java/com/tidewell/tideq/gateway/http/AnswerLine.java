@@ -35,6 +35,8 @@ public final class AnswerLine {
     if ((line == null || line.isEmpty()) && call.answer().tryReserve(bytes))
       return completedFuture(true);
     if (!call.tryPark()) return completedFuture(false);
+    // It stays in the line even if something else ends it.
+    call.forgoReuse();
     if (byAccount.isEmpty()) loop.schedule(LOOK_MILLIS, this::look);
     var waiting = new Waiting(call, bytes, loop.nowMillis(), new CompletableFuture<>());
     byAccount.computeIfAbsent(account, _ -> new ArrayDeque<>()).add(waiting);

@@ -2,8 +2,6 @@ package com.tidewell.tideq.gateway.http;
 
 import static com.tidewell.tideq.gateway.http.HeadParser.require;
 
-import com.google.common.base.Ascii;
-import com.tidewell.tideq.base.Bytes;
 import io.netty.buffer.ByteBuf;
 import java.util.HexFormat;
 
@@ -24,21 +22,22 @@ final class BodyFraming {
     NOTHING
   }
 
-  private Next next;
+  private Next next = Next.NOTHING;
   private long dueBytes;
   private long chunkBytes;
   private int digits;
 
-  BodyFraming(RequestHead head) {
-    int length = single(head, "content-length");
-    int coding = single(head, "transfer-encoding");
+  /** Begins on the body behind that head. */
+  void start(RequestHead head) {
+    boolean counted = head.has(Header.CONTENT_LENGTH);
+    boolean chunked = head.has(Header.TRANSFER_ENCODING);
+    require(!head.isRepeated(Header.CONTENT_LENGTH) && !head.isRepeated(Header.TRANSFER_ENCODING));
     require(
-        coding < 0
-            || (length < 0
-                && head.isHttp11()
-                && Ascii.equalsIgnoreCase(head.value(coding).asUtf8(), "chunked")));
-    next = coding < 0 ? Next.NOTHING : Next.SIZE;
-    dueBytes = length < 0 ? 0 : number(head.value(length));
+        !chunked
+            || (!counted && head.isHttp11() && head.isWord(Header.TRANSFER_ENCODING, "chunked")));
+    next = chunked ? Next.SIZE : Next.NOTHING;
+    dueBytes = counted ? contentLength(head) : 0;
+    digits = 0;
   }
 
   /** The length that the head gave. Ask before reading. */
@@ -78,17 +77,13 @@ final class BodyFraming {
     };
   }
 
-  private static int single(RequestHead head, String name) {
-    int index = head.find(name, 0);
-    require(index < 0 || head.find(name, index + 1) < 0);
-    return index;
-  }
-
-  private static long number(Bytes text) {
-    require(text.length() > 0 && text.length() <= MAX_LENGTH_DIGITS);
+  private static long contentLength(RequestHead head) {
+    int start = head.start(Header.CONTENT_LENGTH);
+    int end = head.end(Header.CONTENT_LENGTH);
+    require(end > start && end - start <= MAX_LENGTH_DIGITS);
     long number = 0;
-    for (int i = 0; i < text.length(); i++) {
-      int digit = text.array()[text.offset() + i] - '0';
+    for (int at = start; at < end; at++) {
+      int digit = head.array()[at] - '0';
       require(digit >= 0 && digit <= 9);
       number = 10 * number + digit;
     }

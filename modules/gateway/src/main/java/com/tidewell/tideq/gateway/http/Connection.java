@@ -2,21 +2,21 @@ package com.tidewell.tideq.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.gateway.http.HttpService.Trouble;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: reads a request, waits for its answer, writes that, and starts again. */
@@ -57,13 +57,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Connections connections;
   private final Channel channel;
-  private final MemoryBudget budget;
-  private final AnswerCharge answer;
-  private final HttpService service;
   private final Runnable moveAway;
   private final boolean encrypted;
   private final int channelHash;
   private final ChannelFutureListener onClose = _ -> close();
+
+  /** For writing past Netty's queue, which takes a promise and a buffer for each answer. */
+  private @Nullable Socket socket;
 
   private Phase phase = Phase.IDLE;
   private long deadlineMillis;
@@ -78,33 +78,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable BodyFraming framing;
 
   /** The number of open connections that includes this one. */
-  private @Nullable AtomicInteger tally;
+  private @Nullable ConnectionCount tally;
 
   private @Nullable HttpCall call;
   private int maxBodyBytes;
   private boolean keepAlive;
   private boolean answerHasBody;
   private boolean taking;
+  private boolean paused;
   private boolean signed;
 
-  Connection(
-      Connections connections,
-      Channel channel,
-      MemoryBudget budget,
-      HttpService service,
-      Runnable moveAway) {
+  Connection(Connections connections, Channel channel, Runnable moveAway) {
     this.moveAway = moveAway;
     this.connections = connections;
     this.channel = channel;
-    this.budget = budget;
-    this.service = service;
-    answer = new AnswerCharge(connections.answers());
-    encrypted = channel.pipeline().get(SslHandler.class) != null;
     channelHash = channel.hashCode();
+    encrypted = channel.pipeline().get(SslHandler.class) != null;
     signed = channel.hasAttr(SIGNED);
+    if (!encrypted && channel instanceof UnixChannel unix && unix.fd() instanceof Socket plain)
+      socket = plain;
   }
 
   void start() {
+    connections.buffers().lendTo(channel, encrypted);
     channel.pipeline().addLast(this);
     channel.closeFuture().addListener(onClose);
     enter(Phase.IDLE);
@@ -113,16 +109,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (!(message instanceof ByteBuf bytes) || phase == Phase.CLOSED) {
+    try {
+      if (!(message instanceof ByteBuf bytes)) return;
+      if (unread == null) takeAll(bytes);
+      if (bytes.isReadable() && phase != Phase.CLOSED) keep(bytes);
+    } finally {
       ReferenceCountUtil.release(message);
-      return;
     }
-    unread =
-        unread == null
-            ? bytes
-            : ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
-                channel.alloc(), unread.discardReadBytes(), bytes);
-    takeUnread();
   }
 
   @Override
@@ -131,14 +124,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!(cause instanceof IOException)) context.fireExceptionCaught(cause);
   }
 
-  void respond(Response response) {
+  void respond(HttpCall answered, Response response) {
     keepAlive &= !connections.isWindingDown();
-    var buffer =
-        connections
-            .encoder()
-            .encode(channel.alloc(), response, keepAlive, answerHasBody, answer.bufferBytes());
+    int expectedBytes = answered.answer().bufferBytes();
+    var bytes = connections.encoder().encode(response, keepAlive, answerHasBody, expectedBytes);
     call = null;
-    write(buffer, keepAlive ? Phase.IDLE : Phase.CLOSED);
+    write(bytes, answered, keepAlive ? Phase.IDLE : Phase.CLOSED);
     connections.considerMoving(this);
   }
 
@@ -155,16 +146,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     moveAway.run();
   }
 
-  void countIn(AtomicInteger open, int max) {
-    uncount();
-    tally = open;
-    if (open.incrementAndGet() <= max) return;
+  void countIn(ConnectionCount open, int max) {
+    if (!open.equals(tally)) {
+      uncount();
+      tally = open;
+      open.addConnections(1);
+    }
+    if (open.connections() <= max) return;
     uncount();
     keepAlive = false;
-  }
-
-  AnswerCharge answer() {
-    return answer;
   }
 
   int channelHash() {
@@ -200,7 +190,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** How many are counted with this one. */
   int tenantsConnections() {
-    return tally == null ? 0 : tally.get();
+    return tally == null ? 0 : tally.connections();
   }
 
   /** Lets the call that is being served take that much longer. */
@@ -222,19 +212,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void close() {
     if (phase == Phase.CLOSED) return;
-    if (call != null && phase == Phase.READING) call.release();
-    var abandoned = call;
+    var unanswered = call;
+    boolean served = phase == Phase.SERVING;
     call = null;
     letGo();
-    if (!taking) dropUnread();
+    dropUnread();
     channel.close();
-    if (abandoned != null) abandoned.abandon();
+    if (unanswered == null) return;
+    if (served) unanswered.abandon();
+    else unanswered.end();
   }
 
   /** An answer may come inside this call, and then finds that the loop below will go on. */
-  private void takeUnread() {
-    var in = unread;
-    if (in == null || taking) return;
+  private void takeAll(ByteBuf in) {
     taking = true;
     try {
       boolean progressed = true;
@@ -243,18 +233,34 @@ final class Connection extends ChannelInboundHandlerAdapter {
       refuse(Trouble.MALFORMED, Phase.CLOSED);
     } finally {
       taking = false;
-      if (!in.isReadable() || phase == Phase.CLOSED) dropUnread();
     }
-    if (unread != null) chargeFor(unread);
-    boolean wantsMore = unread == null || isListening();
-    if (channel.config().isAutoRead() != wantsMore) channel.config().setAutoRead(wantsMore);
   }
 
-  /** A buffer that outlasts its read counts in full, however little is in it. */
+  /** Copies what cannot be taken yet, since the next read of any connection overwrites it. */
+  private void keep(ByteBuf bytes) {
+    unread = unread == null ? Unpooled.buffer(bytes.readableBytes()) : unread.discardReadBytes();
+    unread.writeBytes(bytes);
+    takeUnread();
+  }
+
+  private void takeUnread() {
+    var in = unread;
+    if (in == null || taking) return;
+    // Closing the connection meanwhile releases it.
+    takeAll(in.retain());
+    if (!in.isReadable()) dropUnread();
+    in.release();
+    if (unread != null) chargeFor(unread);
+    boolean pause = unread != null && !isListening();
+    if (pause != paused) channel.config().setAutoRead(!pause);
+    paused = pause;
+  }
+
+  /** A buffer counts in full, however little is in it. */
   private void chargeFor(ByteBuf kept) {
     int moreBytes = kept.capacity() - unreadBytes;
     if (moreBytes <= 0) return;
-    if (budget.tryHold(moreBytes)) {
+    if (connections.budget().tryHold(moreBytes)) {
       unreadBytes += moreBytes;
       return;
     }
@@ -272,18 +278,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean takeHead(ByteBuf in) {
-    var head = connections.parser().parse(in);
-    if (head == null) return false;
-    call = new HttpCall(this, head, budget);
-    framing = new BodyFraming(head);
+    var next = connections.slots().take();
+    var head = next.headers();
+    if (!connections.parser().parse(in, head)) {
+      next.recycle();
+      return false;
+    }
+    next.begin(this);
+    call = next;
+    framing = connections.framings().take();
+    framing.start(head);
     keepAlive = head.keepsAlive();
-    answerHasBody = !head.method().equals("HEAD");
+    answerHasBody = head.wantsBody();
     long announced = framing.announcedBytes(MAX_BODY_BYTES);
     maxBodyBytes = (int) Math.min(announced, MAX_BODY_BYTES);
     if (announced > MAX_BODY_BYTES) {
       refuse(Trouble.TOO_LARGE, head.waitsForLeaveToSend() ? Phase.CLOSED : Phase.DISCARDING);
     } else if (head.waitsForLeaveToSend()) {
-      channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
+      // No answer may overtake what waits in Netty's queue.
+      if (!channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE)).isDone()) socket = null;
     }
     return true;
   }
@@ -293,51 +306,78 @@ final class Connection extends ChannelInboundHandlerAdapter {
     int start = in.readerIndex();
     in.skipBytes(count);
     boolean last = body.isComplete();
-    if (last) framing = null;
+    if (last) {
+      framing = null;
+      connections.framings().giveBack(body);
+    }
     var afterRefusal = last ? Phase.IDLE : Phase.DISCARDING;
     var current = call;
     if (current == null) {
       if (last) enter(Phase.IDLE);
-    } else if (count > maxBodyBytes - current.body().length()) {
+    } else if (count > maxBodyBytes - current.bodyLength()) {
       refuse(Trouble.TOO_LARGE, afterRefusal);
     } else if (!current.append(in, start, count, maxBodyBytes)) {
       refuse(Trouble.OVERLOADED, afterRefusal);
     } else if (last) {
       current.arrivedAt(connections.earliestArrivalMillis());
       enter(Phase.SERVING);
-      if (phase == Phase.SERVING) service.serve(current);
+      if (phase == Phase.SERVING) connections.service().serve(current);
     }
   }
 
   private void refuse(Trouble trouble, Phase next) {
-    var head = RequestHead.NONE;
-    if (call != null) {
-      head = call.headers();
-      call.release();
-      call = null;
-    }
-    var response = service.refusal(head, trouble);
-    write(
-        connections.encoder().encode(channel.alloc(), response, next != Phase.CLOSED, true, 0),
-        next);
+    var refused = call == null ? connections.slots().take() : call;
+    call = null;
+    var response = connections.service().refusal(refused.headers(), trouble);
+    write(connections.encoder().encode(response, next != Phase.CLOSED, true, 0), refused, next);
   }
 
-  private void write(ByteBuf buffer, Phase next) {
-    int bytes = buffer.capacity();
-    var written = channel.writeAndFlush(buffer);
-    if (written.isDone()) {
-      afterWrite(written, next);
+  /** Ends the call. A request that this lets in gets another slot, as its callers still use it. */
+  private void write(Decoder bytes, HttpCall ended, Phase next) {
+    boolean intact = sendDirectly(bytes);
+    if (intact && bytes.remaining() > 0) {
+      writeRest(bytes, ended, next);
     } else {
-      enter(Phase.WRITING);
-      boolean kept = answer.tryKeep(bytes);
-      written.addListener(_ -> afterWrite(written, next));
-      if (!kept) close();
+      connections.encoder().finish();
+      ended.release();
+      afterWrite(intact, next);
+    }
+    ended.recycle();
+  }
+
+  /** Moves past what the socket takes at once. Returns false if the connection is broken. */
+  private boolean sendDirectly(Decoder bytes) {
+    try {
+      if (socket != null && socket.isOpen()) connections.buffers().send(socket, bytes);
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 
-  private void afterWrite(ChannelFuture written, Phase next) {
-    answer.release();
-    if (!written.isSuccess() || next == Phase.CLOSED) {
+  private void writeRest(Decoder bytes, HttpCall ended, Phase next) {
+    int count = bytes.remaining();
+    var rest = channel.alloc().ioBuffer(count).writeBytes(bytes.array(), bytes.position(), count);
+    connections.encoder().finish();
+    var written = channel.writeAndFlush(rest);
+    if (written.isDone()) {
+      ended.release();
+      afterWrite(written.isSuccess(), next);
+      return;
+    }
+    var charge = ended.answer().detach();
+    ended.release();
+    enter(Phase.WRITING);
+    boolean kept = charge.tryKeep(count);
+    written.addListener(_ -> {
+      charge.release();
+      afterWrite(written.isSuccess(), next);
+    });
+    if (!kept) close();
+  }
+
+  private void afterWrite(boolean succeeded, Phase next) {
+    if (!succeeded || next == Phase.CLOSED) {
       close();
     } else {
       enter(next);
@@ -352,14 +392,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void uncount() {
-    if (tally != null) tally.decrementAndGet();
+    if (tally != null) tally.addConnections(-1);
     tally = null;
   }
 
   private void dropUnread() {
     if (unread != null) unread.release();
     unread = null;
-    if (unreadBytes > 0) budget.release(unreadBytes);
+    if (unreadBytes > 0) connections.budget().release(unreadBytes);
     unreadBytes = 0;
   }
 

@@ -1,8 +1,10 @@
 package com.tidewell.tideq.gateway.http;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Pool;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +25,19 @@ public final class Connections {
   /** Moving more idle connections at once would hold the loop up. */
   private static final int MOVES_PER_SWEEP = 1_000;
 
+  private static final int SPARE_SLOTS = 1_024;
+  private static final int SPARE_FRAMINGS = 16;
+
   private final Loop loop;
   private final ConnectionBudget footprints;
-  private final MemoryBudget budget;
-  private final AnswerBudget answers;
+  private final LoopBudget budget;
+  private final ArrayPool arrays;
   private final HttpService service;
   private final ResponseEncoder encoder;
   private final HeadParser parser = new HeadParser();
+  private final SocketBuffers buffers = new SocketBuffers();
+  private final Pool<HttpCall> slots = new Pool<>(SPARE_SLOTS, () -> new HttpCall(this));
+  private final Pool<BodyFraming> framings = new Pool<>(SPARE_FRAMINGS, BodyFraming::new);
 
   private final Evictions open = new Evictions();
 
@@ -51,12 +59,12 @@ public final class Connections {
       ConnectionBudget footprints,
       AnswerBudget answers,
       HttpService service) {
-    this.answers = answers;
     this.footprints = footprints;
     this.loop = loop;
-    this.budget = budget;
+    this.budget = new LoopBudget(budget, answers);
+    arrays = new ArrayPool(budget.spareArrayBytes());
     this.service = service;
-    encoder = new ResponseEncoder(loop);
+    encoder = new ResponseEncoder(loop, arrays);
     awakeMillis = loop.clusterClock().nowMillis();
     drainedMillis = awakeMillis;
     drainingMillis = awakeMillis;
@@ -65,7 +73,7 @@ public final class Connections {
   }
 
   public void accept(Channel channel, Runnable moveAway) {
-    var connection = new Connection(this, channel, budget, service, moveAway);
+    var connection = new Connection(this, channel, moveAway);
     if (nowMillis() < turnAwayUntilMillis || !makeRoom(connection.footprintBytes())) {
       connection.close();
     } else {
@@ -108,8 +116,28 @@ public final class Connections {
     return drainedMillis;
   }
 
-  AnswerBudget answers() {
-    return answers;
+  HttpService service() {
+    return service;
+  }
+
+  LoopBudget budget() {
+    return budget;
+  }
+
+  ArrayPool arrays() {
+    return arrays;
+  }
+
+  Pool<HttpCall> slots() {
+    return slots;
+  }
+
+  Pool<BodyFraming> framings() {
+    return framings;
+  }
+
+  SocketBuffers buffers() {
+    return buffers;
   }
 
   HeadParser parser() {

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the heads of one loop's requests. It is strict, so that a proxy in front cannot disagree
@@ -17,7 +15,10 @@ final class HeadParser {
   private static final int MAX_HEADERS = 100;
 
   /** Most heads fit, so the body behind them need not be copied too. */
-  private static final int USUAL_BYTES = 1_024;
+  private static final int USUAL_BYTES = 1_536;
+
+  private static final long HTTP_1_1 = Words.get("HTTP/1.1".getBytes(ISO_8859_1), 0);
+  private static final long HTTP_1_0 = Words.get("HTTP/1.0".getBytes(ISO_8859_1), 0);
 
   /** For each byte that a method or a header's name may hold, its lower case; else 0. */
   private static final byte[] TOKEN = new byte[256];
@@ -31,38 +32,40 @@ final class HeadParser {
   /** With room for the eight bytes that end every search. */
   private final byte[] text = new byte[MAX_BYTES + Long.BYTES];
 
-  private final char[] offsets = new char[MAX_HEADERS * RequestHead.OFFSETS_PER_HEADER];
   private int size;
-  private int offsetCount;
 
   /**
-   * Takes a head from the buffer, or nothing if it has not all arrived.
+   * Takes a head from the buffer and fills in the given one, or takes nothing if it has not all
+   * arrived.
    *
    * @throws MalformedException if it is invalid or too long
    */
-  @Nullable RequestHead parse(ByteBuf in) {
-    var head = parse(in, USUAL_BYTES);
-    if (head == null && in.readableBytes() > USUAL_BYTES) head = parse(in, MAX_BYTES);
-    require(head != null || in.readableBytes() < MAX_BYTES);
-    return head;
+  boolean parse(ByteBuf in, RequestHead head) {
+    boolean whole =
+        parse(in, USUAL_BYTES, head)
+            || (in.readableBytes() > USUAL_BYTES && parse(in, MAX_BYTES, head));
+    require(whole || in.readableBytes() < MAX_BYTES);
+    return whole;
   }
 
-  private @Nullable RequestHead parse(ByteBuf in, int maxBytes) {
+  private boolean parse(ByteBuf in, int maxBytes, RequestHead head) {
     size = Math.min(in.readableBytes(), maxBytes);
     in.getBytes(in.readerIndex(), text, 0, size);
     Words.set(text, size, 0);
-    offsetCount = 0;
+    head.clear();
     int firstEnd = lineEnd(0);
     for (int end = firstEnd; end >= 0; ) {
       int start = end + 2;
       end = lineEnd(start);
       if (end == start) {
+        readRequestLine(firstEnd, head);
+        head.copyText(text, end);
         in.skipBytes(end + 2);
-        return head(firstEnd, end);
+        return true;
       }
-      if (end >= 0) addHeader(start, end);
+      if (end >= 0) readHeader(start, end, head);
     }
-    return null;
+    return false;
   }
 
   /** Where the line's CRLF is, or -1 if that has not arrived. */
@@ -77,20 +80,17 @@ final class HeadParser {
     }
   }
 
-  private void addHeader(int start, int end) {
+  private void readHeader(int start, int end, RequestHead head) {
     int colon = start;
     for (byte lower; (lower = TOKEN[text[colon] & 0xFF]) != 0; colon++) text[colon] = lower;
-    require(colon > start && text[colon] == ':' && offsetCount < offsets.length);
+    require(colon > start && text[colon] == ':' && head.headerCount() < MAX_HEADERS);
     int value = colon + 1;
     while (isBlank(text[value])) value++;
     while (end > value && isBlank(text[end - 1])) end--;
-    offsets[offsetCount++] = (char) start;
-    offsets[offsetCount++] = (char) colon;
-    offsets[offsetCount++] = (char) value;
-    offsets[offsetCount++] = (char) end;
+    head.addHeader(text, start, colon, value, end);
   }
 
-  private RequestHead head(int firstEnd, int end) {
+  private void readRequestLine(int end, RequestHead head) {
     int space = 0;
     while (TOKEN[text[space] & 0xFF] != 0) space++;
     require(space > 0 && text[space] == ' ');
@@ -99,20 +99,10 @@ final class HeadParser {
     for (; text[targetEnd] > ' '; targetEnd++) {
       if (mark < 0 && text[targetEnd] == '?') mark = targetEnd;
     }
-    String version = string(targetEnd, firstEnd);
-    boolean http11 = version.equals(" HTTP/1.1");
-    require(targetEnd > space + 1 && (http11 || version.equals(" HTTP/1.0")));
-    return new RequestHead(
-        Arrays.copyOf(text, end),
-        Arrays.copyOf(offsets, offsetCount),
-        string(0, space),
-        string(space + 1, mark < 0 ? targetEnd : mark),
-        mark < 0 ? "" : string(mark + 1, targetEnd),
-        http11);
-  }
-
-  private String string(int start, int end) {
-    return new String(text, start, end - start, ISO_8859_1);
+    require(targetEnd > space + 1 && text[targetEnd] == ' ' && end == targetEnd + 1 + Long.BYTES);
+    long version = Words.get(text, targetEnd + 1);
+    require(version == HTTP_1_1 || version == HTTP_1_0);
+    head.setLine(space + 1, mark < 0 ? targetEnd : mark, targetEnd, version == HTTP_1_1);
   }
 
   private static boolean isBlank(byte b) {

@@ -1,45 +1,75 @@
 package com.tidewell.tideq.gateway.http;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** One request, from its head to its answer. */
+/**
+ * A slot that holds one request from its head to its answer, and then another. Nothing may use it
+ * after {@link #respond}, unless it has called {@link #forgoReuse}.
+ */
 public final class HttpCall {
-  /** An estimate for the parsed parameters and futures. It also bounds the calls held. */
+  /** An estimate for the slot, its attachment and its route. It also bounds the calls held. */
   private static final int OVERHEAD_BYTES = 1 << 10;
 
-  /** A body is held twice: as it came, and as the payloads made from it. */
-  private static final int BODY_COPIES = 2;
+  /** Larger bodies get arrays made to measure. Rounding them up would waste much of the budget. */
+  private static final int MOST_POOLED_BYTES = 64 << 10;
 
   private static final byte[] NO_BODY = new byte[0];
 
-  private final Connection connection;
-  private final RequestHead head;
-  private final MemoryBudget budget;
+  private final Connections owner;
+  private final LoopBudget budget;
+  private final RequestHead head = new RequestHead();
+  private final AnswerCharge answer;
+  private @Nullable Object attachment;
+
+  /** Null once nobody will read an answer. */
+  private @Nullable Connection connection;
+
   private byte[] body = NO_BODY;
   private int size;
-  private @Nullable String id;
+  private long idHigh;
+  private long idLow;
   private long arrivedMillis;
-  private long heldBytes;
-  private long parkedBytes;
-  private boolean abandoned;
+  private int heldBytes;
+  private int parkedBytes;
   private @Nullable Runnable onAbandon;
+  private boolean encrypted;
+  private boolean underWay;
+  private boolean reusable = true;
 
-  HttpCall(Connection connection, RequestHead head, MemoryBudget budget) {
-    this.connection = connection;
-    this.head = head;
-    this.budget = budget;
+  HttpCall(Connections owner) {
+    this.owner = owner;
+    budget = owner.budget();
+    answer = new AnswerCharge(budget);
+  }
+
+  /** What the service keeps with this slot from one call to the next. */
+  public @Nullable Object attachment() {
+    return attachment;
+  }
+
+  public void attach(Object value) {
+    attachment = value;
+  }
+
+  /** Leaves the slot to the collector, for a call whose callbacks may outlast its answer. */
+  public void forgoReuse() {
+    reusable = false;
   }
 
   /** Names the call in its answer and in the log. */
   public String id() {
-    if (id == null) id = newId();
-    return id;
+    return new UUID(idHigh, idLow).toString();
+  }
+
+  public void writeId(Encoder out) {
+    Hex.writeUuid(out, idHigh, idLow);
   }
 
   public static String newId() {
@@ -48,29 +78,40 @@ public final class HttpCall {
   }
 
   public String method() {
-    return head.method();
+    return head.text(0, head.methodEnd());
   }
 
   /** As it was sent, not decoded. */
   public String path() {
-    return head.path();
+    return head.text(head.pathStart(), head.pathEnd());
   }
 
   /** As it was sent, not decoded. Empty if there is none. */
   public String query() {
-    return head.query();
+    return head.queryStart() == head.queryEnd()
+        ? ""
+        : head.text(head.queryStart(), head.queryEnd());
   }
 
   /** Whether the call came over TLS. */
   public boolean isEncrypted() {
-    return connection.isEncrypted();
+    return encrypted;
   }
 
   public RequestHead headers() {
     return head;
   }
 
-  /** The array is this call's alone, so a parser may decode it in place. */
+  /** The body starts at 0. The array is this call's alone, so a parser may decode it in place. */
+  public byte[] bodyArray() {
+    return body;
+  }
+
+  public int bodyLength() {
+    return size;
+  }
+
+  /** Valid no longer than the {@link #bodyArray}. */
   public Bytes body() {
     return Bytes.wrap(body, 0, size);
   }
@@ -87,12 +128,12 @@ public final class HttpCall {
 
   /** What its answer counts as in the node's budget, until the client has read it. */
   public AnswerCharge answer() {
-    return connection.answer();
+    return answer;
   }
 
   /** Whether the connection has closed, so that nobody will read the answer. */
   public boolean isAbandoned() {
-    return abandoned;
+    return connection == null;
   }
 
   /** Replaces any earlier task. */
@@ -102,13 +143,13 @@ public final class HttpCall {
 
   /** Keeps the connection open that much longer for the answer. */
   public void extendDeadline(long millis) {
-    if (!abandoned) connection.extendDeadline(millis);
+    if (connection != null) connection.extendDeadline(millis);
   }
 
   /** Its signature is good, so its connection is no longer among the first to give way. */
   public void markSigned(long account) {
-    answer().chargeTo(account);
-    if (!abandoned) connection.markSigned();
+    answer.chargeTo(account);
+    if (connection != null) connection.markSigned();
   }
 
   /**
@@ -116,29 +157,55 @@ public final class HttpCall {
    * many, the answer closes it instead. A proxy's next call on it may be anyone's, so neither
    * refusing the call nor closing an idle connection would be safe.
    */
-  public void countConnection(AtomicInteger open, int max) {
-    if (!abandoned) connection.countIn(open, max);
+  public void countConnection(ConnectionCount open, int max) {
+    if (connection != null) connection.countIn(open, max);
   }
 
   /** Whether its tenant may have one more call that waits for seconds. Safe to repeat. */
   public boolean tryPark() {
-    if (parkedBytes > 0 || !budget.isScarce()) return true;
-    if (!budget.tryPark(answer().account(), heldBytes)) return false;
+    if (parkedBytes > 0 || !budget.calls().isScarce()) return true;
+    if (!budget.calls().tryPark(answer.account(), heldBytes)) return false;
     parkedBytes = heldBytes;
     return true;
   }
 
-  /** Gives the memory back early, for a call that is going to be refused. */
-  public void discardBody() {
+  /**
+   * Lets the next request have the body's array while that is still in the processor's cache. The
+   * budget stays charged, for what was made from the body.
+   */
+  public void dropBody() {
+    if (reusable) giveBackBody();
     body = NO_BODY;
     size = 0;
-    release();
   }
 
+  /** Gives the memory back early, for a call that is going to be refused. */
+  public void discardBody() {
+    dropBody();
+    if (heldBytes > 0) budget.release(heldBytes);
+    heldBytes = 0;
+    if (parkedBytes > 0) budget.calls().unpark(answer.account(), parkedBytes);
+    parkedBytes = 0;
+  }
+
+  /** Ends the call. If the response throws, {@link #isUnderWay} says that it needs another. */
   public void respond(Response response) {
-    release();
-    if (abandoned) answer().release();
-    else connection.respond(response);
+    Invariant.check(underWay, "a call was answered twice");
+    if (connection == null) end();
+    else connection.respond(this, response);
+  }
+
+  public boolean isUnderWay() {
+    return underWay;
+  }
+
+  void begin(Connection from) {
+    var random = ThreadLocalRandom.current();
+    idHigh = random.nextLong();
+    idLow = random.nextLong();
+    connection = from;
+    encrypted = from.isEncrypted();
+    underWay = true;
   }
 
   /**
@@ -146,12 +213,15 @@ public final class HttpCall {
    * announced, so that a sender has to pay for what it pins.
    */
   boolean append(ByteBuf in, int start, int count, int maxBytes) {
-    int capacity =
-        size + count <= body.length ? body.length : Math.min(2 * (size + count), maxBytes);
-    long moreBytes = OVERHEAD_BYTES + head.sizeBytes() + (long) BODY_COPIES * capacity - heldBytes;
+    boolean grows = size + count > body.length;
+    int capacity = grows ? Math.min(2 * (size + count), maxBytes) : body.length;
+    if (grows && capacity <= MOST_POOLED_BYTES) capacity = ArrayPool.capacityFor(capacity);
+    // A body is held twice: as it came, and in the call that is made from it.
+    int moreBytes =
+        OVERHEAD_BYTES + head.sizeBytes() + capacity + Math.min(capacity, maxBytes) - heldBytes;
     if (moreBytes > 0 && !budget.tryHold(moreBytes)) return false;
     heldBytes += moreBytes;
-    if (capacity > body.length) body = Arrays.copyOf(body, capacity);
+    if (grows) growBody(capacity);
     in.getBytes(start, body, size, count);
     size += count;
     return true;
@@ -162,14 +232,39 @@ public final class HttpCall {
   }
 
   void abandon() {
-    abandoned = true;
+    connection = null;
     if (onAbandon != null) onAbandon.run();
   }
 
+  /** Gives back all that the call holds but the slot. */
   void release() {
-    budget.release(heldBytes);
-    heldBytes = 0;
-    if (parkedBytes > 0) budget.unpark(answer().account(), parkedBytes);
-    parkedBytes = 0;
+    discardBody();
+    answer.release();
+    connection = null;
+    onAbandon = null;
+    underWay = false;
+  }
+
+  void recycle() {
+    if (!reusable) return;
+    head.clear();
+    owner.slots().giveBack(this);
+  }
+
+  void end() {
+    release();
+    recycle();
+  }
+
+  private void growBody(int capacity) {
+    byte[] larger =
+        capacity <= MOST_POOLED_BYTES ? owner.arrays().take(capacity) : new byte[capacity];
+    System.arraycopy(body, 0, larger, 0, size);
+    giveBackBody();
+    body = larger;
+  }
+
+  private void giveBackBody() {
+    if (body.length > 0 && body.length <= MOST_POOLED_BYTES) owner.arrays().giveBack(body);
   }
 }

@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that a node's unanswered calls hold. Safe for any thread. */
 public final class MemoryBudget {
-  private static final int SMALL_BYTES = 4 << 10;
+  private static final int SMALL_BYTES = 5 << 10;
+  private static final int MOST_SLICE_BYTES = 256 << 10;
 
   private final long maxBytes;
   private final AtomicLong heldBytes = new AtomicLong();
@@ -16,6 +17,16 @@ public final class MemoryBudget {
   public MemoryBudget(long maxBytes) {
     this.maxBytes = maxBytes;
     parked = new Shares(maxBytes / 2);
+  }
+
+  /** How much a loop takes ahead of its needs. */
+  long sliceBytes() {
+    return Math.min(maxBytes / 512, MOST_SLICE_BYTES);
+  }
+
+  /** The most that a loop's pool of arrays keeps beside the budget. */
+  long spareArrayBytes() {
+    return maxBytes / 32;
   }
 
   /** The last eighth is kept for small calls, so that receives and deletes outlast sends. */

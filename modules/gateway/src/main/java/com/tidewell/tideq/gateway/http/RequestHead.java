@@ -2,105 +2,232 @@ package com.tidewell.tideq.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.base.Ascii;
-import com.tidewell.tideq.base.Bytes;
+import java.util.Arrays;
 
-/** A request's line and headers, as offsets into one array. Names are asked for in lower case. */
+/**
+ * A request's line and headers, as offsets into one array. It is used again for a later request.
+ * Names are in lower case, and values have no blanks around them.
+ */
+@SuppressWarnings("EnumOrdinal") // The positions never leave this object.
 public final class RequestHead {
-  /** Stands for a head that could not be read. */
-  static final RequestHead NONE = new RequestHead(new byte[0], new char[0], "", "", "", false);
-
   /** For each header: where its name starts and ends, and where its value starts and ends. */
-  static final int OFFSETS_PER_HEADER = 4;
+  private static final int OFFSETS_PER_HEADER = 4;
 
-  private final byte[] bytes;
-  private final char[] offsets;
-  private final String method;
-  private final String path;
-  private final String query;
-  private final boolean http11;
+  private static final int USUAL_HEADERS = 12;
+  private static final int MOST_KEPT_HEADERS = 2 * USUAL_HEADERS;
+  private static final int MOST_KEPT_BYTES = 2 << 10;
+  private static final int STEP_BYTES = 64;
+  private static final byte[] EMPTY = new byte[Long.BYTES];
+  private static final byte[] POST = "POST".getBytes(ISO_8859_1);
+  private static final byte[] HEAD = "HEAD".getBytes(ISO_8859_1);
+  private static final int KNOWN_HEADERS = Header.values().length;
 
-  RequestHead(
-      byte[] bytes, char[] offsets, String method, String path, String query, boolean http11) {
-    this.bytes = bytes;
-    this.offsets = offsets;
-    this.method = method;
-    this.path = path;
-    this.query = query;
-    this.http11 = http11;
+  private byte[] bytes = EMPTY;
+  private char[] offsets = new char[USUAL_HEADERS * OFFSETS_PER_HEADER];
+
+  /** For each known header that is present, the index of the first with its name. */
+  private final byte[] firsts = new byte[KNOWN_HEADERS];
+
+  /** A bit for each known header. */
+  private int present;
+
+  private int repeated;
+  private int count;
+  private int pathStart = 1;
+  private int pathEnd = 1;
+  private int targetEnd = 1;
+  private boolean http11;
+
+  RequestHead() {}
+
+  /** What all offsets point into. A word can be read at any of them. */
+  public byte[] array() {
+    return bytes;
   }
 
-  public boolean contains(String name) {
-    return find(name, 0) >= 0;
+  public boolean has(Header header) {
+    return (present & 1 << header.ordinal()) != 0;
   }
 
-  /** The first header of that name, with a character for each byte. */
-  public String get(String name, String ifAbsent) {
-    int index = find(name, 0);
-    if (index < 0) return ifAbsent;
-    var value = value(index);
-    return new String(bytes, value.offset(), value.length(), ISO_8859_1);
+  /** The index of the first header with that name, or -1. */
+  public int indexOf(Header header) {
+    return has(header) ? firsts[header.ordinal()] : -1;
   }
 
-  /** The index of the first header, from this one on, that has the name; or -1. */
-  public int find(String name, int fromIndex) {
-    return find(name, 0, name.length(), fromIndex);
+  /** Where the first such header's value starts. An absent one is empty. */
+  public int start(Header header) {
+    return has(header) ? valueStart(firsts[header.ordinal()]) : 0;
   }
 
-  /** The same, for a name that is part of a longer text. */
-  public int find(String text, int start, int end, int fromIndex) {
-    for (int at = fromIndex * OFFSETS_PER_HEADER; at < offsets.length; at += OFFSETS_PER_HEADER) {
-      if (offsets[at + 1] - offsets[at] == end - start && matches(offsets[at], text, start, end))
-        return at / OFFSETS_PER_HEADER;
+  public int end(Header header) {
+    return has(header) ? valueEnd(firsts[header.ordinal()]) : 0;
+  }
+
+  public String get(Header header) {
+    return text(start(header), end(header));
+  }
+
+  public boolean startsWith(Header header, byte[] prefix) {
+    return startsWith(start(header), end(header), prefix);
+  }
+
+  public boolean startsWith(int start, int end, byte[] prefix) {
+    return end - start >= prefix.length && is(start, start + prefix.length, prefix);
+  }
+
+  public boolean is(int start, int end, byte[] text) {
+    return Arrays.equals(bytes, start, end, text, 0, text.length);
+  }
+
+  /** Where the character first is in that range, or else the range's end. */
+  public int find(char c, int start, int end) {
+    for (int at = start; at < end; at += Long.BYTES) {
+      long marks = Words.markEqual(Words.get(bytes, at), c);
+      if (marks != 0) return Math.min(at + Words.firstMarked(marks), end);
+    }
+    return end;
+  }
+
+  /** The index of the first header, from this one on, with the name in that range; or -1. */
+  public int findHeader(int start, int end, int fromIndex) {
+    for (int index = fromIndex; index < count; index++) {
+      int name = offsets[index * OFFSETS_PER_HEADER];
+      int nameEnd = offsets[index * OFFSETS_PER_HEADER + 1];
+      if (nameEnd - name == end - start && Arrays.equals(bytes, name, nameEnd, bytes, start, end))
+        return index;
     }
     return -1;
   }
 
-  public Bytes name(int index) {
-    return slice(index * OFFSETS_PER_HEADER);
+  public int valueStart(int index) {
+    return offsets[index * OFFSETS_PER_HEADER + 2];
   }
 
-  /** Without the blanks around it. */
-  public Bytes value(int index) {
-    return slice(index * OFFSETS_PER_HEADER + 2);
+  public int valueEnd(int index) {
+    return offsets[index * OFFSETS_PER_HEADER + 3];
   }
 
-  String method() {
-    return method;
+  /** With a character for each byte. */
+  public String text(int start, int end) {
+    return new String(bytes, start, end - start, ISO_8859_1);
   }
 
-  String path() {
-    return path;
+  /** The method starts at 0. */
+  public int methodEnd() {
+    return pathStart - 1;
   }
 
-  String query() {
-    return query;
+  public boolean isPost() {
+    return is(0, methodEnd(), POST);
+  }
+
+  public int pathStart() {
+    return pathStart;
+  }
+
+  public int pathEnd() {
+    return pathEnd;
+  }
+
+  public boolean isRoot() {
+    return pathEnd == pathStart + 1 && bytes[pathStart] == '/';
+  }
+
+  /** Behind the question mark. */
+  public int queryStart() {
+    return Math.min(pathEnd + 1, targetEnd);
+  }
+
+  public int queryEnd() {
+    return targetEnd;
   }
 
   boolean isHttp11() {
     return http11;
   }
 
+  boolean isRepeated(Header header) {
+    return (repeated & 1 << header.ordinal()) != 0;
+  }
+
+  boolean wantsBody() {
+    return !is(0, methodEnd(), HEAD);
+  }
+
   boolean keepsAlive() {
-    return http11 && !Ascii.toLowerCase(get("connection", "")).contains("close");
+    for (int at = start(Header.CONNECTION), end = end(Header.CONNECTION); at < end; at++) {
+      if (hasWord(at, end, "close")) return false;
+    }
+    return http11;
   }
 
   boolean waitsForLeaveToSend() {
-    return http11 && Ascii.equalsIgnoreCase(get("expect", ""), "100-continue");
+    return http11 && isWord(Header.EXPECT, "100-continue");
   }
 
-  private Bytes slice(int at) {
-    return Bytes.wrap(bytes, offsets[at], offsets[at + 1] - offsets[at]);
-  }
-
-  private boolean matches(int at, String text, int start, int end) {
-    for (int i = start; i < end; i++) {
-      if (bytes[at++] != text.charAt(i)) return false;
-    }
-    return true;
+  /** Whether the value is that word of lower case, in any case. */
+  boolean isWord(Header header, String word) {
+    return end(header) - start(header) == word.length()
+        && hasWord(start(header), end(header), word);
   }
 
   int sizeBytes() {
-    return bytes.length + Character.BYTES * offsets.length + path.length() + query.length();
+    return bytes.length + Character.BYTES * offsets.length;
+  }
+
+  /** Forgets the headers, and the memory of an unusually large head. */
+  void clear() {
+    present = 0;
+    repeated = 0;
+    count = 0;
+    if (bytes.length > MOST_KEPT_BYTES) bytes = EMPTY;
+    if (offsets.length > MOST_KEPT_HEADERS * OFFSETS_PER_HEADER)
+      offsets = new char[USUAL_HEADERS * OFFSETS_PER_HEADER];
+  }
+
+  int headerCount() {
+    return count;
+  }
+
+  void addHeader(byte[] text, int nameStart, int nameEnd, int valueStart, int valueEnd) {
+    var known = Header.named(text, nameStart, nameEnd);
+    if (known != null) note(known);
+    int at = count++ * OFFSETS_PER_HEADER;
+    if (at == offsets.length) offsets = Arrays.copyOf(offsets, 2 * at);
+    offsets[at] = (char) nameStart;
+    offsets[at + 1] = (char) nameEnd;
+    offsets[at + 2] = (char) valueStart;
+    offsets[at + 3] = (char) valueEnd;
+  }
+
+  void setLine(int pathStart, int pathEnd, int targetEnd, boolean http11) {
+    this.pathStart = pathStart;
+    this.pathEnd = pathEnd;
+    this.targetEnd = targetEnd;
+    this.http11 = http11;
+  }
+
+  void copyText(byte[] text, int length) {
+    if (bytes.length < length + Long.BYTES)
+      bytes = new byte[Math.ceilDiv(length + Long.BYTES, STEP_BYTES) * STEP_BYTES];
+    System.arraycopy(text, 0, bytes, 0, length);
+  }
+
+  private void note(Header header) {
+    if (has(header)) {
+      repeated |= 1 << header.ordinal();
+    } else {
+      present |= 1 << header.ordinal();
+      firsts[header.ordinal()] = (byte) count;
+    }
+  }
+
+  private boolean hasWord(int at, int end, String word) {
+    if (end - at < word.length()) return false;
+    for (int i = 0; i < word.length(); i++) {
+      int c = bytes[at + i];
+      if ((c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c) != word.charAt(i)) return false;
+    }
+    return true;
   }
 }

@@ -1,22 +1,34 @@
 package com.tidewell.tideq.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 
-import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
+/** An answer, which writes itself into its loop's buffer. So it can be a reused object. */
+public interface Response {
+  String PLAIN_TEXT = "Content-Type: text/plain\r\n";
 
-/**
- * An answer, whose body is written straight into the buffer that goes to the socket.
- *
- * @param headers whole lines, each with its CRLF
- */
-public record Response(int status, String headers, Consumer<ByteBuf> body) {
-  public Response withHeader(String name, String value) {
-    return new Response(status, headers + name + ": " + value + "\r\n", body);
+  /** The status line and headers, each with its CRLF, but for Date, Connection and the length. */
+  void writeHead(Encoder out);
+
+  void writeBody(Encoder out);
+
+  /** The headers are whole lines, each with its CRLF. */
+  static Response of(int status, String headers, Bytes body) {
+    var head = new ResponseHead(status, headers);
+    return new Response() {
+      @Override
+      public void writeHead(Encoder out) {
+        head.encode(out);
+      }
+
+      @Override
+      public void writeBody(Encoder out) {
+        out.raw(body);
+      }
+    };
   }
 
-  public static Response plain(int status, String text) {
-    return new Response(
-        status, "Content-Type: text/plain\r\n", out -> out.writeCharSequence(text, UTF_8));
+  static Response plain(int status, String text) {
+    return of(status, PLAIN_TEXT, Bytes.utf8(text));
   }
 }

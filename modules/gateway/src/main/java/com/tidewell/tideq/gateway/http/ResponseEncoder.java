@@ -1,73 +1,73 @@
 package com.tidewell.tideq.gateway.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static com.tidewell.tideq.gateway.http.ResponseHead.latin1;
 
+import com.tidewell.tideq.base.ArrayPool;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.DateFormatter;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.Date;
 
-/** Puts a response into one buffer. It belongs to one loop. */
+/** Puts one response at a time into a loop's buffer, which so stays in the processor's cache. */
 final class ResponseEncoder {
   /** The body is written first, after this gap, and the head ends where the body starts. */
-  private static final int HEAD_ROOM_BYTES = 512;
+  private static final int HEAD_ROOM_BYTES = 1 << 10;
 
-  private static final int FIRST_BYTES = 1024;
+  private static final int MOST_KEPT_BYTES = 128 << 10;
+  private static final Bytes END = latin1("\r\n\r\n");
+  private static final Bytes CLOSING_END = latin1("\r\nConnection: close\r\n\r\n");
 
   private final Loop loop;
+  private final Encoder head = new Encoder(HEAD_ROOM_BYTES);
+  private final Encoder whole;
+  private final Decoder view = new Decoder();
   private long dateSeconds = -1;
-  private String date = "";
+  private Bytes dateAndLength = Bytes.EMPTY;
 
-  ResponseEncoder(Loop loop) {
+  ResponseEncoder(Loop loop, ArrayPool arrays) {
     this.loop = loop;
+    whole = new Encoder(arrays);
   }
 
-  ByteBuf encode(
-      ByteBufAllocator allocator,
-      Response response,
-      boolean keepAlive,
-      boolean withBody,
-      int expectedBytes) {
-    var out = allocator.ioBuffer(FIRST_BYTES + expectedBytes).writerIndex(HEAD_ROOM_BYTES);
-    try {
-      response.body().accept(out);
-      byte[] head = head(response, out.writerIndex() - HEAD_ROOM_BYTES, keepAlive);
-      int start = HEAD_ROOM_BYTES - head.length;
-      return out.setBytes(start, head)
-          .setIndex(start, withBody ? out.writerIndex() : HEAD_ROOM_BYTES);
-    } catch (RuntimeException e) {
-      out.release();
-      throw e;
-    }
+  /** What it returns is valid until {@link #finish}. */
+  Decoder encode(Response response, boolean keepAlive, boolean withBody, int expectedBytes) {
+    whole.clear();
+    whole.reserve(2 * HEAD_ROOM_BYTES + expectedBytes);
+    int bodyStart = whole.extend(HEAD_ROOM_BYTES) + HEAD_ROOM_BYTES;
+    response.writeBody(whole);
+    int bodyBytes = whole.size() - bodyStart;
+    head.clear();
+    response.writeHead(head);
+    writeDecimal(head.raw(dateAndLength()), bodyBytes);
+    head.raw(keepAlive ? END : CLOSING_END);
+    int start = bodyStart - head.size();
+    System.arraycopy(head.array(), 0, whole.array(), start, head.size());
+    return view.borrow(whole.array(), start, head.size() + (withBody ? bodyBytes : 0));
   }
 
-  private byte[] head(Response response, int bodyBytes, boolean keepAlive) {
-    String reason = HttpResponseStatus.valueOf(response.status()).reasonPhrase();
-    String head =
-        "HTTP/1.1 "
-            + response.status()
-            + " "
-            + reason
-            + "\r\nContent-Length: "
-            + bodyBytes
-            + "\r\nDate: "
-            + date()
-            + "\r\n"
-            + response.headers()
-            + (keepAlive ? "\r\n" : "Connection: close\r\n\r\n");
-    return head.getBytes(ISO_8859_1);
+  /** Lets go of the memory of a large answer. */
+  void finish() {
+    if (whole.array().length <= MOST_KEPT_BYTES) return;
+    whole.release();
+    view.borrow(whole);
   }
 
-  /** SDKs correct their clocks by it when a signature is refused as too old. */
-  private String date() {
+  private static void writeDecimal(Encoder out, int number) {
+    if (number >= 10) writeDecimal(out, number / 10);
+    out.u8('0' + number % 10);
+  }
+
+  /** SDKs correct their clocks by the date when a signature is refused as too old. */
+  private Bytes dateAndLength() {
     long seconds = loop.wallMillis() / 1000;
     if (seconds != dateSeconds) {
       dateSeconds = seconds;
-      date = DateFormatter.format(Date.from(Instant.ofEpochSecond(seconds)));
+      String date = DateFormatter.format(Date.from(Instant.ofEpochSecond(seconds)));
+      dateAndLength = latin1("Date: " + date + "\r\nContent-Length: ");
     }
-    return date;
+    return dateAndLength;
   }
 }

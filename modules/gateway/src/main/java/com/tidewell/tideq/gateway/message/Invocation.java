@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.message;
 
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import java.util.List;
 
@@ -34,12 +35,16 @@ public record Invocation(
   private static final String ATTEMPT = "attempt=";
 
   public static Invocation of(RequestHead headers, long account, long signedSeconds, long request) {
-    String id = headers.get("amz-sdk-invocation-id", "");
-    if (id.isEmpty()) id = headers.get("aws-sdk-invocation-id", "");
+    String id = headers.get(Header.AMZ_SDK_INVOCATION_ID);
+    if (id.isEmpty()) id = headers.get(Header.AWS_SDK_INVOCATION_ID);
     if (id.isEmpty()) return new Invocation(account, "", false, 0, signedSeconds, request);
-    String agent = headers.get("user-agent", "");
+    String agent = headers.get(Header.USER_AGENT);
     return new Invocation(
         account, id, drawsAfresh(agent), attempt(headers, agent), signedSeconds, request);
+  }
+
+  public static boolean isRetry(RequestHead headers) {
+    return of(headers, 0, 0, 0).isRetry();
   }
 
   /** Whether it says so. A proxy's repeat of a first attempt does not. */
@@ -67,14 +72,22 @@ public record Invocation(
 
   /** Reads {@code attempt=2; max=3}, or the older {@code 1/40}, which begins with the retries. */
   private static int attempt(RequestHead headers, String agent) {
-    String header = headers.get("amz-sdk-request", "");
+    String header = headers.get(Header.AMZ_SDK_REQUEST);
     int start = header.indexOf(ATTEMPT);
     if (start >= 0) {
       int number = numberIn(header, start + ATTEMPT.length(), ';');
       return Math.max(0, agent.contains(RUBY) ? number + 1 : number);
     }
     return Math.max(
-        0, 1 + numberIn(headers.get("aws-sdk-retry", headers.get("amz-sdk-retry", "")), 0, '/'));
+        0,
+        1
+            + numberIn(
+                headers.get(
+                    headers.has(Header.AWS_SDK_RETRY)
+                        ? Header.AWS_SDK_RETRY
+                        : Header.AMZ_SDK_RETRY),
+                0,
+                '/'));
   }
 
   /** -1 if there is none. */

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.gateway.http.ConnectionCount;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A request with a good signature, whose body has not been parsed. It is either admitted or
@@ -18,7 +18,7 @@ public interface Applicant {
   /**
    * Counts its connection among a tenant's, or closes it after the answer if there are too many.
    */
-  void countConnection(AtomicInteger open, int max);
+  void countConnection(ConnectionCount open, int max);
 
   /** Must lead to {@link Pass#end}. */
   void admit(Pass pass);

@@ -7,40 +7,64 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.gateway.auth.Secret;
 
-/** Whom a request says that it is from, as of one version of the tenants. */
-public final class Caller {
-  final Tenant tenant;
-  final TenantKey key;
-  final Share share;
+/**
+ * Whom a request says that it is from, as of one version of the tenants. It has its own copy of all
+ * that a call needs, since each of the catalog's records would be a cache miss.
+ */
+public final class Caller extends KeyTable.Entry {
   final long version;
+  final Share share;
+  final Usage.Meter meter;
+  final long expiresSeconds;
+  final int maxConnections;
+  final int requestsPerSecond;
+  final boolean active;
+  final boolean full;
+  private final long account;
   private final Secret secret;
+  private final String keyId;
+  private final Scope scope;
+  private final TenantKey key;
+  private final String tenantName;
 
   Caller(Tenants.Access access, Secret secret, Share share, long version) {
-    this.tenant = access.tenant();
-    this.key = access.key();
     this.secret = secret;
     this.share = share;
     this.version = version;
+    meter = share.meter;
+    key = access.key();
+    keyId = key.id();
+    account = key.account();
+    // Most keys have no limits, and then share the one object.
+    scope = key.scope().equals(Scope.ALL) ? Scope.ALL : key.scope();
+    expiresSeconds = key.expiresSeconds();
+    var tenant = access.tenant();
+    tenantName = tenant.name();
+    maxConnections = tenant.quotas().connections();
+    requestsPerSecond = tenant.quotas().requestsPerSecond();
+    active = tenant.state() == Tenant.State.ACTIVE;
+    full = tenant.full();
   }
 
   public Secret secret() {
     return secret;
   }
 
+  @Override
   public String keyId() {
-    return key.id();
+    return keyId;
   }
 
   public String tenantName() {
-    return tenant.name();
+    return tenantName;
   }
 
   public long account() {
-    return key.account();
+    return account;
   }
 
   public Scope scope() {
-    return key.scope();
+    return scope;
   }
 
   public TenantKey key() {
@@ -48,6 +72,6 @@ public final class Caller {
   }
 
   public boolean isAdmin() {
-    return key.account() == AdminKeys.ACCOUNT;
+    return account == AdminKeys.ACCOUNT;
   }
 }

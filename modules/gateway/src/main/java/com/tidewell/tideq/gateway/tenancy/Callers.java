@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenant;
@@ -9,6 +11,7 @@ import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.auth.Secret;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +25,7 @@ public final class Callers {
   private final Vault vault;
   private final Usage usage;
   private final Admins admins;
-  private final Map<String, Caller> byKeyId = new HashMap<>();
+  private final KeyTable byKeyId = new KeyTable();
   private final Map<Long, Share> shares = new HashMap<>();
 
   public Callers(Tenants tenants, Bytes clusterSecret, Usage usage) {
@@ -32,24 +35,28 @@ public final class Callers {
     admins = new Admins(tenants.adminKeys(), clusterSecret);
   }
 
-  /** Null if this node's copy of the catalog lacks the key. Then {@link #find} decides. */
-  public @Nullable Caller known(String keyId) {
+  /**
+   * Null if this node's copy of the catalog lacks the key. Then {@link #find} decides. A word can
+   * be read at any place in the ID.
+   */
+  public @Nullable Caller known(byte[] text, int start, int end) {
     long version = tenants.version();
-    var kept = byKeyId.get(keyId);
+    var kept = byKeyId.get(text, start, end);
     if (kept != null && kept.version == version) return kept;
+    if (kept != null) byKeyId.remove(kept);
+    String keyId = new String(text, start, end - start, ISO_8859_1);
     var access = Credentials.namesAdmin(keyId) ? adminAccess(keyId) : tenants.known(keyId);
-    if (access == null) {
-      byKeyId.remove(keyId);
-      return null;
-    }
-    var caller =
-        make(
-            access,
-            kept != null && kept.key.equals(access.key()) ? kept.secret() : open(access),
-            version);
+    if (access == null) return null;
+    var secret = kept != null && kept.key().equals(access.key()) ? kept.secret() : open(access);
+    var caller = make(access, secret, version);
     if (byKeyId.size() >= MAX_KEPT) byKeyId.clear();
-    byKeyId.put(keyId, caller);
+    byKeyId.add(text, start, end, caller);
     return caller;
+  }
+
+  public @Nullable Caller known(String keyId) {
+    byte[] text = keyId.getBytes(ISO_8859_1);
+    return known(Arrays.copyOf(text, text.length + Long.BYTES), 0, text.length);
   }
 
   public CompletableFuture<Caller> find(String keyId, long pinnedBytes) {
@@ -68,17 +75,15 @@ public final class Callers {
   /** Why the key no longer works, as far as this node's copy knows; or null. */
   @Nullable SqsException objection(Caller earlier, long wallMillis) {
     var caller = current(earlier);
-    if (caller == null || !caller.key.worksAt(wallMillis))
+    if (caller == null || wallMillis / 1000 >= caller.expiresSeconds)
       return SqsError.UNKNOWN_KEY.because("The access key has expired or been revoked.");
-    return caller.tenant.state() == Tenant.State.ACTIVE
-        ? null
-        : SqsError.ACCESS_DENIED.because("The tenant is suspended.");
+    return caller.active ? null : SqsError.ACCESS_DENIED.because("The tenant is suspended.");
   }
 
   /** A rotation may have set it since the call began. */
   long expirySeconds(Caller earlier) {
     var caller = current(earlier);
-    return caller == null ? 0 : caller.key.expiresSeconds();
+    return caller == null ? 0 : caller.expiresSeconds;
   }
 
   private @Nullable Caller current(Caller earlier) {
@@ -86,8 +91,8 @@ public final class Callers {
   }
 
   boolean isFull(Caller caller, long ownerAccount) {
-    var owner =
-        ownerAccount == caller.account() ? caller.tenant : tenants.withAccount(ownerAccount);
+    if (ownerAccount == caller.account()) return caller.full;
+    var owner = tenants.withAccount(ownerAccount);
     return owner != null && owner.full();
   }
 

@@ -61,6 +61,7 @@ public final class Gate {
   /** The longest line, as of the last time that it grew. It makes the room for the others. */
   private @Nullable Share longest;
 
+  private final Runnable serveLines = this::serveLines;
   private boolean serving;
   private boolean ticking;
 
@@ -75,18 +76,17 @@ public final class Gate {
     suspicion = new Suspicion(limiter, bystanders, shield);
   }
 
-  /** Takes a call whose signature is good. Throws if its key has stopped working. */
-  public void arrive(Caller caller, Applicant applicant) {
-    checkStanding(caller);
+  /** Takes a call whose signature is good, and whose key works. */
+  public void arrive(Caller caller, Pass pass) {
     long now = loop.nowMillis();
-    var pass = new Pass(this, caller, applicant, now);
+    var applicant = pass.applicant;
+    pass.reset(caller, now);
     if (caller.isAdmin()) {
       applicant.admit(pass);
       return;
     }
-    int maxConnections = caller.tenant.quotas().connections();
-    applicant.countConnection(caller.share.meter.connections, maxConnections);
-    if (pass.countCall() > maxConnections) {
+    applicant.countConnection(caller.meter, caller.maxConnections);
+    if (pass.countCall() > caller.maxConnections) {
       throttle(pass, overConnections);
     } else if (shield.isUpAgainst(caller.share)) {
       shield.hold(pass);
@@ -106,7 +106,8 @@ public final class Gate {
     }
   }
 
-  void checkStanding(Caller caller) {
+  /** Throws if the key has stopped working. */
+  public void checkStanding(Caller caller) {
     var objection = callers.objection(caller, loop.wallMillis());
     if (objection != null) throw objection;
   }
@@ -121,7 +122,7 @@ public final class Gate {
 
   void began(Pass pass) {
     var share = pass.caller.share;
-    share.meter.charge(pass.sinceMillis, pass.caller.tenant.quotas().requestsPerSecond());
+    pass.caller.meter.charge(pass.sinceMillis, pass.caller.requestsPerSecond);
     if (share.busy == 0) share.habit.wake(pass.sinceMillis);
     share.busy += pass.weight;
     limiter.began(pass);
@@ -133,7 +134,7 @@ public final class Gate {
    */
   boolean releasesLater(Pass pass) {
     if (!limiter.isLimiting()) return false;
-    loop.schedule(limiter.callMillis(), () -> pass.release(false));
+    loop.schedule(limiter.callMillis(), pass.releaser());
     return true;
   }
 
@@ -155,7 +156,7 @@ public final class Gate {
   private void serveAtEndOfTurn() {
     if (serving) return;
     serving = true;
-    loop.atEndOfTurn(this::serveLines);
+    loop.atEndOfTurn(serveLines);
   }
 
   private void advance(long now) {
@@ -188,7 +189,7 @@ public final class Gate {
   }
 
   private void admit(Pass pass, long now) {
-    if (pass.caller.share.meter.isOverRate(now)) {
+    if (pass.caller.meter.isOverRate(now)) {
       throttle(pass, overRate);
     } else {
       pass.begin(now);

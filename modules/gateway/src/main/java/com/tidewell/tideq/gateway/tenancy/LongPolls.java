@@ -2,8 +2,8 @@ package com.tidewell.tideq.gateway.tenancy;
 
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Loop;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One loop's long polls. Each is ended when its key stops working, so that it claims nothing. */
 final class LongPolls {
@@ -13,8 +13,10 @@ final class LongPolls {
   private final Loop loop;
   private final Callers callers;
 
-  /** Each with what ends its wait. */
-  private final Map<Pass, Runnable> waiting = new LinkedHashMap<>();
+  /** In no order. Each knows its index. */
+  private final List<Pass> waiting = new ArrayList<>();
+
+  private final Runnable tick = this::tick;
 
   /** Every poll's key worked at this version of the tenants, and expires no sooner than this. */
   private long checkedVersion;
@@ -28,34 +30,45 @@ final class LongPolls {
   }
 
   void add(Pass pass, Runnable end) {
-    waiting.put(pass, end);
+    if (pass.endWait == null) {
+      pass.pollIndex = waiting.size();
+      waiting.add(pass);
+    }
+    pass.endWait = end;
     // Its key was checked before it came here, and so perhaps before the last round.
     if (!pass.isInGoodStanding()) firstExpirySeconds = 0;
     firstExpirySeconds = Math.min(firstExpirySeconds, callers.expirySeconds(pass.caller));
-    if (!ticking) loop.onNextBeat(BEAT_MILLIS, this::tick);
+    if (!ticking) loop.onNextBeat(BEAT_MILLIS, tick);
     ticking = true;
   }
 
   void remove(Pass pass) {
-    waiting.remove(pass);
+    var last = waiting.removeLast();
+    if (pass.pollIndex < waiting.size()) {
+      last.pollIndex = pass.pollIndex;
+      waiting.set(pass.pollIndex, last);
+    }
+    pass.endWait = null;
   }
 
   private void tick() {
     if (callers.version() != checkedVersion || loop.wallMillis() / 1000 >= firstExpirySeconds)
       checkAll();
     ticking = !waiting.isEmpty();
-    if (ticking) loop.onNextBeat(BEAT_MILLIS, this::tick);
+    if (ticking) loop.onNextBeat(BEAT_MILLIS, tick);
   }
 
   private void checkAll() {
     checkedVersion = callers.version();
     firstExpirySeconds = TenantKey.NEVER;
-    for (var pass : waiting.keySet().toArray(Pass[]::new)) {
+    for (var pass : waiting.toArray(Pass[]::new)) {
+      var end = pass.endWait;
+      if (end == null) continue;
       if (pass.isInGoodStanding()) {
         firstExpirySeconds = Math.min(firstExpirySeconds, callers.expirySeconds(pass.caller));
       } else {
-        var end = waiting.remove(pass);
-        if (end != null) end.run();
+        remove(pass);
+        end.run();
       }
     }
   }

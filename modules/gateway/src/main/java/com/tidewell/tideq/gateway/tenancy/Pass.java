@@ -1,20 +1,25 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import org.jspecify.annotations.Nullable;
 
-/** One call's way through the {@link Gate}. */
+/** One call's way through the {@link Gate}. It is reused with its applicant. */
 public final class Pass {
   /** A body of this size costs about as much again as a call without one. */
   private static final int BYTES_PER_WEIGHT = 16 << 10;
 
   private static final int OVERHEAD_BYTES = 1 << 10;
 
-  final Caller caller;
   final Applicant applicant;
-  final int weight;
+
+  @SuppressWarnings("NullAway.Init") // Set as each call arrives.
+  Caller caller;
+
+  int weight;
 
   /** The memory that it takes while it waits. */
-  final int waitingBytes;
+  int waitingBytes;
 
   /** When it arrived, then when it passed the shield, and then when it began. */
   long sinceMillis;
@@ -24,17 +29,31 @@ public final class Pass {
   /** The limiter's generation in which it began. */
   long generation;
 
+  /** What ends its wait, while it is among the {@link LongPolls}; and its place there. */
+  @Nullable Runnable endWait;
+
+  int pollIndex;
+
+  /** Tells the calls that have used this pass apart. */
+  private int serial;
+
   private final Gate gate;
   private boolean metered;
   private boolean parked;
-  private boolean watched;
   private boolean busy;
   private boolean timed;
 
-  Pass(Gate gate, Caller caller, Applicant applicant, long nowMillis) {
+  public Pass(Gate gate, Applicant applicant) {
     this.gate = gate;
-    this.caller = caller;
     this.applicant = applicant;
+  }
+
+  void reset(Caller arriving, long nowMillis) {
+    Invariant.check(!busy && !metered && endWait == null, "a pass was reused before its end");
+    caller = arriving;
+    serial++;
+    parked = false;
+    timed = false;
     weight = 1 + applicant.bodyBytes() / BYTES_PER_WEIGHT;
     waitingBytes = OVERHEAD_BYTES + applicant.bodyBytes();
     sinceMillis = nowMillis;
@@ -47,7 +66,7 @@ public final class Pass {
   /** Counts the call as the tenant's until it ends, and says how many that makes on this node. */
   int countCall() {
     metered = true;
-    return caller.share.meter.calls.incrementAndGet();
+    return caller.meter.beginCall();
   }
 
   void refuse(SqsException reason) {
@@ -72,9 +91,8 @@ public final class Pass {
   }
 
   /** Sets what ends a long poll's wait, should its key stop working before the call ends. */
-  public void onLosingStanding(Runnable endWait) {
-    gate.longPolls.add(this, endWait);
-    watched = true;
+  public void onLosingStanding(Runnable task) {
+    gate.longPolls.add(this, task);
   }
 
   /** Whether the account has reached its quota of stored bytes. */
@@ -97,12 +115,20 @@ public final class Pass {
   /** Safe to repeat. */
   public void end(boolean succeeded) {
     release(timed && succeeded && !parked);
-    if (metered) caller.share.meter.calls.decrementAndGet();
+    if (metered) caller.meter.endCall();
     metered = false;
-    if (watched) gate.longPolls.remove(this);
+    if (endWait != null) gate.longPolls.remove(this);
   }
 
-  void release(boolean sample) {
+  /** A task that releases this call, and not one that has the pass by then. */
+  Runnable releaser() {
+    int current = serial;
+    return () -> {
+      if (serial == current) release(false);
+    };
+  }
+
+  private void release(boolean sample) {
     if (!busy) return;
     busy = false;
     gate.released(this, sample);

@@ -34,13 +34,16 @@ final class Share {
   private final ArrayDeque<Pass> others = new ArrayDeque<>(0);
   private int aheadOfSend;
 
+  /** The length of both, which every call asks for. */
+  private int waiting;
+
   Share(long account, Usage.Meter meter) {
     this.account = account;
     this.meter = meter;
   }
 
   int waiting() {
-    return sends.size() + others.size();
+    return waiting;
   }
 
   /** Its calls that wait or are under way. */
@@ -49,10 +52,12 @@ final class Share {
   }
 
   void add(Pass pass) {
+    waiting++;
     (pass.isSend ? sends : others).add(pass);
   }
 
   Pass next() {
+    waiting--;
     if (sends.isEmpty() || (!others.isEmpty() && aheadOfSend++ < MOST_AHEAD_OF_A_SEND))
       return others.remove();
     aheadOfSend = 0;
@@ -61,14 +66,18 @@ final class Share {
 
   /** Takes the newest call out of a long line, a send if there are many. */
   @Nullable Pass evict() {
-    if (sends.size() > SHORT_LINE) return sends.removeLast();
-    return others.size() > SHORT_LINE ? others.removeLast() : null;
+    var line = sends.size() > SHORT_LINE ? sends : others;
+    if (line.size() <= SHORT_LINE) return null;
+    waiting--;
+    return line.removeLast();
   }
 
   /** Takes a call that arrived by then, if there is one. */
   @Nullable Pass takeLate(long arrivedByMillis) {
-    if (startsBy(sends, arrivedByMillis)) return sends.remove();
-    return startsBy(others, arrivedByMillis) ? others.remove() : null;
+    var line = startsBy(sends, arrivedByMillis) ? sends : others;
+    if (!startsBy(line, arrivedByMillis)) return null;
+    waiting--;
+    return line.remove();
   }
 
   private static boolean startsBy(ArrayDeque<Pass> line, long millis) {

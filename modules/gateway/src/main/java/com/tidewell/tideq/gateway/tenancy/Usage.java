@@ -1,9 +1,11 @@
 package com.tidewell.tideq.gateway.tenancy;
 
+import com.tidewell.tideq.gateway.http.ConnectionCount;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /** What tenants are using of one node. Safe for any thread. */
 public final class Usage {
@@ -33,28 +35,58 @@ public final class Usage {
     waitingBytes.addAndGet(bytes);
   }
 
-  /** One tenant's calls. A second's worth of its rate may come at once. */
-  static final class Meter {
+  /**
+   * One tenant's calls, in one cache line. A second's worth of its rate may come at once. Its
+   * quotas are the node's, so these counts cannot be kept by each loop.
+   */
+  static final class Meter implements ConnectionCount {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long NANOS_PER_SECOND = 1_000_000_000;
+    private static final AtomicIntegerFieldUpdater<Meter> CONNECTIONS =
+        AtomicIntegerFieldUpdater.newUpdater(Meter.class, "connections");
+    private static final AtomicIntegerFieldUpdater<Meter> CALLS =
+        AtomicIntegerFieldUpdater.newUpdater(Meter.class, "calls");
+    private static final AtomicLongFieldUpdater<Meter> PAID_UNTIL =
+        AtomicLongFieldUpdater.newUpdater(Meter.class, "paidUntilNanos");
 
-    /** The open connections whose last call was this tenant's. */
-    final AtomicInteger connections = new AtomicInteger();
+    volatile int connections;
 
     /** Its calls that are under way or waiting. */
-    final AtomicInteger calls = new AtomicInteger();
+    volatile int calls;
 
     /** When the calls so far would have been made, had they kept to the rate. */
-    private final AtomicLong paidUntilNanos = new AtomicLong(Long.MIN_VALUE / 2);
+    volatile long paidUntilNanos = Long.MIN_VALUE / 2;
+
+    @Override
+    public int connections() {
+      return connections;
+    }
+
+    @Override
+    public void addConnections(int change) {
+      CONNECTIONS.addAndGet(this, change);
+    }
+
+    /** Returns how many that makes. */
+    int beginCall() {
+      return CALLS.incrementAndGet(this);
+    }
+
+    void endCall() {
+      CALLS.decrementAndGet(this);
+    }
 
     boolean isOverRate(long nowMillis) {
-      return paidUntilNanos.get() - nowMillis * NANOS_PER_MILLI >= NANOS_PER_SECOND;
+      return paidUntilNanos - nowMillis * NANOS_PER_MILLI >= NANOS_PER_SECOND;
     }
 
     void charge(long nowMillis, int requestsPerSecond) {
       long costNanos = NANOS_PER_SECOND / requestsPerSecond;
-      paidUntilNanos.accumulateAndGet(
-          nowMillis * NANOS_PER_MILLI, (paid, now) -> Math.max(paid, now) + costNanos);
+      long paid;
+      do {
+        paid = paidUntilNanos;
+      } while (!PAID_UNTIL.compareAndSet(
+          this, paid, Math.max(paid, nowMillis * NANOS_PER_MILLI) + costNanos));
     }
   }
 }

@@ -1,16 +1,18 @@
 package com.tidewell.tideq.gateway.wire;
 
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.RequestHead;
-import com.tidewell.tideq.gateway.http.Response;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 
 /** How a request is read and its answer written. */
 public enum Protocol {
   JSON("application/x-amz-json-1.0", 2) {
     @Override
     public ApiRequest parse(HttpCall call) {
-      String target = call.headers().get(TARGET, "");
+      String target = call.headers().get(Header.X_AMZ_TARGET);
       int dot = target.indexOf('.');
       return new ApiRequest(
           target.substring(0, Math.max(dot, 0)),
@@ -70,11 +72,6 @@ public enum Protocol {
     }
   };
 
-  public static final String TARGET = "x-amz-target";
-
-  /** Some SDKs obey the first, and some the second. */
-  private static final String RETRY_HEADERS = "Retry-After: 1\r\nx-amz-retry-after: 1000\r\n";
-
   private final String contentType;
   private final int mostBytesPerByte;
 
@@ -84,7 +81,7 @@ public enum Protocol {
   }
 
   public static Protocol of(RequestHead headers) {
-    return headers.contains(TARGET) ? JSON : QUERY;
+    return headers.has(Header.X_AMZ_TARGET) ? JSON : QUERY;
   }
 
   /** The longest escape of a byte that a message may hold. */
@@ -95,29 +92,23 @@ public enum Protocol {
   /** Overwrites the call's body, so its signature must have been checked already. */
   public abstract ApiRequest parse(HttpCall call);
 
-  public Response success(String action, Result result, String requestId) {
-    return new Response(
-        200, headers(requestId), buffer -> writeResult(buffer, action, result, requestId));
+  public String contentType() {
+    return contentType;
   }
 
-  public Response failure(SqsException failure, String requestId) {
-    var error = failure.error();
-    String headers =
-        headers(requestId)
-            + "x-amzn-query-error: "
-            + error.code()
-            + ";"
-            + error.fault()
-            + "\r\n"
-            + (error == SqsError.UNAVAILABLE || error == SqsError.THROTTLED ? RETRY_HEADERS : "");
-    return new Response(error.status(), headers, buffer -> writeError(buffer, failure, requestId));
+  public void writeResult(Encoder out, String action, Result result, String requestId) {
+    var buffer = Unpooled.buffer();
+    writeResult(buffer, action, result, requestId);
+    out.raw(buffer.array(), buffer.arrayOffset(), buffer.writerIndex());
+  }
+
+  public void writeError(Encoder out, SqsException failure, String requestId) {
+    var buffer = Unpooled.buffer();
+    writeError(buffer, failure, requestId);
+    out.raw(buffer.array(), buffer.arrayOffset(), buffer.writerIndex());
   }
 
   abstract void writeResult(ByteBuf buffer, String action, Result result, String requestId);
 
   abstract void writeError(ByteBuf buffer, SqsException failure, String requestId);
-
-  private String headers(String requestId) {
-    return "Content-Type: " + contentType + "\r\nx-amzn-RequestId: " + requestId + "\r\n";
-  }
 }

@@ -74,7 +74,7 @@ public enum SqsError {
     return status < 500;
   }
 
-  int status() {
+  public int status() {
     return status;
   }
 
@@ -82,7 +82,7 @@ public enum SqsError {
     return type;
   }
 
-  String fault() {
+  public String fault() {
     return isSendersFault() ? "Sender" : "Receiver";
   }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FramingFuzzTest {
   static Stream<byte[]> seeds() {
     return Stream.of(
-            "POST /a?b=c HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\nX-Note:\t a  b \r\n\r\n{}GET",
+            "POST /a?b=c HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\nUser-Agent:\t a  b \r\n\r\n{}GET",
             "POST / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n1\r\n{\r\n0a\r\n\"a\":\"bcd\"}\r\n0\r\n\r\nGET",
             "GET / HTTP/1.0\r\n\r\n")
         .map(seed -> seed.getBytes(ISO_8859_1));
@@ -31,15 +31,17 @@ class FramingFuzzTest {
     var in = Unpooled.wrappedBuffer(input);
     var body = Unpooled.buffer();
     var head = readWhole(in, body);
-    if (head == null || head.contains("expect")) return;
+    if (head == null || head.has(Header.EXPECT)) return;
 
     var netty = new EmbeddedChannel(new HttpRequestDecoder(), new HttpObjectAggregator(1 << 20));
     netty.writeInbound(Unpooled.wrappedBuffer(input, 0, in.readerIndex()));
     FullHttpRequest theirs = netty.readInbound();
     if (theirs.decoderResult().isSuccess()) {
-      assertThat(theirs.method().name()).isEqualTo(head.method());
-      assertThat(theirs.uri()).startsWith(head.path()).endsWith(head.query());
-      assertThat(theirs.headers().get("x-note", "")).isEqualTo(head.get("x-note", ""));
+      assertThat(theirs.method().name()).isEqualTo(head.text(0, head.methodEnd()));
+      assertThat(theirs.uri())
+          .startsWith(head.text(head.pathStart(), head.pathEnd()))
+          .endsWith(head.text(head.queryStart(), head.queryEnd()));
+      assertThat(theirs.headers().get("user-agent", "")).isEqualTo(head.get(Header.USER_AGENT));
       assertThat(theirs.content()).isEqualTo(body);
     }
     theirs.release();
@@ -48,9 +50,10 @@ class FramingFuzzTest {
 
   private static @Nullable RequestHead readWhole(ByteBuf in, ByteBuf body) {
     try {
-      var head = new HeadParser().parse(in);
-      if (head == null) return null;
-      var framing = new BodyFraming(head);
+      var head = new RequestHead();
+      if (!new HeadParser().parse(in, head)) return null;
+      var framing = new BodyFraming();
+      framing.start(head);
       while (!framing.isComplete() && in.isReadable()) body.writeBytes(in, framing.advance(in));
       return framing.isComplete() ? head : null;
     } catch (MalformedException _) {

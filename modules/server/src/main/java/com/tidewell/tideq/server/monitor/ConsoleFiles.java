@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.monitor;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.http.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,8 +34,8 @@ final class ConsoleFiles {
   }
 
   static Response redirect(String path) {
-    return new Response(
-        302, "Location: " + (path.equals("/") ? ROOT : ROOT + "/icon.svg") + "\r\n", _ -> {});
+    return Response.of(
+        302, "Location: " + (path.equals("/") ? ROOT : ROOT + "/icon.svg") + "\r\n", Bytes.EMPTY);
   }
 
   Response get(String path) {
@@ -50,7 +51,7 @@ final class ConsoleFiles {
       if (in == null) return null;
       byte[] bytes = in.readAllBytes();
       String type = "Content-Type: " + TYPES.get(file.group(1)) + "; charset=utf-8\r\n";
-      return new Response(200, type + HEADERS, out -> out.writeBytes(bytes));
+      return Response.of(200, type + HEADERS, Bytes.wrap(bytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

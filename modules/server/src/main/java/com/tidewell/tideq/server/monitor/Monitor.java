@@ -3,11 +3,13 @@ package com.tidewell.tideq.server.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.gateway.Pages;
 import com.tidewell.tideq.gateway.Traffic;
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.tenancy.Admins;
@@ -91,7 +93,7 @@ public final class Monitor implements Pages {
         // Only a person's browser asks for these with no signature and no action.
         if (!call.method().equals("GET")
             || !call.query().isEmpty()
-            || call.headers().contains("authorization")) return false;
+            || call.headers().has(Header.AUTHORIZATION)) return false;
         call.respond(ConsoleFiles.redirect(call.path()));
       }
       default -> {
@@ -106,10 +108,11 @@ public final class Monitor implements Pages {
     var query = TENANT_QUERY.matcher(call.query());
     String tenant = query.matches() ? query.group(1) : null;
     if (!hasToken(call, loop)) {
-      var refusal =
-          Response.plain(401, "This needs the bearer token that 'tideq metrics-token' prints.\n");
       call.respond(
-          new Response(401, refusal.headers() + "WWW-Authenticate: Bearer\r\n", refusal.body()));
+          Response.of(
+              401,
+              Response.PLAIN_TEXT + "WWW-Authenticate: Bearer\r\n",
+              Bytes.utf8("This needs the bearer token that 'tideq metrics-token' prints.\n")));
     } else if (tenant == null && !call.query().isEmpty()) {
       call.respond(Response.plain(400, "The only parameter is tenant=NAME.\n"));
     } else {
@@ -118,7 +121,7 @@ public final class Monitor implements Pages {
   }
 
   private boolean hasToken(HttpCall call, Loop loop) {
-    byte[] given = call.headers().get("authorization", "").getBytes(UTF_8);
+    byte[] given = call.headers().get(Header.AUTHORIZATION).getBytes(UTF_8);
     return admins.secrets(loop.wallMillis()).stream()
         .map(secret -> ("Bearer " + MetricsToken.of(secret)).getBytes(UTF_8))
         .anyMatch(expected -> MessageDigest.isEqual(given, expected));
@@ -137,8 +140,7 @@ public final class Monitor implements Pages {
 
   private static Response render(Supplier<byte[]> text) {
     try {
-      byte[] bytes = text.get();
-      return new Response(200, TEXT_FORMAT, out -> out.writeBytes(bytes));
+      return Response.of(200, TEXT_FORMAT, Bytes.wrap(text.get()));
     } catch (RuntimeException e) {
       LOG.warn("A scrape failed", e);
       return Response.plain(503, "The metrics could not be gathered. The node's log says why.\n");

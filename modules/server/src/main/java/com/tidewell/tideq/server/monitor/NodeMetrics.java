@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.gateway.Traffic;
+import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.queue.Census;
 import com.tidewell.tideq.queue.QueueMemory;
@@ -104,7 +105,7 @@ final class NodeMetrics {
         HistogramSnapshot.builder()
             .name("tideq_call_duration_seconds")
             .help("Successful calls. A receive's time includes its long poll.");
-    for (var kind : Traffic.Kind.values()) {
+    for (var kind : Kind.values()) {
       family.dataPoint(
           HistogramSnapshot.HistogramDataPointSnapshot.builder()
               .labels(Labels.of("action", Ascii.toLowerCase(kind.name())))

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server.monitor;
 
 import com.tidewell.tideq.gateway.Traffic;
+import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.storage.NodeStorage;
 import java.util.Arrays;
@@ -20,15 +21,15 @@ final class Vitals {
     vitals.put("diskRoomBytes", disk.roomBytes());
     vitals.put("diskShort", disk.shortOfRoom() ? 1L : 0L);
     vitals.put("diskFull", disk.full() ? 1L : 0L);
-    vitals.put("receives", Arrays.stream(Traffic.buckets(traffic, Traffic.Kind.RECEIVE)).sum());
-    vitals.put("deletes", Arrays.stream(Traffic.buckets(traffic, Traffic.Kind.DELETE)).sum());
+    vitals.put("receives", Arrays.stream(Traffic.buckets(traffic, Kind.RECEIVE)).sum());
+    vitals.put("deletes", Arrays.stream(Traffic.buckets(traffic, Kind.DELETE)).sum());
     vitals.put(
         "serverErrors",
         Stream.of(SqsError.values())
             .filter(error -> !error.isSendersFault())
             .mapToLong(error -> Traffic.failures(traffic, error))
             .sum());
-    long[] sends = Traffic.buckets(traffic, Traffic.Kind.SEND);
+    long[] sends = Traffic.buckets(traffic, Kind.SEND);
     Arrays.parallelPrefix(sends, Long::sum);
     vitals.put("sends", sends[sends.length - 1]);
     for (int i = 0; i < sends.length - 1; i++)

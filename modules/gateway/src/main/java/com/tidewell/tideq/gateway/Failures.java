@@ -1,0 +1,86 @@
+package com.tidewell.tideq.gateway;
+
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.gateway.actions.Exchange;
+import com.tidewell.tideq.gateway.actions.Refusals;
+import com.tidewell.tideq.gateway.http.RequestHead;
+import com.tidewell.tideq.gateway.http.Response;
+import com.tidewell.tideq.gateway.message.Invocation;
+import com.tidewell.tideq.gateway.wire.Protocol;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and logs the failed calls of one loop, and makes their answers. */
+final class Failures {
+  /** Some SDKs obey the first, and some the second. */
+  private static final String RETRY_HEADERS = "Retry-After: 1\r\nx-amz-retry-after: 1000\r\n";
+
+  private final Loop loop;
+  private final Traffic traffic;
+  private final FailureLog log;
+
+  Failures(Loop loop, Traffic traffic) {
+    this.loop = loop;
+    this.traffic = traffic;
+    log = new FailureLog(loop);
+  }
+
+  /** The exchange is null unless the failure came from what the action found in the cluster. */
+  Response answer(RequestHead head, String requestId, Throwable failure, @Nullable Exchange begun) {
+    var cause = Refusals.unwrap(failure);
+    var error =
+        switch (cause) {
+          case SqsException known -> known;
+          case RefusedException refused -> Refusals.explain(refused.refusal());
+          case RejectedException rejected -> SqsError.REJECTED.because(rejected.reason());
+          case CancellationException _ -> Refusals.explain(Refusal.UNAVAILABLE);
+          case Throwable bug -> report(bug);
+        };
+    // A worker that stops hangs up on its long poll, and that is no failure of ours.
+    if (!(cause instanceof CancellationException)) {
+      traffic.failed(error.error());
+      log.failed(() -> requestId, error, error.error() == SqsError.INTERNAL_FAILURE ? cause : null);
+    }
+    if (begun == null) error = turnedAway(head, error);
+    else if (begun.mayHaveActed()) error = error.afterUnansweredAttempt();
+    return response(Protocol.of(head), error, requestId);
+  }
+
+  private static Response response(Protocol protocol, SqsException failure, String requestId) {
+    var error = failure.error();
+    var body = new Encoder(256);
+    protocol.writeError(body, failure, requestId);
+    String headers =
+        ("Content-Type: " + protocol.contentType() + "\r\n")
+            + ("x-amzn-RequestId: " + requestId + "\r\n")
+            + ("x-amzn-query-error: " + error.code() + ";" + error.fault() + "\r\n")
+            + (error == SqsError.UNAVAILABLE || error == SqsError.THROTTLED ? RETRY_HEADERS : "");
+    return Response.of(error.status(), headers, body.toBytes());
+  }
+
+  /** What is wrong with a request itself was wrong with its earlier attempts too. */
+  private static SqsException turnedAway(RequestHead head, SqsException error) {
+    return switch (error.error()) {
+      case THROTTLED, UNKNOWN_KEY, ACCESS_DENIED, REQUEST_TIMEOUT ->
+          Invocation.isRetry(head) ? error.afterUnansweredAttempt() : error;
+      default -> error;
+    };
+  }
+
+  private SqsException report(Throwable bug) {
+    if (bug instanceof Error fatal) {
+      // It has been caught, but a broken invariant must reach the loop and stop the node.
+      loop.execute(() -> {
+        throw fatal;
+      });
+    }
+    return SqsError.INTERNAL_FAILURE.because(
+        "The request failed unexpectedly. The node's log says why.");
+  }
+}

@@ -1,0 +1,149 @@
+package com.tidewell.tideq.gateway;
+
+import static com.tidewell.tideq.gateway.http.ResponseHead.latin1;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.gateway.actions.Context;
+import com.tidewell.tideq.gateway.actions.Exchange;
+import com.tidewell.tideq.gateway.actions.Outcome;
+import com.tidewell.tideq.gateway.auth.Signature;
+import com.tidewell.tideq.gateway.http.ConnectionCount;
+import com.tidewell.tideq.gateway.http.Header;
+import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.http.Response;
+import com.tidewell.tideq.gateway.http.ResponseHead;
+import com.tidewell.tideq.gateway.tenancy.Applicant;
+import com.tidewell.tideq.gateway.tenancy.Gate;
+import com.tidewell.tideq.gateway.tenancy.Pass;
+import com.tidewell.tideq.gateway.wire.Protocol;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.Arrays;
+
+/** A slot's attachment: it takes each of the slot's API calls from the gate to its answer. */
+final class SignedCall implements Applicant, Outcome, Response {
+  private static final int FORM_PEEK_BYTES = 64;
+  private static final byte[] SEND_TARGET = "AmazonSQS.Send".getBytes(ISO_8859_1);
+  private static final byte[] SEND_FIELD = "Action=Send".getBytes(ISO_8859_1);
+  private static final ResponseHead JSON_HEAD = successHead(Protocol.JSON);
+  private static final ResponseHead QUERY_HEAD = successHead(Protocol.QUERY);
+  private static final Bytes REQUEST_ID = latin1("x-amzn-RequestId: ");
+  private static final Bytes LEADER = latin1("\r\nTideq-Leader: ");
+
+  final HttpCall call;
+  final Signature signature;
+  final Pass pass;
+  private final Exchange exchange;
+  private final Loop loop;
+  private final Traffic traffic;
+  private final Failures failures;
+  private long startMillis;
+
+  SignedCall(HttpCall call, Context context, Gate gate, Traffic traffic, Failures failures) {
+    this.call = call;
+    this.traffic = traffic;
+    this.failures = failures;
+    loop = context.backend().loop();
+    signature = new Signature(call.headers());
+    pass = new Pass(gate, this);
+    exchange = new Exchange(context, call, pass, signature, this);
+  }
+
+  void begin() {
+    startMillis = loop.nowMillis();
+  }
+
+  @Override
+  public void admit(Pass admitted) {
+    try {
+      pass.checkStanding();
+    } catch (RuntimeException e) {
+      fail(e, false);
+      return;
+    }
+    exchange.start(startMillis);
+  }
+
+  @Override
+  public int bodyBytes() {
+    return call.bodyLength();
+  }
+
+  @Override
+  public boolean looksLikeSend() {
+    if (isJson()) return call.headers().startsWith(Header.X_AMZ_TARGET, SEND_TARGET);
+    int length = SEND_FIELD.length;
+    for (int at = 0; at + length <= Math.min(bodyBytes(), FORM_PEEK_BYTES); at++) {
+      if (Arrays.equals(call.bodyArray(), at, at + length, SEND_FIELD, 0, length)) return true;
+    }
+    return false;
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return call.isAbandoned();
+  }
+
+  @Override
+  public void countConnection(ConnectionCount open, int max) {
+    call.countConnection(open, max);
+  }
+
+  @Override
+  public void discardBody() {
+    call.discardBody();
+  }
+
+  @Override
+  public void refuse(SqsException reason) {
+    fail(reason, false);
+  }
+
+  @Override
+  public void succeed() {
+    pass.end(true);
+    var kind = exchange.kind();
+    long millis = loop.nowMillis() - startMillis;
+    try {
+      call.respond(this);
+    } catch (RuntimeException | Error e) {
+      if (!call.isUnderWay()) throw e;
+      fail(e, true);
+      return;
+    }
+    traffic.succeeded(kind, millis);
+  }
+
+  @Override
+  public void fail(Throwable failure, boolean begun) {
+    pass.end(false);
+    call.respond(failures.answer(call.headers(), call.id(), failure, begun ? exchange : null));
+  }
+
+  @Override
+  public void writeHead(Encoder out) {
+    (isJson() ? JSON_HEAD : QUERY_HEAD).encode(out);
+    call.writeId(out.raw(REQUEST_ID));
+    String leader = exchange.nearerEndpoint();
+    if (leader != null) {
+      int at = out.raw(LEADER).extend(leader.length());
+      for (int i = 0; i < leader.length(); i++) out.array()[at + i] = (byte) leader.charAt(i);
+    }
+    out.u8('\r').u8('\n');
+  }
+
+  @Override
+  public void writeBody(Encoder out) {
+    exchange.encode(out);
+  }
+
+  private boolean isJson() {
+    return Protocol.of(call.headers()) == Protocol.JSON;
+  }
+
+  private static ResponseHead successHead(Protocol protocol) {
+    return new ResponseHead(200, "Content-Type: " + protocol.contentType() + "\r\n");
+  }
+}
