@@ -17,6 +17,9 @@ final class Linger {
   /** The kernel lets a sleep run over by this much. */
   private static final long TIMER_SLACK_NANOS = 50_000;
 
+  /** A shorter sleep costs more than the turns that it saves. */
+  private static final long SHORTEST_REST_NANOS = 100_000;
+
   private static final int FRAMES_OF_CALLS_PER_TURN = 2;
   private static final long LONGEST_HOLD_NANOS = 4_000_000;
 
@@ -29,7 +32,8 @@ final class Linger {
 
   /** How long to sleep after a turn that took that long. */
   long restNanos(long tookNanos) {
-    return Math.max(0, turnNanos - tookNanos - TIMER_SLACK_NANOS);
+    long leftNanos = turnNanos - tookNanos;
+    return leftNanos < SHORTEST_REST_NANOS ? 0 : leftNanos - TIMER_SLACK_NANOS;
   }
 
   /**
@@ -38,7 +42,8 @@ final class Linger {
    * turn as few as in a small cluster, where nothing is held.
    */
   long holdNanos(int waitingLinks) {
-    if (waitingLinks <= FRAMES_OF_CALLS_PER_TURN || restNanos(0) == 0) return 0;
+    // Held frames keep a thread from waiting for input, so it must be one that sleeps.
+    if (waitingLinks <= FRAMES_OF_CALLS_PER_TURN || turnNanos < 2 * SHORTEST_REST_NANOS) return 0;
     return Math.min(turnNanos * waitingLinks / FRAMES_OF_CALLS_PER_TURN, LONGEST_HOLD_NANOS);
   }
 }

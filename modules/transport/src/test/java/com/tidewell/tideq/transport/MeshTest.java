@@ -161,6 +161,46 @@ class MeshTest {
   }
 
   @Test
+  void callsThatABusyThreadHoldsBackLeaveThoughNothingFollowsThem() throws Exception {
+    var one = network.startWithOneLoop(1);
+    var peers = new ArrayList<TestNetwork.Node>();
+    for (int id = 2; id <= 9; id++) peers.add(network.startWithOneLoop(id));
+    var busy = new AtomicBoolean(true);
+    TestLoops.keepBusy(one.loops.getFirst(), busy::get);
+    TestLoops.await(() -> one.group.thread(0).linger().holdNanos(peers.size()) > 0);
+    busy.set(false);
+
+    for (int round = 0; round < 5; round++) {
+      var call = Bytes.utf8("call " + round);
+      one.loops
+          .getFirst()
+          .execute(() -> {
+            for (int id = 2; id <= 9; id++)
+              one.mesh.peers(0).send(id, TestNetwork.PORT, out -> out.raw(call));
+          });
+
+      for (var peer : peers) assertThat(peer.received.take()).isEqualTo(call);
+    }
+  }
+
+  @Test
+  void aThreadThatWasBusyLingersNoMoreOnceItIsIdle() throws Exception {
+    var one = network.startWithOneLoop(1);
+    var linger = one.group.thread(0).linger();
+    var busy = new AtomicBoolean(true);
+    TestLoops.keepBusy(one.loops.getFirst(), busy::get);
+    TestLoops.await(() -> linger.restNanos(0) > 0);
+
+    busy.set(false);
+
+    while (linger.restNanos(0) > 0) {
+      Thread.sleep(100);
+      one.assertReaches(one);
+    }
+    assertThat(linger.holdNanos(100)).isZero();
+  }
+
+  @Test
   void anOverworkedThreadSendsThroughAnIdleOneUntilItHasRested() throws Exception {
     var one = network.start(1, 2, 2);
     var two = network.start(2, 2, 2);

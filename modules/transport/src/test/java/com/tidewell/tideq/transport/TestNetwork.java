@@ -28,7 +28,7 @@ final class TestNetwork implements AutoCloseable {
   static final long STAMP = 42;
   static final int MAX_STRANGERS = 32;
 
-  private static final int PORT = Ports.shard(1);
+  static final int PORT = Ports.shard(1);
 
   final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   long idleMillis = 60_000;
