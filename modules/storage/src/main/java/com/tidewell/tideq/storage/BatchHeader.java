@@ -3,6 +3,8 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +34,20 @@ record BatchHeader(
     return address + paddedBytes;
   }
 
-  Bytes toBytes() {
-    var out = new Encoder(BYTES).fixed32(MAGIC).fixed32(Format.VERSION);
-    out.fixed64(logId).fixed64(address).fixed64(previousEnd);
-    return Format.withChecksum(out.fixed32(contentBytes).fixed32(paddedBytes).fixed32(fileBytes));
+  /** Writes one header after another. */
+  static final class Writer {
+    private final Encoder out = new Encoder(BYTES);
+    private final CRC32C crc = new CRC32C();
+
+    void write(long logId, LogBuffer.Batch batch, int fileBytes, ByteBuffer to) {
+      out.clear();
+      out.fixed32(MAGIC).fixed32(Format.VERSION);
+      out.fixed64(logId).fixed64(batch.start).fixed64(batch.previousEnd);
+      out.fixed32(batch.contentBytes).fixed32(batch.paddedBytes).fixed32(fileBytes);
+      crc.reset();
+      crc.update(out.array(), 0, out.size());
+      to.put(out.fixed32((int) crc.getValue()).array(), 0, BYTES);
+    }
   }
 
   /** Null unless the bytes are a whole header that was written for this address. */

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.storage;
 
 import com.google.common.collect.FluentIterable;
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import java.util.ArrayList;
@@ -30,8 +29,7 @@ final class Checkpointer {
 
   private final StorageSettings settings;
   private final Loop worker;
-  private final SyncWaits syncWaits;
-  private final SyncWaits.Line line;
+  private final LoopLog log;
   private final LogBuffer buffer;
   private final PageDatabase database;
   private final Groups groups;
@@ -54,7 +52,7 @@ final class Checkpointer {
 
   Checkpointer(
       StorageSettings settings,
-      SyncWaits syncWaits,
+      LoopLog log,
       LogBuffer buffer,
       Recovered recovered,
       Groups groups,
@@ -62,9 +60,8 @@ final class Checkpointer {
       Room room) {
     this.room = room;
     this.settings = settings;
-    this.worker = syncWaits.loop();
-    this.syncWaits = syncWaits;
-    this.line = syncWaits.newLine();
+    this.worker = log.loop();
+    this.log = log;
     this.buffer = buffer;
     this.database = recovered.pages();
     this.head = recovered.head();
@@ -141,7 +138,7 @@ final class Checkpointer {
 
     void cutNext() {
       if (cuts.size() == census.attached().size()) {
-        worker.execute(() -> line.whenSynced(buffer.end(), this::write));
+        worker.execute(() -> log.syncWaits.add(buffer.end(), this::write));
         return;
       }
       var group = census.attached().get(cuts.size());
@@ -181,8 +178,7 @@ final class Checkpointer {
 
     private void flushed(CheckpointHead next) {
       head = next;
-      var note = new Note.Checkpointed(next.number()).toBytes();
-      line.whenSynced(syncWaits.append(Note.GROUP, note, Bytes.EMPTY).end(), this::finish);
+      log.syncWaits.add(log.append(new Note.Checkpointed(next.number())), this::finish);
     }
 
     private void finish() {

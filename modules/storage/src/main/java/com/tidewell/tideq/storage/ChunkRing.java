@@ -1,13 +1,12 @@
 package com.tidewell.tideq.storage;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.disk.Disk;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,63 +20,90 @@ final class ChunkRing {
   private static final class Chunk {
     final long number;
     final ByteBuffer memory;
+
+    /** The same memory, with a position and a limit that only the log's writer moves. */
+    final ByteBuffer toWrite;
+
     final boolean spilled;
+    volatile @Nullable Chunk olderInBucket;
     volatile boolean evicted;
 
     Chunk(long number, ByteBuffer memory, boolean spilled) {
       this.number = number;
       this.memory = memory;
+      this.toWrite = memory.duplicate();
       this.spilled = spilled;
     }
   }
 
   private final Disk disk;
   private final int chunkBytes;
-  private final Map<Long, Chunk> byNumber = new ConcurrentHashMap<>();
+  private final int chunkShift;
+
+  /** A hash table by number. A concurrent map would box its key for every read. */
+  private final AtomicReferenceArray<@Nullable Chunk> buckets;
+
   private final ArrayDeque<Chunk> oldestFirst = new ArrayDeque<>();
+  private @Nullable Chunk newest;
   private long unallocatedBytes;
 
   ChunkRing(Disk disk, StorageSettings settings) {
     this.disk = disk;
     this.chunkBytes = settings.chunkBytes();
+    this.chunkShift = Integer.numberOfTrailingZeros(chunkBytes);
     this.unallocatedBytes = settings.logCacheBytes();
+    int chunks = (int) Math.max(1, unallocatedBytes / chunkBytes);
+    this.buckets = new AtomicReferenceArray<>(HashCommon.nextPowerOfTwo(2 * chunks));
   }
 
   /**
    * Puts bytes past all earlier ones, and reuses no memory that holds any from {@code synced} on.
    */
-  void append(long address, Bytes bytes, long synced) {
-    for (int done = 0; done < bytes.length(); ) {
-      long at = address + done;
-      var chunk = oldestFirst.peekLast();
-      if (chunk == null || chunk.number != at / chunkBytes) chunk = add(at / chunkBytes, synced);
-      int count = Math.min(bytes.length() - done, chunkBytes - offset(at));
-      chunk.memory.put(offset(at), bytes.array(), bytes.offset() + done, count);
-      done += count;
-    }
-  }
-
-  /** The memory of an unsynced stretch, from its start to its end or that of the first chunk. */
-  ByteBuffer unsynced(long from, long to) {
-    var chunk = Invariant.present(byNumber.get(from / chunkBytes), "an unsynced chunk");
-    return chunk.memory.slice(offset(from), (int) Math.min(to - from, chunkBytes - offset(from)));
-  }
-
-  /** A copy, or null if any of it has left memory. */
-  @Nullable Bytes read(long address, int length) {
-    byte[] copy = null;
+  void append(long address, byte[] source, int from, int length, long synced) {
     for (int done = 0; done < length; ) {
       long at = address + done;
-      var chunk = byNumber.get(at / chunkBytes);
-      if (chunk == null) return null;
-      if (copy == null) copy = new byte[length];
+      var chunk = newest;
+      if (chunk == null || chunk.number != number(at)) chunk = add(number(at), synced);
       int count = Math.min(length - done, chunkBytes - offset(at));
-      chunk.memory.get(offset(at), copy, done, count);
-      VarHandle.acquireFence();
-      if (chunk.evicted) return null;
+      chunk.memory.put(offset(at), source, from + done, count);
       done += count;
     }
-    return copy == null ? null : Bytes.wrap(copy);
+  }
+
+  /**
+   * The memory of an unsynced stretch, from its start to its end or that of the first chunk. It is
+   * valid until the next call.
+   */
+  ByteBuffer unsynced(long from, long to) {
+    var chunk = Invariant.present(find(from), "an unsynced chunk");
+    int end = (int) Math.min(offset(from) + to - from, chunkBytes);
+    return chunk.toWrite.limit(end).position(offset(from));
+  }
+
+  boolean holds(long address) {
+    return find(address) != null;
+  }
+
+  /** Copies the bytes out. False if any of them has left memory. */
+  boolean read(long address, byte[] into, int length) {
+    for (int done = 0; done < length; ) {
+      long at = address + done;
+      var chunk = find(at);
+      if (chunk == null) return false;
+      int count = Math.min(length - done, chunkBytes - offset(at));
+      chunk.memory.get(offset(at), into, done, count);
+      VarHandle.acquireFence();
+      if (chunk.evicted) return false;
+      done += count;
+    }
+    return true;
+  }
+
+  private @Nullable Chunk find(long address) {
+    long number = number(address);
+    var chunk = buckets.get(bucket(number));
+    while (chunk != null && chunk.number != number) chunk = chunk.olderInBucket;
+    return chunk;
   }
 
   private Chunk add(long number, long synced) {
@@ -86,7 +112,9 @@ final class ChunkRing {
         new Chunk(
             number, memory == null ? ByteBuffer.allocate(chunkBytes) : memory, memory == null);
     oldestFirst.add(chunk);
-    byNumber.put(number, chunk);
+    chunk.olderInBucket = buckets.get(bucket(number));
+    buckets.set(bucket(number), chunk);
+    newest = chunk;
     return chunk;
   }
 
@@ -95,14 +123,31 @@ final class ChunkRing {
       unallocatedBytes -= chunkBytes;
       return disk.allocate(chunkBytes);
     }
-    while (!oldestFirst.isEmpty() && oldestFirst.element().number < synced / chunkBytes) {
+    while (!oldestFirst.isEmpty() && oldestFirst.element().number < number(synced)) {
       var oldest = oldestFirst.remove();
-      byNumber.remove(oldest.number);
+      unlinkOldest(oldest.number);
       oldest.evicted = true;
       VarHandle.storeStoreFence();
       if (!oldest.spilled) return oldest.memory;
     }
     return null;
+  }
+
+  /** It is the last in its bucket. */
+  private void unlinkOldest(long number) {
+    Chunk newer = null;
+    var chunk = buckets.get(bucket(number));
+    for (; chunk != null && chunk.number != number; chunk = chunk.olderInBucket) newer = chunk;
+    if (newer == null) buckets.set(bucket(number), null);
+    else newer.olderInBucket = null;
+  }
+
+  private int bucket(long number) {
+    return (int) HashCommon.mix(number) & (buckets.length() - 1);
+  }
+
+  private long number(long address) {
+    return address >>> chunkShift;
   }
 
   private int offset(long address) {

@@ -1,11 +1,9 @@
 package com.tidewell.tideq.storage;
 
-import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.PageDatabase;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,12 +22,10 @@ final class Group implements GroupStorage {
 
   private final int id;
   private final Shared node;
-  private final SyncWaits syncWaits;
-  private final SyncWaits.Line line;
+  private final LoopLog log;
   private final GroupPages pages;
-  private final Long2LongMap liveBytes;
+  private final LiveBytes liveBytes;
 
-  private Long2LongMap changedLiveBytes = new Long2LongOpenHashMap();
   private List<Location> unreplayed;
   private List<ColdReads.Request> reads = new ArrayList<>();
   private List<Runnable> checkpointWaiters = new ArrayList<>();
@@ -50,13 +46,12 @@ final class Group implements GroupStorage {
   private volatile long keepFrom = Long.MAX_VALUE;
   private volatile long pinFrom = Long.MAX_VALUE;
 
-  Group(int id, SavedGroup saved, Shared node, SyncWaits syncWaits) {
+  Group(int id, SavedGroup saved, Shared node, LoopLog log) {
     this.id = id;
     this.node = node;
-    this.syncWaits = syncWaits;
-    this.line = syncWaits.newLine();
+    this.log = log;
     this.pages = new GroupPages(id, node.database, this::changed);
-    this.liveBytes = saved.liveBytes;
+    this.liveBytes = new LiveBytes(saved.liveBytes);
     this.unreplayed = saved.unreplayed;
     this.replayFrom = saved.replayFrom;
     this.toldEnd = saved.replayFrom;
@@ -82,21 +77,36 @@ final class Group implements GroupStorage {
   }
 
   @Override
-  public Location append(Bytes head, Bytes body) {
-    var location = appendAs(id, head, body);
+  public long append(byte[] source, int offset, int headBytes, int bodyBytes) {
+    long address = log.append(id, source, offset, headBytes, bodyBytes);
+    appended(address + GroupStorage.recordBytes(headBytes + bodyBytes));
     changed(0);
-    return location;
+    return address;
   }
 
   @Override
   public void whenSynced(Runnable task) {
-    line.whenSynced(appendedEnd, task);
+    log.syncWaits.add(appendedEnd, task);
+  }
+
+  @Override
+  public void whenSynced(long endAddress, Runnable task) {
+    log.syncWaits.add(endAddress, task);
+  }
+
+  @Override
+  public long syncedAddress() {
+    return node.buffer.syncedAddress();
   }
 
   @Override
   public @Nullable LogRecord readCached(Location location) {
-    var frame = node.buffer.readCached(location);
-    return frame != null && frame.group() == id ? frame.record() : null;
+    return log.cachedReads.copy(id, location);
+  }
+
+  @Override
+  public boolean readCached(long address, int length, Decoder body) {
+    return log.cachedReads.viewBody(id, address, length, body);
   }
 
   @Override
@@ -116,13 +126,13 @@ final class Group implements GroupStorage {
   }
 
   @Override
-  public void retain(Location location) {
-    count(location, location.length());
+  public void retain(long address, int length) {
+    count(address, length);
   }
 
   @Override
-  public void release(Location location) {
-    count(location, -location.length());
+  public void release(long address, int length) {
+    count(address, -length);
   }
 
   @Override
@@ -178,7 +188,7 @@ final class Group implements GroupStorage {
 
   @Override
   public long retainedBytes() {
-    return liveBytes.values().longStream().sum();
+    return liveBytes.total();
   }
 
   @Override
@@ -189,9 +199,8 @@ final class Group implements GroupStorage {
   /** The note orders the drop in the log, so a new replica never replays onto the old pages. */
   @Override
   public void drop() {
-    appendAs(Note.GROUP, new Note.Dropped(id).toBytes(), Bytes.EMPTY);
+    appended(log.append(new Note.Dropped(id)));
     pages.clearAll();
-    liveBytes.keySet().forEach((long segment) -> changedLiveBytes.put(segment, 0));
     liveBytes.clear();
     unreplayed = List.of();
     save = null;
@@ -207,7 +216,7 @@ final class Group implements GroupStorage {
   }
 
   Loop loop() {
-    return syncWaits.loop();
+    return log.loop();
   }
 
   boolean hasData() {
@@ -225,12 +234,12 @@ final class Group implements GroupStorage {
   /** Has the owner save, and hands over all that has changed since the last cut. */
   GroupCut cut() {
     var changes = pages.seal(this::saveOwner);
+    var changedLiveBytes = liveBytes.takeChanges();
     boolean awaitsReplay = !unreplayed.isEmpty();
     boolean changed = !changes.isEmpty() || !changedLiveBytes.isEmpty() || toldEnd != replayFrom;
     if (!awaitsReplay) replayFrom = toldEnd;
     var row = changed ? SavedGroup.row(id, replayFrom, hasData) : null;
     var cut = new GroupCut(this, row, changes, changedLiveBytes, awaitsReplay, checkpointWaiters);
-    changedLiveBytes = new Long2LongOpenHashMap();
     checkpointWaiters = new ArrayList<>();
     return cut;
   }
@@ -241,7 +250,7 @@ final class Group implements GroupStorage {
   }
 
   void evacuate(long segment, Runnable done) {
-    if (evacuator == null || liveBytes.get(segment) == 0) done.run();
+    if (evacuator == null || liveBytes.in(segment) == 0) done.run();
     else evacuator.evacuate(Addresses.start(segment), Addresses.start(segment + 1), done);
   }
 
@@ -251,21 +260,14 @@ final class Group implements GroupStorage {
     saving = false;
   }
 
-  private Location appendAs(int group, Bytes head, Bytes body) {
-    var location = syncWaits.append(group, head, body);
-    appendedEnd = location.end();
-    toldEnd = appendedEnd;
-    return location;
+  private void appended(long endAddress) {
+    appendedEnd = endAddress;
+    toldEnd = endAddress;
   }
 
-  private void count(Location location, long bytes) {
-    long segment = Addresses.segment(location.address());
-    long live = liveBytes.get(segment) + bytes;
-    Invariant.check(
-        live >= 0, "group %d released more at %d than it retained", id, location.address());
-    if (live == 0) liveBytes.remove(segment);
-    else liveBytes.put(segment, live);
-    changedLiveBytes.put(segment, live);
+  private void count(long address, long bytes) {
+    long live = liveBytes.add(Addresses.segment(address), bytes);
+    Invariant.check(live >= 0, "group %d released more at %d than it retained", id, address);
     changed(0);
   }
 

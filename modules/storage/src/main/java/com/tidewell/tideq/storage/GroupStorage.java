@@ -36,46 +36,42 @@ public interface GroupStorage {
   void replay(RecordVisitor visitor);
 
   /**
-   * Takes up to 32 MiB, and never blocks or refuses. Writers of bulk data look at {@link
-   * #isBackedUp} first.
+   * Copies a record's head, and the body that follows it, into the log. Takes up to 32 MiB, and
+   * never blocks or refuses. Writers of bulk data look at {@link #isBackedUp} first.
+   *
+   * @return the record's address; its length is {@link #recordBytes}
    */
-  Location append(Bytes head, Bytes body);
+  long append(byte[] source, int offset, int headBytes, int bodyBytes);
+
+  /** For rare records, since it copies them once more. */
+  default Location append(Bytes head, Bytes body) {
+    var record = new Encoder(head.length() + body.length()).raw(head).raw(body);
+    long address = append(record.array(), 0, head.length(), body.length());
+    return new Location(address, recordBytes(record.size()));
+  }
+
+  /** What a record takes in the log, given the size of its head and body together. */
+  static int recordBytes(int contentBytes) {
+    return Frame.HEADER_BYTES + contentBytes;
+  }
 
   /** Runs the task once all that this group has appended so far is synced. Tasks keep order. */
   void whenSynced(Runnable task);
 
-  /** The record, if it is recent enough to be in memory. */
+  /** Runs the task once the log is synced up to the end of one of this group's records. */
+  void whenSynced(long endAddress, Runnable task);
+
+  /** All records that end at or below this are synced. */
+  long syncedAddress();
+
+  /** A copy of the record, if it is recent enough to be in memory. */
   @Nullable LogRecord readCached(Location location);
 
   /**
    * Points the decoder at the record's checked body, if it is recent enough to be in memory. The
    * bytes are borrowed until the next read on this loop.
    */
-  default boolean readCached(long address, int length, Decoder body) {
-    var record = readCached(new Location(address, length));
-    if (record == null) return false;
-    body.borrow(record.body().array(), record.body().offset(), record.body().length());
-    return true;
-  }
-
-  /**
-   * Adds the record's last bytes to the encoder, if it is recent enough to be in memory. The whole
-   * record is checked. Otherwise it adds nothing.
-   */
-  default boolean readCachedTail(long address, int length, int tailBytes, Encoder out) {
-    var record = readCached(new Location(address, length));
-    if (record == null) return false;
-    out.raw(record.body().slice(record.body().length() - tailBytes, tailBytes));
-    return true;
-  }
-
-  default void retain(long address, int length) {
-    retain(new Location(address, length));
-  }
-
-  default void release(long address, int length) {
-    release(new Location(address, length));
-  }
+  boolean readCached(long address, int length, Decoder body);
 
   /** Gives null if the record fails its checksum or has been freed. */
   void read(Location location, Consumer<@Nullable LogRecord> done);
@@ -84,9 +80,17 @@ public interface GroupStorage {
   void readFromDisk(Location location, Consumer<@Nullable LogRecord> done);
 
   /** Counts the record as live. The counts are saved with the pages. */
-  void retain(Location location);
+  void retain(long address, int length);
 
-  void release(Location location);
+  void release(long address, int length);
+
+  default void retain(Location location) {
+    retain(location.address(), location.length());
+  }
+
+  default void release(Location location) {
+    release(location.address(), location.length());
+  }
 
   /** The size of the records that are retained. */
   long retainedBytes();

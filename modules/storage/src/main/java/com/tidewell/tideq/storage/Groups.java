@@ -21,15 +21,15 @@ final class Groups {
   }
 
   /** A group that has been dropped may be attached again, to the same loop. */
-  synchronized Group attach(int id, Group.Shared node, SyncWaits syncWaits) {
+  synchronized Group attach(int id, Group.Shared node, LoopLog log) {
     Invariant.check(id != Note.GROUP, "that group number is reserved");
     var group = attached.get(id);
     if (group == null) {
       var saved = Objects.requireNonNullElseGet(unattached.remove(id), SavedGroup::new);
-      group = new Group(id, saved, node, syncWaits);
+      group = new Group(id, saved, node, log);
       attached.put(id, group);
     }
-    Invariant.check(group.loop().equals(syncWaits.loop()), "group %d is on another loop", id);
+    Invariant.check(group.loop().equals(log.loop()), "group %d is on another loop", id);
     return group;
   }
 

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.storage;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
 import java.util.ArrayDeque;
@@ -14,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogBuffer {
   /** A batch that takes no more records. Room is left at its start for the header. */
-  record Batch(
-      long start,
-      long previousEnd,
-      int contentBytes,
-      int paddedBytes,
-      long openedMillis,
-      int segmentBytes) {
+  static final class Batch {
+    long start;
+    long previousEnd;
+    int contentBytes;
+    int paddedBytes;
+    long openedMillis;
+    int segmentBytes;
+
+    /** Whether it was closed because the next record did not fit. */
+    boolean overflowed;
+
     long end() {
       return start + paddedBytes;
     }
@@ -32,8 +36,10 @@ final class LogBuffer {
   private final StorageSettings settings;
   private final Loop clock;
   private final ChunkRing ring;
-  private final Bytes zeros;
+  private final byte[] zeros;
   private final ArrayDeque<Batch> sealed = new ArrayDeque<>();
+  private final Pool<Batch> spareBatches = new Pool<>(2, Batch::new);
+  private final BatchHeader.Writer batchHeader = new BatchHeader.Writer();
 
   private long next;
 
@@ -48,8 +54,10 @@ final class LogBuffer {
 
   private volatile long syncedAddress;
   private volatile long unsyncedSinceMillis = NONE;
+  private volatile long syncedBytes;
+
+  /** Written only under the lock, so it needs no atomic addition. */
   private final AtomicLong appendedBytes = new AtomicLong();
-  private final AtomicLong syncedBytes = new AtomicLong();
 
   /** A run never writes to an earlier run's segment, where the rest of a torn batch may lie. */
   LogBuffer(Disk disk, StorageSettings settings, Loop clock, Recovered recovered) {
@@ -57,7 +65,7 @@ final class LogBuffer {
     this.settings = settings;
     this.clock = clock;
     this.ring = new ChunkRing(disk, settings);
-    this.zeros = Bytes.wrap(new byte[settings.blockBytes()]);
+    this.zeros = new byte[settings.blockBytes()];
     this.next = Addresses.start(recovered.nextSegment());
     this.segmentBytes = settings.segmentBytes();
     this.newSegmentBytes = segmentBytes;
@@ -65,19 +73,13 @@ final class LogBuffer {
     this.syncedAddress = recovered.logEnd();
   }
 
-  Location append(int group, Bytes head, Bytes body) {
-    byte[] header = Frame.header(group, head, body);
-    int length = header.length + head.length() + body.length();
-    synchronized (this) {
-      makeRoom(length);
-      var location = new Location(next, length);
-      Frame.bind(header, logId, next);
-      put(Bytes.wrap(header));
-      put(head);
-      put(body);
-      appendedBytes.addAndGet(length);
-      return location;
-    }
+  /** Returns the record's address. */
+  synchronized long append(Frame.Header header, byte[] source, int offset, int contentBytes) {
+    makeRoom(Frame.HEADER_BYTES + contentBytes);
+    long address = next;
+    put(header.boundTo(logId, address), 0, Frame.HEADER_BYTES);
+    put(source, offset, contentBytes);
+    return address;
   }
 
   /** Ends the open segment and later ones at that size. */
@@ -85,28 +87,27 @@ final class LogBuffer {
     newSegmentBytes = bytes;
   }
 
-  @Nullable Frame readCached(Location location) {
-    var bytes = ring.read(location.address(), location.length());
-    return bytes == null ? null : Frame.parse(bytes, logId, location.address());
+  boolean isCached(long address) {
+    return ring.holds(address);
   }
 
-  /** The oldest batch that is not yet synced, which is closed to further records by this call. */
+  /** Copies the bytes out, unchecked. False if any of them has left memory. */
+  boolean readCached(long address, byte[] into, int length) {
+    return ring.read(address, into, length);
+  }
+
+  /**
+   * The oldest batch that is not yet synced, which is closed to further records by this call. It is
+   * valid until it is synced.
+   */
   synchronized @Nullable Batch oldestUnsynced() {
-    if (sealed.isEmpty()) seal();
+    if (sealed.isEmpty()) seal(/* overflowed= */ false);
     return sealed.peek();
   }
 
   /** Fills in the batch's header and writes the batch to its segment. */
   void write(Batch batch, DiskFile file, int fileBytes) {
-    var header =
-        new BatchHeader(
-            logId,
-            batch.start,
-            batch.previousEnd,
-            batch.contentBytes,
-            batch.paddedBytes,
-            fileBytes);
-    ring.unsynced(batch.start, batch.end()).put(header.toBytes().asBuffer());
+    batchHeader.write(logId, batch, fileBytes, ring.unsynced(batch.start, batch.end()));
     for (long at = batch.start; at < batch.end(); ) {
       var piece = ring.unsynced(at, batch.end());
       int offset = Addresses.offset(at);
@@ -117,10 +118,11 @@ final class LogBuffer {
 
   synchronized void oldestIsSynced() {
     var batch = sealed.remove();
-    syncedBytes.addAndGet(batch.paddedBytes);
+    syncedBytes = syncedBytes() + batch.paddedBytes;
     syncedAddress = batch.end();
     if (!sealed.isEmpty()) unsyncedSinceMillis = sealed.element().openedMillis;
     else unsyncedSinceMillis = openStart == NONE ? NONE : openedMillis;
+    spareBatches.giveBack(batch);
   }
 
   /** The address that must be synced for all records so far to be. */
@@ -138,11 +140,11 @@ final class LogBuffer {
   }
 
   long syncedBytes() {
-    return syncedBytes.get();
+    return syncedBytes;
   }
 
   long unsyncedBytes() {
-    return Math.max(0, appendedBytes.get() - syncedBytes.get());
+    return Math.max(0, appendedBytes.get() - syncedBytes);
   }
 
   long stalledMillis() {
@@ -152,7 +154,7 @@ final class LogBuffer {
 
   private void makeRoom(int length) {
     if (openStart != NONE && fits(length)) return;
-    seal();
+    seal(/* overflowed= */ true);
     if (Addresses.offset(next) > 0 && !fits(BatchHeader.BYTES + length)) {
       next = Addresses.start(Addresses.segment(next) + 1);
     }
@@ -167,29 +169,30 @@ final class LogBuffer {
     return Addresses.offset(next) + bytes <= Math.min(segmentBytes, newSegmentBytes);
   }
 
-  private void seal() {
+  private void seal(boolean overflowed) {
     if (openStart == NONE) return;
     int contentBytes = (int) (next - openStart);
     putZeros(Math.floorMod(-contentBytes, settings.blockBytes()));
-    sealed.add(
-        new Batch(
-            openStart,
-            sealedEnd,
-            contentBytes,
-            (int) (next - openStart),
-            openedMillis,
-            segmentBytes));
+    var batch = spareBatches.take();
+    batch.start = openStart;
+    batch.previousEnd = sealedEnd;
+    batch.contentBytes = contentBytes;
+    batch.paddedBytes = (int) (next - openStart);
+    batch.openedMillis = openedMillis;
+    batch.segmentBytes = segmentBytes;
+    batch.overflowed = overflowed;
+    sealed.add(batch);
     sealedEnd = next;
     openStart = NONE;
   }
 
   private void putZeros(int count) {
-    put(zeros.slice(0, count));
-    appendedBytes.addAndGet(count);
+    put(zeros, 0, count);
   }
 
-  private void put(Bytes bytes) {
-    ring.append(next, bytes, syncedAddress);
-    next += bytes.length();
+  private void put(byte[] source, int offset, int length) {
+    ring.append(next, source, offset, length, syncedAddress);
+    next += length;
+    appendedBytes.setRelease(appendedBytes.getPlain() + length);
   }
 }

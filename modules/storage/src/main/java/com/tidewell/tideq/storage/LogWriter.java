@@ -2,9 +2,11 @@ package com.tidewell.tideq.storage;
 
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import com.tidewell.tideq.base.disk.NoSpaceException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -12,37 +14,56 @@ import org.jspecify.annotations.Nullable;
 /**
  * Group commit: writes one batch, syncs it, tells who waits, and takes all that came meanwhile as
  * the next. Since only one batch is ever unsynced on disk, any batch proves those before it synced.
+ *
+ * <p>It begins a batch only if some loop has ended a turn since the last, so the pace of the turns
+ * is the pace of the syncs.
  */
 final class LogWriter {
+  /** Beside a larger batch, the file system's bookkeeping is not worth writing each byte twice. */
+  private static final int SMALL_BATCH_BLOCKS = 8;
 
   private final Loop worker;
   private final LogBuffer buffer;
   private final Segments segments;
   private final Room room;
   private final StorageSettings settings;
-  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final ByteBuffer zeros;
+  private final Runnable begin = this::begin;
+  private final Runnable write = this::write;
+  private final Runnable sync = this::sync;
+  private final Runnable syncSoon = this::syncSoon;
   private final AtomicBoolean busy = new AtomicBoolean();
   private final LongAdder syncs = new LongAdder();
+  private volatile Runnable[] listeners = {};
+  private volatile boolean wanted;
+  private LogBuffer.@Nullable Batch batch;
   private @Nullable DiskFile file;
   private long fileSegment = -1;
   private int fileBytes;
 
-  LogWriter(Loop worker, LogBuffer buffer, Segments segments, Room room, StorageSettings settings) {
+  /** How far the open segment's file has blocks. Beyond that it is sparse. */
+  private int allocatedBytes;
+
+  LogWriter(Disk disk, LogBuffer buffer, Segments segments, Room room, StorageSettings settings) {
     this.room = room;
     this.settings = settings;
-    this.worker = worker;
+    this.worker = disk.newWorker("log-writer");
     this.buffer = buffer;
     this.segments = segments;
+    this.zeros = disk.allocate(settings.zeroAheadBytes());
   }
 
   /** The listener runs on the writer's thread, so it must be brief. */
-  void afterEachSync(Runnable listener) {
-    listeners.add(listener);
+  synchronized void afterEachSync(Runnable listener) {
+    var more = Arrays.copyOf(listeners, listeners.length + 1);
+    more[more.length - 1] = listener;
+    listeners = more;
   }
 
   /** Makes sure that all appended so far gets written. Safe for any thread. */
   void wake() {
-    if (!busy.get() && busy.compareAndSet(false, true)) worker.execute(this::write);
+    wanted = true;
+    if (!busy.get() && busy.compareAndSet(false, true)) worker.execute(begin);
   }
 
   long syncs() {
@@ -55,37 +76,70 @@ final class LogWriter {
     file = null;
   }
 
-  private void write() {
-    var batch = buffer.oldestUnsynced();
-    if (batch == null) {
-      busy.set(false);
-      if (buffer.unsyncedBytes() > 0) wake();
-      return;
-    }
-    // A task of its own, so that a simulated power cut can fall between the write and the sync.
-    room.insist(worker, () -> write(batch), () -> worker.execute(this::sync));
+  private void begin() {
+    wanted = false;
+    batch = buffer.oldestUnsynced();
+    if (batch == null) rest();
+    else room.insist(worker, write, syncSoon);
+  }
+
+  private void rest() {
+    busy.set(false);
+    if (wanted) wake();
   }
 
   /** A repeat puts the same bytes in the same place. */
-  private void write(LogBuffer.Batch batch) {
-    if (Addresses.segment(batch.start()) != fileSegment) beginSegment(batch);
-    buffer.write(batch, Invariant.present(file, "the open segment"), fileBytes);
+  private void write() {
+    var next = Invariant.present(batch, "the batch");
+    if (Addresses.segment(next.start) != fileSegment) beginSegment(next);
+    buffer.write(next, file(), fileBytes);
+    if (next.paddedBytes <= SMALL_BATCH_BLOCKS * settings.blockBytes())
+      zeroAhead(Addresses.offset(next.end()));
+  }
+
+  /**
+   * The sync of a write into a hole must write the file's metadata too. So the holes of many small
+   * batches are filled at once, with the zeros that they read as already.
+   */
+  private void zeroAhead(int endOffset) {
+    if (endOffset <= allocatedBytes || room.isShort()) return;
+    int count = Math.min(zeros.capacity(), fileBytes - endOffset);
+    allocatedBytes = endOffset + count;
+    try {
+      if (count > 0) file().write(endOffset, zeros.clear().limit(count));
+    } catch (NoSpaceException _) {
+      // The batch itself has had room.
+    }
   }
 
   private void beginSegment(LogBuffer.Batch first) {
     closeFile();
+    long spareBytes = segments.spareBytes();
     // Room is left for the checkpoint without which no segment could be freed.
-    if (segments.spareBytes() == 0) room.require(settings.workingBytes());
-    fileBytes = Math.max(first.segmentBytes(), first.paddedBytes());
-    file = segments.begin(Addresses.segment(first.start()), fileBytes);
-    fileSegment = Addresses.segment(first.start());
+    if (spareBytes == 0) room.require(settings.workingBytes());
+    fileBytes = Math.max(first.segmentBytes, first.paddedBytes);
+    allocatedBytes = spareBytes == 0 ? 0 : fileBytes;
+    file = segments.begin(Addresses.segment(first.start), fileBytes);
+    fileSegment = Addresses.segment(first.start);
+  }
+
+  /** A task of its own, so that a simulated power cut can fall between the write and the sync. */
+  private void syncSoon() {
+    worker.execute(sync);
   }
 
   private void sync() {
-    Invariant.present(file, "the open segment").sync();
+    file().sync();
     syncs.increment();
+    // The turn that asked for a batch which overflowed has records in the next one too.
+    boolean overflowed = Invariant.present(batch, "the batch").overflowed;
     buffer.oldestIsSynced();
-    listeners.forEach(Runnable::run);
-    write();
+    for (var listener : listeners) listener.run();
+    if (wanted || overflowed) begin();
+    else rest();
+  }
+
+  private DiskFile file() {
+    return Invariant.present(file, "the open segment");
   }
 }

@@ -23,7 +23,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final Reclaimer reclaimer;
   private final Checkpointer checkpointer;
   private final Group.Shared shared;
-  private final Map<Loop, SyncWaits> syncWaits = new ConcurrentHashMap<>();
+  private final Map<Loop, LoopLog> loopLogs = new ConcurrentHashMap<>();
   private volatile Condition condition;
 
   private NodeStorage(
@@ -38,7 +38,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     segments = new Segments(disk, settings, housekeeper);
     setAside = new SetAside(disk);
     room = new Room(settings, buffer, segments, recovered.pages(), ballast, setAside);
-    writer = new LogWriter(disk.newWorker("log-writer"), buffer, segments, room, settings);
+    writer = new LogWriter(disk, buffer, segments, room, settings);
     groups = new Groups(recovered.groups());
 
     reclaimer = new Reclaimer(settings, housekeeper, buffer, segments, groups, room);
@@ -46,7 +46,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     reclaimer.findDamage(segment -> !segments.isWhole(segment, logId));
     checkpointer =
         new Checkpointer(
-            settings, syncWaits(housekeeper), buffer, recovered, groups, reclaimer, room);
+            settings, loopLog(housekeeper), buffer, recovered, groups, reclaimer, room);
     writer.afterEachSync(checkpointer::noteSync);
     var coldReads = new ColdReads(disk, logId, settings.readers(), reclaimer::noteDamage);
     shared = new Group.Shared(settings, buffer, coldReads, recovered.pages(), checkpointer, room);
@@ -103,7 +103,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
 
   @Override
   public GroupStorage attach(int group, Loop loop) {
-    return groups.attach(group, shared, syncWaits(loop));
+    return groups.attach(group, shared, loopLog(loop));
   }
 
   @Override
@@ -169,13 +169,13 @@ public final class NodeStorage implements Storage, AutoCloseable {
     writer.closeFile();
   }
 
-  private SyncWaits syncWaits(Loop loop) {
-    return syncWaits.computeIfAbsent(
+  private LoopLog loopLog(Loop loop) {
+    return loopLogs.computeIfAbsent(
         loop,
         _ -> {
-          var waits = new SyncWaits(loop, buffer, writer);
-          writer.afterEachSync(waits::wakeLoopIfDue);
-          return waits;
+          var log = new LoopLog(loop, logId, buffer, writer);
+          writer.afterEachSync(log.syncWaits::wakeLoopIfDue);
+          return log;
         });
   }
 

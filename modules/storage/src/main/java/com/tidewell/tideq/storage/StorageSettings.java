@@ -130,6 +130,11 @@ public record StorageSettings(
     return (int) Math.max(ballastBytes() / 8 / blockBytes, 1) * blockBytes;
   }
 
+  /** How much of a new segment is written with zeros at a time, ahead of small batches. */
+  int zeroAheadBytes() {
+    return Math.clamp(segmentBytes / 8 / blockBytes, 1, 128) * blockBytes;
+  }
+
   /** What the log needs to go on: two small segments, and a checkpoint that can free the first. */
   long workingBytes() {
     return 3L * smallSegmentBytes();

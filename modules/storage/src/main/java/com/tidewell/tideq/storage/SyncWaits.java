@@ -1,91 +1,70 @@
 package com.tidewell.tideq.storage;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** One loop's dealings with the writer: it wakes it once a turn, and is woken once a sync. */
+/**
+ * The tasks of one loop that wait for the log to be synced up to some address. The loop is woken
+ * once a sync. Those that are due run in the order in which they came.
+ */
 final class SyncWaits {
   private static final long NOTHING = Long.MAX_VALUE;
 
-  private record Wait(long address, Runnable task) {}
-
-  /** Tasks that keep their order. One line never holds up another. */
-  final class Line {
-    private final ArrayDeque<Wait> waits = new ArrayDeque<>();
-    private boolean listed;
-
-    void whenSynced(long address, Runnable task) {
-      waits.add(new Wait(address, task));
-      list();
-    }
-
-    private void runDue(long synced) {
-      for (int n = waits.size(); n > 0 && waits.element().address <= synced; n--) {
-        waits.remove().task.run();
-      }
-      listed = false;
-      if (!waits.isEmpty()) list();
-    }
-
-    private void list() {
-      if (listed) return;
-      listed = true;
-      waiting.add(this);
-      wantedAddress.accumulateAndGet(waits.element().address, Math::min);
-      wakeLoopIfDue();
-    }
-  }
-
   private final Loop loop;
   private final LogBuffer buffer;
-  private final LogWriter writer;
-  private final ArrayDeque<Line> waiting = new ArrayDeque<>();
+  private final Runnable runDue = this::runDue;
+  private final LongArrayList addresses = new LongArrayList();
+  private final ObjectArrayList<Runnable> tasks = new ObjectArrayList<>();
 
-  /** The lowest address that a line waits for, unless the loop is already being woken. */
+  /** The lowest address that a task waits for, unless the loop is already being woken. */
   private final AtomicLong wantedAddress = new AtomicLong(NOTHING);
 
-  private boolean writeDue;
-
-  SyncWaits(Loop loop, LogBuffer buffer, LogWriter writer) {
+  SyncWaits(Loop loop, LogBuffer buffer) {
     this.loop = loop;
     this.buffer = buffer;
-    this.writer = writer;
   }
 
-  Loop loop() {
-    return loop;
-  }
-
-  Line newLine() {
-    return new Line();
-  }
-
-  Location append(int group, Bytes head, Bytes body) {
-    var location = buffer.append(group, head, body);
-    if (!writeDue) {
-      writeDue = true;
-      loop.atEndOfTurn(this::wakeWriter);
-    }
-    return location;
+  void add(long address, Runnable task) {
+    addresses.add(address);
+    tasks.add(task);
+    want(address);
   }
 
   /** Safe for any thread. */
   void wakeLoopIfDue() {
     if (wantedAddress.get() <= buffer.syncedAddress()
         && wantedAddress.getAndSet(NOTHING) != NOTHING) {
-      loop.execute(this::runDue);
+      loop.execute(runDue);
     }
   }
 
-  private void wakeWriter() {
-    writeDue = false;
-    writer.wake();
+  private void want(long address) {
+    if (address >= wantedAddress.get()) return;
+    wantedAddress.accumulateAndGet(address, Math::min);
+    wakeLoopIfDue();
   }
 
   private void runDue() {
     long synced = buffer.syncedAddress();
-    for (int n = waiting.size(); n > 0; n--) waiting.remove().runDue(synced);
+    long lowest = NOTHING;
+    int earlier = tasks.size();
+    int kept = 0;
+    for (int i = 0; i < tasks.size(); i++) {
+      long address = addresses.getLong(i);
+      var task = tasks.get(i);
+      // What a task adds has to wait for another turn.
+      if (address <= synced && i < earlier) {
+        task.run();
+      } else {
+        lowest = Math.min(lowest, address);
+        addresses.set(kept, address);
+        tasks.set(kept++, task);
+      }
+    }
+    addresses.size(kept);
+    tasks.size(kept);
+    want(lowest);
   }
 }

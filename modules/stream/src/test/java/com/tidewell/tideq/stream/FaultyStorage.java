@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.LogRecord;
@@ -46,10 +47,15 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
-  public Location append(Bytes head, Bytes body) {
+  public long append(byte[] source, int offset, int headBytes, int bodyBytes) {
     faults.copies++;
     if (evacuating) faults.copiesByEvacuation++;
-    return real.append(head, body);
+    return real.append(source, offset, headBytes, bodyBytes);
+  }
+
+  @Override
+  public boolean readCached(long address, int length, Decoder body) {
+    return address >= faults.damagedBelow && real.readCached(address, length, body);
   }
 
   @Override
@@ -68,9 +74,9 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
-  public void retain(Location location) {
-    endAddress = Math.max(endAddress, location.address() + location.length());
-    real.retain(location);
+  public void retain(long address, int length) {
+    endAddress = Math.max(endAddress, address + length);
+    real.retain(address, length);
   }
 
   @Override
@@ -123,8 +129,18 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
-  public void release(Location location) {
-    real.release(location);
+  public void whenSynced(long endAddress, Runnable task) {
+    real.whenSynced(endAddress, task);
+  }
+
+  @Override
+  public long syncedAddress() {
+    return real.syncedAddress();
+  }
+
+  @Override
+  public void release(long address, int length) {
+    real.release(address, length);
   }
 
   @Override

@@ -26,10 +26,19 @@ final class Io {
   /** For a call that takes room. Never for a sync, whose failure may have lost earlier writes. */
   static <T> T take(Path subject, Call<T> call) {
     try {
-      return get(subject, call);
-    } catch (UncheckedIOException e) {
-      throw isOutOfSpace(subject, e) ? new NoSpaceException(String.valueOf(e.getMessage()), e) : e;
+      return call.call();
+    } catch (IOException e) {
+      throw failureToTake(subject, e);
     }
+  }
+
+  static RuntimeException failureToTake(Path subject, IOException cause) {
+    var e = failure(subject, cause);
+    return isOutOfSpace(subject, e) ? new NoSpaceException(String.valueOf(e.getMessage()), e) : e;
+  }
+
+  static UncheckedIOException failure(Path subject, IOException cause) {
+    return new UncheckedIOException(subject + ": " + cause, cause);
   }
 
   /** Java hides the error's number. Its text depends on the locale, and free space can return. */
@@ -45,7 +54,7 @@ final class Io {
     try {
       return call.call();
     } catch (IOException e) {
-      throw new UncheckedIOException(subject + ": " + e, e);
+      throw failure(subject, e);
     }
   }
 

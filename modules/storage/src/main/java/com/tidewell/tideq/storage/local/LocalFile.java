@@ -2,6 +2,7 @@ package com.tidewell.tideq.storage.local;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.DiskFile;
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -60,13 +61,21 @@ final class LocalFile implements DiskFile {
   @Override
   public void write(long position, ByteBuffer data) {
     long end = position + data.remaining();
-    while (data.hasRemaining()) Io.take(path, () -> channel.write(data, end - data.remaining()));
+    try {
+      while (data.hasRemaining()) channel.write(data, end - data.remaining());
+    } catch (IOException e) {
+      throw Io.failureToTake(path, e);
+    }
   }
 
   /** This is fdatasync, which covers the file's size too. */
   @Override
   public void sync() {
-    Io.run(path, () -> channel.force(false));
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      throw Io.failure(path, e);
+    }
   }
 
   @Override

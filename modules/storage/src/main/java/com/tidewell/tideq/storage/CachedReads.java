@@ -1,0 +1,51 @@
+package com.tidewell.tideq.storage;
+
+import com.tidewell.tideq.base.ArrayPool;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's reads of records that are still in memory. Every byte of a record is checked. */
+final class CachedReads {
+  /** A larger record is read into an array of its own. */
+  private static final int MAX_SCRATCH_BYTES = 128 << 10;
+
+  private final long logId;
+  private final LogBuffer buffer;
+  private final CRC32C crc = new CRC32C();
+  private byte[] scratch = {};
+
+  CachedReads(long logId, LogBuffer buffer) {
+    this.logId = logId;
+    this.buffer = buffer;
+  }
+
+  @Nullable LogRecord copy(int group, Location location) {
+    if (!buffer.isCached(location.address())) return null;
+    var frame = new byte[location.length()];
+    if (!read(group, location.address(), frame.length, frame)) return null;
+    return Frame.record(Bytes.wrap(frame));
+  }
+
+  boolean viewBody(int group, long address, int length, Decoder body) {
+    if (!buffer.isCached(address)) return false;
+    byte[] frame = scratch(length);
+    if (!read(group, address, length, frame)) return false;
+    int start = Frame.bodyOffset(frame, 0);
+    body.borrow(frame, start, length - start);
+    return true;
+  }
+
+  private boolean read(int group, long address, int length, byte[] frame) {
+    return buffer.readCached(address, frame, length)
+        && Frame.isIntact(frame, 0, length, crc, logId, address)
+        && Frame.group(frame, 0) == group;
+  }
+
+  private byte[] scratch(int bytes) {
+    if (bytes > MAX_SCRATCH_BYTES) return new byte[bytes];
+    if (bytes > scratch.length) scratch = new byte[ArrayPool.capacityFor(bytes)];
+    return scratch;
+  }
+}
