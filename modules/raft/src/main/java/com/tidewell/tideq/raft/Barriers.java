@@ -16,7 +16,13 @@ final class Barriers {
   /**
    * It waits for the answer to question {@code mark}, and after that for the entry {@code mark}.
    */
-  private record Barrier(long mark, long expiresMillis, Consumer<Boolean> done) {}
+  static final class Barrier {
+    private long mark;
+    private long expiresMillis;
+    private Consumer<Boolean> done = NOBODY;
+  }
+
+  private static final Consumer<Boolean> NOBODY = _ -> {};
 
   private final Core<?> core;
   private final Group group;
@@ -26,6 +32,9 @@ final class Barriers {
   private final Runnable askSoon;
   private long askedId;
   private long answeredId;
+
+  /** In all three queues, so that applying need not look at them. */
+  private int count;
 
   Barriers(Core<?> core) {
     this.core = core;
@@ -40,7 +49,7 @@ final class Barriers {
       fail(done);
       return;
     }
-    unanswered.add(new Barrier(askedId + 1, group.requestExpiryMillis(), done));
+    unanswered.add(newBarrier(askedId + 1, done));
     if (answeredId == askedId || unanswered.size() == 1) askSoon.run();
   }
 
@@ -49,12 +58,12 @@ final class Barriers {
       fail(done);
       return;
     }
-    drains.add(new Barrier(core.log.lastIndex(), group.requestExpiryMillis(), done));
+    drains.add(newBarrier(core.log.lastIndex(), done));
     release(drains);
   }
 
   void leaderChanged() {
-    while (!drains.isEmpty()) fail(drains.remove().done);
+    while (!drains.isEmpty()) fail(end(drains.remove()));
     if (!unanswered.isEmpty()) askSoon.run();
   }
 
@@ -63,13 +72,15 @@ final class Barriers {
     answeredId = id;
     while (!unanswered.isEmpty() && unanswered.element().mark <= id) {
       var barrier = unanswered.remove();
-      unapplied.add(new Barrier(index, barrier.expiresMillis, barrier.done));
+      barrier.mark = index;
+      unapplied.add(barrier);
     }
     if (!unanswered.isEmpty() && answeredId == askedId) askSoon.run();
     release();
   }
 
   void release() {
+    if (count == 0) return;
     release(unapplied);
     release(drains);
   }
@@ -85,7 +96,7 @@ final class Barriers {
 
   private void release(ArrayDeque<Barrier> barriers) {
     while (!barriers.isEmpty() && barriers.element().mark <= core.log.appliedIndex()) {
-      barriers.remove().done.accept(true);
+      end(barriers.remove()).accept(true);
     }
   }
 
@@ -93,16 +104,35 @@ final class Barriers {
     if (unanswered.isEmpty() || core.leader() == 0) return;
     long id = ++askedId;
     var leadership = core.leadership();
-    if (leadership != null) leadership.rounds.confirm(index -> answered(id, index));
+    if (leadership != null) leadership.rounds.confirm(group.self, id);
     else group.sendUrgent(core.leader(), new ReadRequest(core.term(), id));
   }
 
   private void failExpired(long nowMillis) {
+    if (count == 0) return;
     for (var barriers : List.of(unapplied, unanswered, drains)) {
       while (!barriers.isEmpty() && barriers.element().expiresMillis <= nowMillis) {
-        fail(barriers.remove().done);
+        fail(end(barriers.remove()));
       }
     }
+  }
+
+  private Barrier newBarrier(long mark, Consumer<Boolean> done) {
+    var barrier = group.scratch.barriers.take();
+    barrier.mark = mark;
+    barrier.expiresMillis = group.requestExpiryMillis();
+    barrier.done = done;
+    count++;
+    return barrier;
+  }
+
+  /** Returns whom to tell. */
+  private Consumer<Boolean> end(Barrier barrier) {
+    var done = barrier.done;
+    barrier.done = NOBODY;
+    group.scratch.barriers.giveBack(barrier);
+    count--;
+    return done;
   }
 
   private void fail(Consumer<Boolean> done) {

@@ -64,10 +64,13 @@ final class Checkpointer {
     var out =
         new Encoder(256).u8(FORMAT).value(core.promises.state()).bool(core.tables.isFlipped());
     out.value(log.appliedPoint()).number(log.lastIndex() - log.appliedIndex());
+    var entry = new Entry();
     var unapplied = new ArrayList<Location>();
     for (long index = log.appliedIndex() + 1; index <= log.lastIndex(); index++) {
       var location = log.window().location(index);
-      out.value(log.unapplied(index)).number(location.address()).number(location.length());
+      var command = entry.read(log.unapplied(index)).command();
+      entry.writeIdentity(out.number(command.remaining()).raw(command, command.remaining()));
+      out.number(location.address()).number(location.length());
       unapplied.add(location);
     }
     core.puller.saveProgress(out);
@@ -89,7 +92,12 @@ final class Checkpointer {
     var point = Point.decode(in);
     if (point.index() > 0) log.reset(point);
     for (long n = in.number(); n > 0; n--) {
-      var entry = Entry.decode(in);
+      var command = in.view(in.smallNumber(), new Decoder());
+      var entry = new Entry();
+      entry.readIdentity(in);
+      entry.previousTerm = log.lastTerm();
+      entry.commit = log.appliedIndex();
+      entry.encode(command, core.group.scratch);
       var location = new Location(in.number(), in.smallNumber());
       log.restore(entry, location);
       retained.add(location);
@@ -99,16 +107,17 @@ final class Checkpointer {
 
   /** A record of neither kind is the machine's. */
   private void replay(Location location, LogRecord record) {
-    var stored = StoredEntry.from(record);
-    if (stored == null) {
+    byte[] encoded = Entry.from(record, core.group.scratch.newEntryArray);
+    if (encoded == null) {
       var state = HardState.from(record);
       if (state != null) core.promises.restore(state);
       return;
     }
-    long previous = stored.entry().index() - 1;
+    var entry = new Entry().read(encoded);
+    long previous = entry.index - 1;
     // What does not fit follows damage, and has been or will be fetched again.
-    if (previous < log.appliedIndex() || !log.contains(previous, stored.previousTerm())) return;
-    log.restore(stored.entry(), location);
-    core.applyUpTo(stored.commit());
+    if (previous < log.appliedIndex() || !log.contains(previous, entry.previousTerm)) return;
+    log.restore(entry, location);
+    core.applyUpTo(entry.commit);
   }
 }

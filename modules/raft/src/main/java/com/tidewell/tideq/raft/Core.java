@@ -1,7 +1,7 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +12,11 @@ import org.slf4j.LoggerFactory;
  * The parts of one replica, and the few changes that concern them all: a new term, a new leader,
  * entries applied, a snapshot loaded.
  */
-final class Core<R> {
+final class Core<W extends Waiter> {
   private static final Logger LOG = LoggerFactory.getLogger(Core.class);
 
   final Group group;
-  final StateMachine<R> machine;
+  final StateMachine<W> machine;
   final Tables tables;
   final LogClock clock;
   final Promises promises;
@@ -25,16 +25,20 @@ final class Core<R> {
   final Election election;
   final Following following;
   final SnapshotPuller puller;
-  final Proposals<R> proposals;
+  final Proposals<W> proposals;
   final Barriers barriers;
   final Verifier verifier;
-  final List<Runnable> appliedListeners = new CopyOnWriteArrayList<>();
   final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
 
   /** The room of a majority, as of the last heartbeat. */
   long roomBytes;
 
   private final Runnable announceLeaderSoon;
+  private final Entry applying = new Entry();
+
+  /** Replaced and never changed, so that a listener may add another. */
+  private Runnable[] appliedListeners = {};
+
   private @Nullable Leadership leadership;
   private int leader;
 
@@ -45,7 +49,7 @@ final class Core<R> {
    */
   private boolean hasCurrentEpoch;
 
-  Core(Group group, List<Integer> founders, StateMachine<R> machine) {
+  Core(Group group, List<Integer> founders, StateMachine<W> machine) {
     this.group = group;
     this.machine = machine;
     roomBytes = group.storage.roomBytes();
@@ -81,6 +85,11 @@ final class Core<R> {
 
   boolean isEstablishedLeader() {
     return leadership != null && leadership.isEstablished();
+  }
+
+  void onApplied(Runnable listener) {
+    appliedListeners = Arrays.copyOf(appliedListeners, appliedListeners.length + 1);
+    appliedListeners[appliedListeners.length - 1] = listener;
   }
 
   void enterTerm(long term, int vote) {
@@ -133,8 +142,7 @@ final class Core<R> {
   void applyUpTo(long index) {
     if (index <= log.appliedIndex()) return;
     boolean wasEstablished = isEstablishedLeader();
-    while (log.appliedIndex() < index && !group.isClosed())
-      apply(log.unapplied(log.appliedIndex() + 1));
+    while (log.appliedIndex() < index && !group.isClosed()) applyNext();
     if (group.isClosed()) return;
     if (isEstablishedLeader() != wasEstablished) announceLeaderNow();
     announceApplied();
@@ -150,27 +158,24 @@ final class Core<R> {
     announceApplied();
   }
 
-  private void apply(Entry entry) {
-    var location = log.window().location(entry.index());
-    log.markApplied(entry);
-    switch (entry.kind()) {
+  private void applyNext() {
+    var entry = applying;
+    long address = log.window().address(log.appliedIndex() + 1);
+    int length = log.window().length(log.appliedIndex() + 1);
+    log.takeNextToApply(entry);
+    switch (entry.kind) {
       case COMMAND -> {
-        var command = entry.command();
-        machine.apply(
-            entry.index(),
-            entry.timeMillis(),
-            new Decoder().borrow(command.array(), command.offset(), command.length()),
-            location.address(),
-            location.length(),
-            proposals.waiterOf(entry.ticket()));
+        W waiter = proposals.applying(entry.ticket);
+        machine.apply(entry.index, entry.timeMillis, entry.command(), address, length, waiter);
       }
       case MEMBERSHIP -> {
         var epoch = entry.epoch();
         if (epoch != null) machine.begin(epoch);
-        proposals.reached(entry.term());
+        proposals.reached(entry.term);
       }
-      case VERIFY -> verifier.applied(entry.index());
+      case VERIFY -> verifier.applied(entry.index);
     }
+    group.scratch.entryArrays.giveBack(entry.forget());
     noteEpoch();
   }
 
@@ -197,6 +202,6 @@ final class Core<R> {
 
   private void synced() {
     if (leadership != null) leadership.advance();
-    else following.synced();
+    else following.acknowledge();
   }
 }

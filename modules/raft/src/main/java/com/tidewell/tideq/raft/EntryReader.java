@@ -18,33 +18,32 @@ final class EntryReader {
 
   private final Group group;
   private final RaftLog log;
+  private final Entry view = new Entry();
 
   EntryReader(Group group, RaftLog log) {
     this.group = group;
     this.log = log;
   }
 
-  /** The entries from that index on that are in memory; none if the first is not. */
-  List<Entry> fromMemory(long first, Queue<Entry> readAhead) {
-    if (!readAhead.isEmpty() && readAhead.element().index() != first) readAhead.clear();
-    var batch = new ArrayList<Entry>();
+  /** Adds the entries from that index on that are in memory; none if the first is not. */
+  void fromMemory(long first, Queue<byte[]> readAhead, List<byte[]> batch) {
+    if (!readAhead.isEmpty() && indexOf(readAhead.element()) != first) readAhead.clear();
     long room = group.settings.batchBytes();
     for (long index = first; index <= log.lastIndex(); index++) {
-      var entry = readAhead.isEmpty() ? heldOrCached(index) : readAhead.element();
+      byte[] entry = readAhead.isEmpty() ? heldOrCached(index) : readAhead.element();
       if (entry == null) break;
-      room -= entry.weightBytes();
+      room -= Entry.weightBytes(entry);
       if (room < 0 && !batch.isEmpty()) break;
       batch.add(entry);
       readAhead.poll();
     }
-    return batch;
   }
 
   /**
    * Gives applied entries from that index on, up to the first that is damaged or freed. A trip to
    * the disk takes milliseconds on a busy node, so each brings half of what may be in flight.
    */
-  void fromDisk(long first, Consumer<List<Entry>> done) {
+  void fromDisk(long first, Consumer<List<byte[]>> done) {
     var locations = new ArrayList<Location>();
     long room = group.settings.inFlightBytes() / 2;
     for (long index = first; index <= log.appliedIndex() && locations.size() < MAX_READS; index++) {
@@ -53,7 +52,7 @@ final class EntryReader {
       if (room < 0 && !locations.isEmpty()) break;
       locations.add(location);
     }
-    var results = new TreeMap<Long, @Nullable Entry>();
+    var results = new TreeMap<Long, byte @Nullable []>();
     for (int i = 0; i < locations.size(); i++) {
       long index = first + i;
       group.storage.read(
@@ -65,15 +64,14 @@ final class EntryReader {
     }
   }
 
-  private @Nullable Entry heldOrCached(long index) {
-    var held = log.window().held(index);
-    return held != null
-        ? held
+  private byte @Nullable [] heldOrCached(long index) {
+    return index > log.appliedIndex()
+        ? log.unapplied(index)
         : parse(index, group.storage.readCached(log.window().location(index)));
   }
 
-  private static List<Entry> readablePrefix(Collection<@Nullable Entry> results) {
-    var entries = new ArrayList<Entry>();
+  private static List<byte[]> readablePrefix(Collection<byte @Nullable []> results) {
+    var entries = new ArrayList<byte[]>();
     for (var entry : results) {
       if (entry == null) break;
       entries.add(entry);
@@ -81,10 +79,16 @@ final class EntryReader {
     return entries;
   }
 
-  private static @Nullable Entry parse(long index, @Nullable LogRecord record) {
+  /** Its array is not a pool's, since nothing tells when the last follower has been sent it. */
+  private byte @Nullable [] parse(long index, @Nullable LogRecord record) {
     if (record == null) return null;
-    var entry = Invariant.present(StoredEntry.from(record), "the entry in a record").entry();
-    Invariant.check(entry.index() == index, "entry %d lies where %d should", entry.index(), index);
+    byte[] entry = Invariant.present(Entry.from(record, byte[]::new), "the entry in a record");
+    Invariant.check(
+        indexOf(entry) == index, "entry %d lies where %d should", indexOf(entry), index);
     return entry;
+  }
+
+  private long indexOf(byte[] entry) {
+    return view.read(entry).index;
   }
 }

@@ -2,7 +2,7 @@ package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Invariant;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ final class Followers {
   private final Group group;
 
   /** Replaced and never changed, so that a callback may change the membership during a loop. */
-  private List<Progress> all = List.of();
+  private Progress[] all = {};
 
   private int majority;
 
@@ -23,7 +23,7 @@ final class Followers {
     this.group = group;
   }
 
-  List<Progress> all() {
+  Progress[] all() {
     return all;
   }
 
@@ -43,7 +43,7 @@ final class Followers {
       follower.voter = membership.isVoter(node);
       adopted.add(follower);
     }
-    all = adopted;
+    all = adopted.toArray(Progress[]::new);
     majority = membership.voters().size() / 2 + 1;
     joint = membership.isJoint() ? membership : null;
   }
@@ -61,12 +61,22 @@ final class Followers {
   /** Whether the leader and the voters that pass the test are a majority. */
   boolean majority(Predicate<Progress> test) {
     if (joint != null) return hasMajority(joint, true, test);
-    return 1 + all.stream().filter(follower -> follower.voter && test.test(follower)).count()
-        >= majority;
+    int count = 1;
+    for (var follower : all) {
+      if (follower.voter && test.test(follower)) count++;
+    }
+    return count >= majority;
   }
 
   boolean everyVoter(Predicate<Progress> test) {
-    return all.stream().allMatch(follower -> !follower.voter || test.test(follower));
+    return Arrays.stream(all).allMatch(follower -> !follower.voter || test.test(follower));
+  }
+
+  boolean anyIsSuspect() {
+    for (var follower : all) {
+      if (follower.trust != Trust.TRUSTED) return true;
+    }
+    return false;
   }
 
   boolean isActive(Progress follower) {

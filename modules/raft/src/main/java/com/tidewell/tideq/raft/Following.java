@@ -1,7 +1,5 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.raft.Message.Ack;
-import com.tidewell.tideq.raft.Message.Append;
 import com.tidewell.tideq.raft.Message.Heartbeat;
 import com.tidewell.tideq.raft.Message.Reject;
 
@@ -28,10 +26,7 @@ final class Following {
     this.core = core;
     group = core.group;
     log = core.log;
-    ackSoon =
-        group.oncePerTurn(() -> {
-          if (core.leader() != 0 && core.leader() != group.self) group.send(core.leader(), ack());
-        });
+    ackSoon = group.oncePerTurn(this::acknowledge);
   }
 
   void forgetAgreement() {
@@ -67,20 +62,26 @@ final class Following {
   void onAppend(int leader, Append append) {
     if (core.puller.isInstalling()) return;
     if (core.suspicion.isOfEarlierEra()
-        || !log.contains(append.previousIndex(), append.previousTerm())) {
+        || !log.contains(append.previousIndex, append.previousTerm)) {
       group.send(leader, reject(append));
       return;
     }
     boolean wrote = false;
-    for (var entry : append.entries()) {
-      if (log.contains(entry.index(), entry.term())) continue;
-      log.append(entry, Math.min(append.commit(), entry.index()));
-      wrote = true;
+    for (int i = 0; i < append.entries.size(); i++) {
+      var entry = group.scratch.entry.read(append.entries.get(i));
+      if (log.contains(entry.index, entry.term)) {
+        group.scratch.entryArrays.giveBack(entry.encoded());
+      } else {
+        log.append(entry);
+        wrote = true;
+      }
     }
-    agreedIndex = Math.max(agreedIndex, append.previousIndex() + append.entries().size());
+    agreedIndex = Math.max(agreedIndex, append.previousIndex + append.entries.size());
+    append.entries.clear();
+    long commit = append.commit;
     if (wrote) core.puller.discard();
     else ackSoon.run();
-    learnCommit(append.commit());
+    learnCommit(commit);
   }
 
   /** Takes it as known that this log equals the leader's up to that index. */
@@ -94,29 +95,31 @@ final class Following {
     core.applyUpTo(Math.min(leaderCommit, agreedIndex));
   }
 
-  void synced() {
-    ackSoon.run();
+  /** A sync comes once a turn at most, so its acknowledgement need not wait for the turn's end. */
+  void acknowledge() {
+    if (core.leader() != 0 && core.leader() != group.self) group.send(core.leader(), ack());
   }
 
   private Ack ack() {
-    return new Ack(
-        core.term(),
-        core.suspicion.incarnation(),
-        core.suspicion.trust(),
-        round,
-        agreedIndex,
-        syncedIndex(),
-        group.storage.roomBytes(),
-        group.storage.isExhausted());
+    var ack = group.scratch.ackOut;
+    ack.term = core.term();
+    ack.incarnation = core.suspicion.incarnation();
+    ack.trust = core.suspicion.trust();
+    ack.round = round;
+    ack.agreed = agreedIndex;
+    ack.synced = syncedIndex();
+    ack.roomBytes = group.storage.roomBytes();
+    ack.exhausted = group.storage.isExhausted();
+    return ack;
   }
 
   private Reject reject(Append append) {
     if (core.suspicion.isOfEarlierEra())
-      return new Reject(core.term(), append.previousIndex(), -1, 0);
+      return new Reject(core.term(), append.previousIndex, -1, 0);
     long hint =
         Math.max(
             log.baseIndex(),
-            log.window().newestWithTermAtMost(append.previousIndex(), append.previousTerm()));
-    return new Reject(core.term(), append.previousIndex(), hint, log.window().term(hint));
+            log.window().newestWithTermAtMost(append.previousIndex, append.previousTerm));
+    return new Reject(core.term(), append.previousIndex, hint, log.window().term(hint));
   }
 }

@@ -14,6 +14,8 @@ final class Group {
   final Loop loop;
   final Peers peers;
   final GroupStorage storage;
+  final Witness witness;
+  final Scratch scratch;
   private boolean closed;
 
   Group(RaftNode node, GroupHost host) {
@@ -24,6 +26,8 @@ final class Group {
     peers = host.peers();
     self = peers.self();
     storage = host.storage();
+    witness = node.witness();
+    scratch = node.scratch(loop);
   }
 
   /** Positive, and small enough to count up from. */
@@ -43,7 +47,7 @@ final class Group {
   void whenSynced(Runnable task) {
     storage.whenSynced(
         whileOpen(() -> {
-          node.witness().promise();
+          witness.promise();
           task.run();
         }));
   }

@@ -18,5 +18,5 @@ public interface GroupHost {
    * Loads the machine from the last checkpoint, applies the entries that the log shows to have been
    * committed since, and joins the group. Called once.
    */
-  <R> Replica<R> start(StateMachine<R> machine);
+  <W extends Waiter> Replica<W> start(StateMachine<W> machine);
 }

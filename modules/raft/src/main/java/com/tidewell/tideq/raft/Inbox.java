@@ -2,7 +2,6 @@ package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.MalformedException;
-import com.tidewell.tideq.raft.Message.Append;
 import com.tidewell.tideq.raft.Message.Chunk;
 import com.tidewell.tideq.raft.Message.Commit;
 import com.tidewell.tideq.raft.Message.Digest;
@@ -41,7 +40,7 @@ final class Inbox {
   void receive(int node, Decoder in) {
     Message message;
     try {
-      message = Message.decode(in);
+      message = Message.decode(in, group.scratch);
     } catch (MalformedException e) {
       LOG.warn("Group {} dropped a message from node {}: {}", group.id, node, e.getMessage());
       return;

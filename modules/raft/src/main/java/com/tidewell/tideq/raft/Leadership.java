@@ -1,11 +1,10 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.raft.Message.Ack;
 import com.tidewell.tideq.raft.Message.Pull;
-import com.tidewell.tideq.raft.Message.ReadReply;
 import com.tidewell.tideq.raft.Message.ReadRequest;
 import com.tidewell.tideq.raft.Message.Refusal;
 import com.tidewell.tideq.raft.Message.Reject;
@@ -14,7 +13,6 @@ import com.tidewell.tideq.raft.Message.ToLeader;
 import com.tidewell.tideq.raft.Progress.Mode;
 import com.tidewell.tideq.raft.Proposal.Failure;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -67,18 +65,18 @@ final class Leadership {
     return log.appliedIndex() >= firstIndex;
   }
 
-  /** Appends all the commands or none. Returns why not, or null. */
-  @Nullable Failure accept(List<Bytes> commands, long firstTicket, long deadlineMillis) {
+  /** Appends all of a {@link CommandRun} or none. Returns why not, or null. */
+  @Nullable Failure accept(Decoder commands, long firstTicket, long deadlineMillis) {
     if (handOver.refusesProposals()) return Failure.NOT_LEADER;
     // The stamp is final, so judging the deadline here is judging it for every replica.
     long timeMillis = core.clock.nowMillis();
     if (timeMillis > deadlineMillis) return Failure.EXPIRED;
     if (log.unappliedBytes() >= group.settings.pendingBytes()) return Failure.BUSY;
-    if (Proposals.bytesOf(commands) >= BULK_BYTES && group.storage.isBackedUp())
-      return Failure.BUSY;
+    if (commands.remaining() >= BULK_BYTES && group.storage.isBackedUp()) return Failure.BUSY;
     if (followers.needRightOfWay(log.lastIndex())) return Failure.BUSY;
     long ticket = firstTicket;
-    for (var command : commands) append(timeMillis, Entry.Kind.COMMAND, ticket++, command);
+    while (commands.remaining() > 0)
+      append(timeMillis, Entry.Kind.COMMAND, ticket++, group.scratch.commands.next(commands));
     return null;
   }
 
@@ -88,7 +86,7 @@ final class Leadership {
 
   private void appendMembership(Membership membership, Bytes command) {
     followers.adopt(membership, log.lastIndex() + 1);
-    append(core.clock.nowMillis(), Entry.Kind.MEMBERSHIP, 0, command);
+    append(core.clock.nowMillis(), Entry.Kind.MEMBERSHIP, 0, new Decoder(command));
   }
 
   /** Whether the follower answers, and is sent new entries. */
@@ -97,7 +95,7 @@ final class Leadership {
   }
 
   void appendVerify() {
-    append(core.clock.nowMillis(), Entry.Kind.VERIFY, 0, Bytes.EMPTY);
+    append(core.clock.nowMillis(), Entry.Kind.VERIFY, 0, new Decoder());
   }
 
   void receive(int node, ToLeader message) {
@@ -108,8 +106,7 @@ final class Leadership {
       case Reject reject -> replication.onReject(follower, reject);
       case Submit submit -> onSubmit(follower, submit);
       case Pull pull -> donor.onPull(follower, pull);
-      case ReadRequest request ->
-          rounds.confirm(index -> group.sendUrgent(node, new ReadReply(term, request.id(), index)));
+      case ReadRequest request -> rounds.confirm(node, request.id());
     }
   }
 
@@ -137,11 +134,13 @@ final class Leadership {
 
   /** Commits what a majority now holds, and moves on all that waited for it. */
   void advance() {
-    long held = followers.reachedByMajority(log.syncedIndex(), follower -> follower.syncedIndex);
-    // An entry of an earlier term can still be replaced, however many hold it (Raft, 5.4.2).
-    if (held >= firstIndex) core.applyUpTo(held);
-    if (group.isClosed()) return;
-    replication.feedSoon();
+    if (log.appliedIndex() < log.lastIndex()) {
+      long held = followers.reachedByMajority(log.syncedIndex(), follower -> follower.syncedIndex);
+      // An entry of an earlier term can still be replaced, however many hold it (Raft, 5.4.2).
+      if (held >= firstIndex) core.applyUpTo(held);
+      if (group.isClosed()) return;
+    }
+    replication.feedSoonIfOwed();
     reconfiguration.advance();
     handOver.advance();
     rounds.advance();
@@ -157,9 +156,9 @@ final class Leadership {
 
   private void onAck(Progress follower, Ack ack) {
     Invariant.check(
-        ack.agreed() <= log.lastIndex(),
+        ack.agreed <= log.lastIndex(),
         "a follower agrees up to %d of %d",
-        ack.agreed(),
+        ack.agreed,
         log.lastIndex());
     if (follower.take(ack) && follower.mode == Mode.PROBING) replication.probe(follower);
     advance();
@@ -168,15 +167,23 @@ final class Leadership {
   private void onSubmit(Progress follower, Submit submit) {
     if (submit.firstTicket() <= lastTickets.getOrDefault(submit.session(), 0L)) return;
     lastTickets.put(submit.session(), submit.firstTicket());
-    var failure = accept(submit.commands(), submit.firstTicket(), submit.deadlineMillis());
+    var failure =
+        accept(new Decoder(submit.commands()), submit.firstTicket(), submit.deadlineMillis());
     if (failure == null) follower.awaitedIndex = log.lastIndex();
     else group.send(follower.node, new Refusal(term, submit.firstTicket(), failure));
   }
 
-  private void append(long timeMillis, Entry.Kind kind, long ticket, Bytes command) {
-    log.append(
-        new Entry(log.lastIndex() + 1, term, timeMillis, kind, ticket, command),
-        log.appliedIndex());
+  private void append(long timeMillis, Entry.Kind kind, long ticket, Decoder command) {
+    var entry = group.scratch.entry;
+    entry.previousTerm = log.lastTerm();
+    entry.commit = log.appliedIndex();
+    entry.index = log.lastIndex() + 1;
+    entry.term = term;
+    entry.timeMillis = timeMillis;
+    entry.kind = kind;
+    entry.ticket = ticket;
+    entry.encode(command, group.scratch);
+    log.append(entry);
     replication.feedSoon();
   }
 }

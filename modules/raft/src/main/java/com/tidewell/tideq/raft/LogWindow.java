@@ -2,29 +2,34 @@ package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Location;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The term and location of each entry in (base, last], in rings of primitives that grow and shrink.
- * An entry itself is held only until it is applied.
- */
+/** The term and record of each entry in (base, last], in a ring of rows that grows and shrinks. */
 final class LogWindow {
-  static final int BYTES_PER_ENTRY = 24;
+  private static final int TERM = 0;
+  private static final int ADDRESS = 1;
+
+  /** The lengths of all records up to this one, added up. */
+  private static final int TOTAL_BYTES = 2;
+
+  private static final int ROW_LONGS = 3;
   private static final int MIN_CAPACITY = 64;
 
-  private long[] terms = new long[MIN_CAPACITY];
-  private long[] addresses = new long[MIN_CAPACITY];
-  private int[] lengths = new int[MIN_CAPACITY];
-  private @Nullable Entry[] entries = new Entry[MIN_CAPACITY];
+  static final int BYTES_PER_ENTRY = ROW_LONGS * Long.BYTES;
+
+  private long[] rows = new long[MIN_CAPACITY * ROW_LONGS];
+  private int capacity = MIN_CAPACITY;
   private long baseIndex;
   private long baseTerm;
+  private long baseTotalBytes;
   private long lastIndex;
-  private long bytes;
+  private long lastTerm;
+  private long mostLately;
 
   LogWindow(long baseIndex, long baseTerm) {
     this.baseIndex = baseIndex;
     this.baseTerm = baseTerm;
     this.lastIndex = baseIndex;
+    this.lastTerm = baseTerm;
   }
 
   long baseIndex() {
@@ -35,63 +40,64 @@ final class LogWindow {
     return lastIndex;
   }
 
-  /** How much log the entries take. */
-  long bytes() {
-    return bytes;
+  /** How much log the entries in (from, to] take, as far as they are above the base. */
+  long bytesBetween(long from, long to) {
+    long after = Math.max(from, baseIndex);
+    return to <= after ? 0 : totalBytes(to) - totalBytes(after);
   }
 
   /** The base has a term too. */
   long term(long index) {
-    return index == baseIndex ? baseTerm : terms[slot(index)];
+    if (index == lastIndex) return lastTerm;
+    return index == baseIndex ? baseTerm : rows[row(index) + TERM];
+  }
+
+  long address(long index) {
+    return rows[row(index) + ADDRESS];
+  }
+
+  int length(long index) {
+    return (int) (rows[row(index) + TOTAL_BYTES] - totalBytes(index - 1));
   }
 
   Location location(long index) {
-    int slot = slot(index);
-    return new Location(addresses[slot], lengths[slot]);
+    return new Location(address(index), length(index));
   }
 
-  @Nullable Entry held(long index) {
-    return entries[slot(index)];
-  }
-
-  void letGo(long index) {
-    entries[slot(index)] = null;
-  }
-
-  void add(Entry entry, Location location) {
-    Invariant.check(
-        entry.index() == lastIndex + 1, "entry %d follows %d", entry.index(), lastIndex);
-    if (lastIndex - baseIndex == terms.length) resize(2 * terms.length);
-    int slot = slot(++lastIndex);
-    terms[slot] = entry.term();
-    addresses[slot] = location.address();
-    lengths[slot] = location.length();
-    entries[slot] = entry;
-    bytes += location.length();
+  void add(long index, long term, long address, int length) {
+    Invariant.check(index == lastIndex + 1, "entry %d follows %d", index, lastIndex);
+    if (lastIndex - baseIndex == capacity) resize(2 * capacity);
+    long totalBytes = totalBytes(lastIndex) + length;
+    int row = row(++lastIndex);
+    rows[row + TERM] = term;
+    rows[row + ADDRESS] = address;
+    rows[row + TOTAL_BYTES] = totalBytes;
+    lastTerm = term;
+    mostLately = Math.max(mostLately, lastIndex - baseIndex);
   }
 
   void removeLast() {
-    letGo(lastIndex);
-    bytes -= lengths[slot(lastIndex)];
+    lastTerm = term(lastIndex - 1);
     lastIndex--;
   }
 
   void moveBase(long index) {
     if (index <= baseIndex) return;
     baseTerm = term(index);
-    for (; baseIndex < index; baseIndex++) bytes -= lengths[slot(baseIndex + 1)];
+    baseTotalBytes = totalBytes(index);
+    baseIndex = index;
   }
 
+  /** Judges by the most that it has held since the last call. */
   void shrinkIfSparse() {
-    if (terms.length > MIN_CAPACITY && lastIndex - baseIndex < terms.length / 16) {
-      resize(terms.length / 2);
-    }
+    if (capacity > MIN_CAPACITY && mostLately < capacity / 16) resize(capacity / 2);
+    mostLately = lastIndex - baseIndex;
   }
 
   void shrinkToFit() {
     int entries = (int) (lastIndex - baseIndex);
-    int capacity = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(entries));
-    if (capacity < terms.length) resize(capacity);
+    int fitting = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(entries));
+    if (fitting < capacity) resize(fitting);
   }
 
   /** The newest index up to {@code from} whose term is at most that; below the base if none. */
@@ -101,31 +107,29 @@ final class LogWindow {
     return index;
   }
 
-  private int slot(long index) {
+  private long totalBytes(long index) {
+    return index == baseIndex ? baseTotalBytes : rows[row(index) + TOTAL_BYTES];
+  }
+
+  private int row(long index) {
     Invariant.check(
         index > baseIndex && index <= lastIndex,
         "%d is outside the window that ends at %d",
         index,
         lastIndex);
-    return (int) (index & (terms.length - 1));
+    return row(index, capacity);
   }
 
-  private void resize(int capacity) {
-    var newTerms = new long[capacity];
-    var newAddresses = new long[capacity];
-    var newLengths = new int[capacity];
-    @Nullable Entry[] newEntries = new Entry[capacity];
+  private static int row(long index, int capacity) {
+    return (int) (index & (capacity - 1)) * ROW_LONGS;
+  }
+
+  private void resize(int newCapacity) {
+    var resized = new long[newCapacity * ROW_LONGS];
     for (long index = baseIndex + 1; index <= lastIndex; index++) {
-      int from = slot(index);
-      int to = (int) (index & (capacity - 1));
-      newTerms[to] = terms[from];
-      newAddresses[to] = addresses[from];
-      newLengths[to] = lengths[from];
-      newEntries[to] = entries[from];
+      System.arraycopy(rows, row(index), resized, row(index, newCapacity), ROW_LONGS);
     }
-    terms = newTerms;
-    addresses = newAddresses;
-    lengths = newLengths;
-    entries = newEntries;
+    rows = resized;
+    capacity = newCapacity;
   }
 }

@@ -4,21 +4,23 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.MalformedException;
-import java.util.List;
 
 /**
  * What the replicas of a group say to each other. On the wire: a kind byte, the sender's term, then
- * the fields in the order of the record.
+ * the fields in the order of the record. {@link Append} and {@link Ack}, which every entry needs,
+ * are reused objects instead.
  */
 sealed interface Message extends Encodable {
   long term();
 
   /** Only the leader of its term sends it. */
-  sealed interface FromLeader extends Message {}
+  sealed interface FromLeader extends Message
+      permits Append, Heartbeat, Commit, TakeOver, Vouch, Refusal, ReadReply, Offer, Chunk {}
 
   /** It means nothing to a replica that does not lead. */
-  sealed interface ToLeader extends Message {}
+  sealed interface ToLeader extends Message permits Ack, Reject, Submit, ReadRequest, Pull {}
 
   /** A preliminary request asks whether a vote in the next term would be given. */
   record VoteRequest(long term, boolean preliminary, long nonce, long lastIndex, long lastTerm)
@@ -39,32 +41,7 @@ sealed interface Message extends Encodable {
       long term, long round, long commit, long heldByAll, long timeMillis, long roomBytes)
       implements FromLeader {}
 
-  /** With no entries it is a probe, and is answered at once. */
-  record Append(long term, long previousIndex, long previousTerm, long commit, List<Entry> entries)
-      implements FromLeader {}
-
   record Commit(long term, long index) implements FromLeader {}
-
-  /**
-   * All that the leader needs to know of a follower.
-   *
-   * @param incarnation changes whenever the follower may hold less than it said before
-   * @param round the newest heartbeat that it has seen
-   * @param agreed how far its log is known to equal the leader's
-   * @param synced how much of that is on its disk
-   * @param roomBytes what new messages may still take of that disk
-   * @param exhausted whether half of that disk's reserve is gone too
-   */
-  record Ack(
-      long term,
-      long incarnation,
-      Trust trust,
-      long round,
-      long agreed,
-      long synced,
-      long roomBytes,
-      boolean exhausted)
-      implements ToLeader {}
 
   /** The hint is the follower's newest entry that might match, or -1 to ask for a snapshot. */
   record Reject(long term, long previousIndex, long hintIndex, long hintTerm) implements ToLeader {}
@@ -74,8 +51,8 @@ sealed interface Message extends Encodable {
   /** Ends the suspicion of that incarnation, once it has synced the log up to the index. */
   record Vouch(long term, long incarnation, long index) implements FromLeader {}
 
-  record Submit(
-      long term, long session, long firstTicket, long deadlineMillis, List<Bytes> commands)
+  /** The commands are a {@link CommandRun}. */
+  record Submit(long term, long session, long firstTicket, long deadlineMillis, Bytes commands)
       implements ToLeader {}
 
   record Refusal(long term, long firstTicket, Proposal.Failure failure) implements FromLeader {}
@@ -111,22 +88,8 @@ sealed interface Message extends Encodable {
               .number(m.heldByAll)
               .number(m.timeMillis)
               .number(m.roomBytes);
-      case Append m ->
-          begin(out, 5)
-              .number(m.previousIndex)
-              .number(m.previousTerm)
-              .number(m.commit)
-              .list(m.entries);
+      case Append _, Ack _ -> throw Invariant.broken("it encodes itself");
       case Commit m -> begin(out, 6).number(m.index);
-      case Ack m ->
-          begin(out, 7)
-              .fixed64(m.incarnation)
-              .choice(m.trust)
-              .number(m.round)
-              .number(m.agreed)
-              .number(m.synced)
-              .number(m.roomBytes)
-              .bool(m.exhausted);
       case Reject m -> begin(out, 8).number(m.previousIndex).signed(m.hintIndex).number(m.hintTerm);
       case TakeOver _ -> begin(out, 9);
       case Vouch m -> begin(out, 10).fixed64(m.incarnation).number(m.index);
@@ -135,7 +98,7 @@ sealed interface Message extends Encodable {
               .fixed64(m.session)
               .fixed64(m.firstTicket)
               .number(m.deadlineMillis)
-              .list(m.commands, Encoder::bytes);
+              .bytes(m.commands);
       case Refusal m -> begin(out, 12).fixed64(m.firstTicket).choice(m.failure);
       case ReadRequest m -> begin(out, 13).fixed64(m.id);
       case ReadReply m -> begin(out, 14).fixed64(m.id).number(m.index);
@@ -147,7 +110,8 @@ sealed interface Message extends Encodable {
     }
   }
 
-  static Message decode(Decoder in) {
+  /** The result may be one of the reused objects, and then lasts until the next call. */
+  static Message decode(Decoder in, Scratch scratch) {
     int kind = in.u8();
     long term = in.number();
     return switch (kind) {
@@ -156,22 +120,15 @@ sealed interface Message extends Encodable {
       case 3 -> new NewerTerm(term);
       case 4 ->
           new Heartbeat(term, in.number(), in.number(), in.number(), in.number(), in.number());
-      case 5 -> new Append(term, in.number(), in.number(), in.number(), in.list(Entry::decode));
+      case Append.KIND -> scratch.appendIn.read(term, in);
       case 6 -> new Commit(term, in.number());
-      case 7 ->
-          new Ack(
-              term,
-              in.fixed64(),
-              Trust.decode(in),
-              in.number(),
-              in.number(),
-              in.number(),
-              in.number(),
-              in.bool());
+      case Ack.KIND -> scratch.ackIn.read(term, in);
       case 8 -> new Reject(term, in.number(), in.signed(), in.number());
       case 9 -> new TakeOver(term);
       case 10 -> new Vouch(term, in.fixed64(), in.number());
-      case 11 -> new Submit(term, in.fixed64(), in.fixed64(), in.number(), in.list(Decoder::bytes));
+      case 11 ->
+          new Submit(
+              term, in.fixed64(), in.fixed64(), in.number(), CommandRun.requireWhole(in.bytes()));
       case 12 -> new Refusal(term, in.fixed64(), in.choice(Proposal.Failure.values()));
       case 13 -> new ReadRequest(term, in.fixed64());
       case 14 -> new ReadReply(term, in.fixed64(), in.number());

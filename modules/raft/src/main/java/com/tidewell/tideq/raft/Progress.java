@@ -1,6 +1,5 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.raft.Message.Ack;
 import java.util.ArrayDeque;
 
 /** What the leader knows of one follower. */
@@ -14,8 +13,6 @@ final class Progress {
     SNAPSHOT
   }
 
-  private record Batch(long lastIndex, long bytes) {}
-
   final int node;
   final RightOfWay rightOfWay;
   boolean voter;
@@ -25,7 +22,7 @@ final class Progress {
   boolean reading;
 
   /** Entries that have come from the disk, and wait for room on the link. */
-  final ArrayDeque<Entry> readAhead = new ArrayDeque<>();
+  final ArrayDeque<byte[]> readAhead = new ArrayDeque<>();
 
   /** Where the snapshot that it was last given ends, or -1. */
   long snapshotIndex = -1;
@@ -55,12 +52,13 @@ final class Progress {
   /** What it must hold to be trusted again, or 0 while that round is not confirmed. */
   long vouchIndex;
 
-  private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
-  private long inFlightBytes;
+  /** It had the entries up to here when the stream to it began. */
+  private long streamedAfter;
 
   Progress(int node, long nextIndex, RightOfWay rightOfWay) {
     this.node = node;
     this.nextIndex = nextIndex;
+    this.streamedAfter = nextIndex - 1;
     this.rightOfWay = rightOfWay;
   }
 
@@ -69,19 +67,14 @@ final class Progress {
     return voter && trust == Trust.TRUSTED;
   }
 
-  long inFlightBytes() {
-    return inFlightBytes;
-  }
-
-  void sent(long lastIndex, long bytes) {
-    nextIndex = lastIndex + 1;
-    inFlight.add(new Batch(lastIndex, bytes));
-    inFlightBytes += bytes;
+  /** What it has been sent and has not synced. */
+  long inFlightBytes(LogWindow window) {
+    return window.bytesBetween(Math.max(streamedAfter, syncedIndex), nextIndex - 1);
   }
 
   /** Returns whether the follower has restarted or become suspect, which voids what it said. */
   boolean take(Ack ack) {
-    boolean reborn = incarnation != 0 && incarnation != ack.incarnation();
+    boolean reborn = incarnation != 0 && incarnation != ack.incarnation;
     if (reborn) {
       syncedIndex = 0;
       round = 0;
@@ -90,21 +83,19 @@ final class Progress {
       enter(Mode.PROBING);
     }
     // Within an incarnation trust only returns, so a worse one is an overtaken message.
-    if (incarnation != ack.incarnation() || ack.trust().compareTo(trust) < 0) trust = ack.trust();
-    incarnation = ack.incarnation();
+    if (incarnation != ack.incarnation || ack.trust.compareTo(trust) < 0) trust = ack.trust;
+    incarnation = ack.incarnation;
     silentTicks = 0;
-    if (ack.round() >= round) {
-      roomBytes = ack.roomBytes();
-      exhausted = ack.exhausted();
+    if (ack.round >= round) {
+      roomBytes = ack.roomBytes;
+      exhausted = ack.exhausted;
     }
-    round = Math.max(round, ack.round());
-    syncedIndex = Math.max(syncedIndex, ack.synced());
-    while (!inFlight.isEmpty() && inFlight.element().lastIndex <= syncedIndex) {
-      inFlightBytes -= inFlight.remove().bytes;
-    }
-    if (mode == Mode.SNAPSHOT ? ack.agreed() >= neededIndex : ack.agreed() >= nextIndex - 1) {
+    round = Math.max(round, ack.round);
+    syncedIndex = Math.max(syncedIndex, ack.synced);
+    if (mode == Mode.SNAPSHOT ? ack.agreed >= neededIndex : ack.agreed >= nextIndex - 1) {
+      if (mode != Mode.STREAMING) streamedAfter = ack.agreed;
       mode = Mode.STREAMING;
-      nextIndex = ack.agreed() + 1;
+      nextIndex = ack.agreed + 1;
     }
     return reborn;
   }
@@ -112,7 +103,5 @@ final class Progress {
   void enter(Mode next) {
     mode = next;
     readAhead.clear();
-    inFlight.clear();
-    inFlightBytes = 0;
   }
 }

@@ -9,10 +9,14 @@ final class Promises {
   private final LogClock clock;
   private HardState state;
 
+  // Copies of what each message needs, which spare it a cache miss.
+  private long term;
+  private Doubts cleared;
+
   Promises(GroupStorage storage, LogClock clock, HardState initial) {
     this.storage = storage;
     this.clock = clock;
-    this.state = initial;
+    restore(initial);
   }
 
   HardState state() {
@@ -20,11 +24,17 @@ final class Promises {
   }
 
   long term() {
-    return state.term();
+    return term;
+  }
+
+  Doubts cleared() {
+    return cleared;
   }
 
   void restore(HardState saved) {
     state = saved;
+    term = saved.term();
+    cleared = saved.cleared();
   }
 
   void vote(long term, int candidate) {
@@ -44,7 +54,7 @@ final class Promises {
   }
 
   private void save(long term, int vote, Doubts cleared) {
-    state = new HardState(term, vote, cleared, clock.reading());
+    restore(new HardState(term, vote, cleared, clock.reading()));
     state.appendTo(storage);
   }
 }

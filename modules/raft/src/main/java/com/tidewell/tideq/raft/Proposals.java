@@ -1,13 +1,11 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.raft.Message.Refusal;
 import com.tidewell.tideq.raft.Message.Submit;
 import com.tidewell.tideq.raft.Proposal.Failure;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,99 +15,121 @@ import org.jspecify.annotations.Nullable;
  * takes tickets in rising order and only for its own term. So once a later ticket or term has been
  * applied, a command that has not been never will be.
  */
-final class Proposals<R> {
+final class Proposals<W extends Waiter> {
   /** Leaves room for the framing of a message. */
   private static final long MAX_BYTES = Peers.MAX_MESSAGE_BYTES - (1 << 20);
 
-  private record Batch(
-      long term, long firstTicket, int count, long expiresMillis, @Nullable Waiter waiter) {}
+  /** Commands with consecutive tickets and one waiter. */
+  static final class Pending {
+    private long term;
+    private long firstTicket;
+    private long lastTicket;
+    private long expiresMillis;
+    private @Nullable Waiter waiter;
+  }
 
-  private final Core<R> core;
+  private final Core<W> core;
   private final Group group;
-  private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
 
   /** The first ticket of this run. It is random, so no other run's tickets are taken for ours. */
   private final long session;
 
   private long nextTicket;
 
-  Proposals(Core<R> core) {
+  Proposals(Core<W> core) {
     this.core = core;
     group = core.group;
     session = Group.randomId(group.loop);
     nextTicket = session;
   }
 
-  static long bytesOf(List<Bytes> commands) {
-    long bytes = 0;
-    for (var command : commands) bytes += command.length();
-    return bytes;
+  /** Takes the commands out of the run. */
+  void add(CommandRun commands, long deadlineMillis, boolean mayForward, @Nullable W waiter) {
+    long firstTicket = nextTicket;
+    nextTicket += commands.count();
+    var failure = offer(commands, firstTicket, deadlineMillis, mayForward);
+    commands.clear();
+    if (waiter == null) return;
+    if (failure != null) {
+      failSoon(waiter, failure);
+      return;
+    }
+    var pending = group.scratch.proposals.take();
+    pending.term = core.term();
+    pending.firstTicket = firstTicket;
+    pending.lastTicket = nextTicket - 1;
+    pending.expiresMillis = group.requestExpiryMillis();
+    pending.waiter = waiter;
+    waiting.add(pending);
   }
 
-  void add(List<Bytes> commands, long deadlineMillis, boolean mayForward, @Nullable Waiter waiter) {
-    int count = commands.size();
-    var batch = new Batch(core.term(), nextTicket, count, group.requestExpiryMillis(), waiter);
-    nextTicket += count;
-    var failure =
-        count == 0
-            ? Failure.UNKNOWN
-            : offer(commands, batch.firstTicket, deadlineMillis, mayForward);
-    if (failure == null) waiting.add(batch);
-    else fail(batch, failure);
-  }
-
-  @SuppressWarnings("unchecked")
-  @Nullable R waiterOf(long ticket) {
+  /** Notes that the entry with that ticket is being applied, and gives its waiter. */
+  @SuppressWarnings("unchecked") // The slots are shared with groups that have other waiters.
+  @Nullable W applying(long ticket) {
     if (ticket < session || ticket >= nextTicket) return null;
-    failWhile(batch -> batch.firstTicket + batch.count <= ticket, Failure.NOT_LEADER);
-    var batch = waiting.peek();
-    if (batch == null || batch.firstTicket > ticket) return null;
-    if (ticket == batch.firstTicket + batch.count - 1) waiting.remove();
-    return (R) batch.waiter;
+    while (!waiting.isEmpty() && waiting.element().lastTicket < ticket)
+      fail(waiting.remove(), Failure.NOT_LEADER);
+    var pending = waiting.peek();
+    if (pending == null || pending.firstTicket > ticket) return null;
+    return (W) (pending.lastTicket == ticket ? end(waiting.remove()) : pending.waiter);
   }
 
   /** An entry of that term has been applied. */
   void reached(long term) {
-    failWhile(batch -> batch.term < term, Failure.NOT_LEADER);
+    while (!waiting.isEmpty() && waiting.element().term < term)
+      fail(waiting.remove(), Failure.NOT_LEADER);
   }
 
   void onRefusal(Refusal refusal) {
-    for (var batches = waiting.iterator(); batches.hasNext(); ) {
-      var batch = batches.next();
-      if (batch.firstTicket != refusal.firstTicket()) continue;
-      batches.remove();
-      fail(batch, refusal.failure());
+    for (var all = waiting.iterator(); all.hasNext(); ) {
+      var pending = all.next();
+      if (pending.firstTicket != refusal.firstTicket()) continue;
+      all.remove();
+      fail(pending, refusal.failure());
       return;
     }
   }
 
   void tick() {
-    long now = group.loop.nowMillis();
-    failWhile(batch -> batch.expiresMillis <= now, Failure.UNKNOWN);
+    if (!waiting.isEmpty()) failExpired(group.loop.nowMillis());
   }
 
   void abandonAll() {
-    failWhile(_ -> true, Failure.UNKNOWN);
+    failExpired(Long.MAX_VALUE);
   }
 
   private @Nullable Failure offer(
-      List<Bytes> commands, long firstTicket, long deadlineMillis, boolean mayForward) {
-    if (bytesOf(commands) > MAX_BYTES) return Failure.BUSY;
+      CommandRun commands, long firstTicket, long deadlineMillis, boolean mayForward) {
+    if (commands.count() == 0) return Failure.UNKNOWN;
+    if (commands.sizeBytes() > MAX_BYTES) return Failure.BUSY;
     var leadership = core.leadership();
-    if (leadership != null) return leadership.accept(commands, firstTicket, deadlineMillis);
+    if (leadership != null) return leadership.accept(commands.read(), firstTicket, deadlineMillis);
     if (!mayForward || core.leader() == 0 || core.suspicion.isSuspect()) return Failure.NOT_LEADER;
     if (group.peers.isCongested(core.leader())) return Failure.BUSY;
     group.send(
-        core.leader(), new Submit(core.term(), session, firstTicket, deadlineMillis, commands));
+        core.leader(),
+        new Submit(core.term(), session, firstTicket, deadlineMillis, commands.toBytes()));
     return null;
   }
 
-  private void failWhile(Predicate<Batch> test, Failure failure) {
-    while (!waiting.isEmpty() && test.test(waiting.element())) fail(waiting.remove(), failure);
+  private void failExpired(long nowMillis) {
+    while (!waiting.isEmpty() && waiting.element().expiresMillis <= nowMillis)
+      fail(waiting.remove(), Failure.UNKNOWN);
   }
 
-  private void fail(Batch batch, Failure failure) {
-    var waiter = batch.waiter;
-    if (waiter != null) group.loop.execute(() -> waiter.failed(failure));
+  private void fail(Pending pending, Failure failure) {
+    failSoon(end(pending), failure);
+  }
+
+  private void failSoon(Waiter waiter, Failure failure) {
+    group.loop.execute(() -> waiter.failed(failure));
+  }
+
+  private Waiter end(Pending pending) {
+    var waiter = Invariant.present(pending.waiter, "a proposal's waiter");
+    pending.waiter = null;
+    group.scratch.proposals.giveBack(pending);
+    return waiter;
   }
 }

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Location;
 
@@ -15,18 +14,20 @@ final class RaftLog {
 
   private final Group group;
   private final Runnable onSynced;
-  private final Runnable syncSoon;
+  private final Runnable takeSync = this::takeSync;
   private final WindowLimit limit;
   private LogWindow window;
+  private UnappliedEntries unapplied = new UnappliedEntries();
   private long appliedIndex;
   private long appliedTimeMillis;
+  private long lastTimeMillis;
   private long syncedIndex;
-  private long unappliedBytes;
   private Membership appliedMembership;
   private Membership membership;
+  private boolean awaitsSync;
 
-  /** Counts removals of entries, so that a sync asked for before one vouches for nothing. */
-  private long rewrites;
+  /** What the awaited sync vouches for. It falls if entries are removed meanwhile. */
+  private long awaitedIndex;
 
   /** A follower will go on from here, so the window outgrows its bounds to keep what follows. */
   private long pinnedIndex = NO_PIN;
@@ -34,7 +35,6 @@ final class RaftLog {
   RaftLog(Group group, Membership founders, Runnable onSynced) {
     this.group = group;
     this.onSynced = onSynced;
-    syncSoon = group.oncePerTurn(this::awaitSync);
     limit = group.node.newWindowLimit();
     window = new LogWindow(0, 0);
     appliedMembership = founders;
@@ -58,7 +58,7 @@ final class RaftLog {
   }
 
   long lastTimeMillis() {
-    return lastIndex() == appliedIndex ? appliedTimeMillis : unapplied(lastIndex()).timeMillis();
+    return lastTimeMillis;
   }
 
   long appliedIndex() {
@@ -78,7 +78,7 @@ final class RaftLog {
   }
 
   long unappliedBytes() {
-    return unappliedBytes;
+    return unapplied.bytes();
   }
 
   /** The newest in the log, committed or not. */
@@ -90,8 +90,9 @@ final class RaftLog {
     return membership.equals(appliedMembership);
   }
 
-  Entry unapplied(long index) {
-    return Invariant.present(window.held(index), "an unapplied entry");
+  /** The encoded entry. Its array is reused once it has been applied or replaced. */
+  byte[] unapplied(long index) {
+    return unapplied.get((int) (index - appliedIndex - 1));
   }
 
   /** Whether this log has the leader's entry. Those below the base are committed, so it had. */
@@ -99,37 +100,37 @@ final class RaftLog {
     return index <= lastIndex() && (index < baseIndex() || window.term(index) == term);
   }
 
-  /** Writes the entry, in place of any that this log has from its index on. */
-  void append(Entry entry, long commit) {
-    var stored = new StoredEntry(window.term(entry.index() - 1), commit, entry);
-    add(entry, stored.appendTo(group.storage));
-    syncSoon.run();
+  /** Writes the entry, in place of any that this log has from its index on. It keeps the array. */
+  void append(Entry entry) {
+    add(entry, entry.appendTo(group.storage), entry.recordBytes());
+    awaitSync();
   }
 
   /** Takes an entry that was on disk at the start. */
   void restore(Entry entry, Location location) {
-    add(entry, location);
-    syncedIndex = entry.index();
+    add(entry, location.address(), location.length());
+    syncedIndex = entry.index;
   }
 
   /** Drops every entry, and goes on from a checkpoint or a snapshot. */
   void reset(Point point) {
-    rewrites++;
+    awaitedIndex = 0;
+    unapplied = new UnappliedEntries();
     window = new LogWindow(point.index(), point.term());
     appliedIndex = point.index();
     appliedTimeMillis = point.timeMillis();
     syncedIndex = point.index();
-    unappliedBytes = 0;
+    lastTimeMillis = appliedTimeMillis;
     appliedMembership = point.membership();
     membership = appliedMembership;
   }
 
-  void markApplied(Entry entry) {
-    appliedIndex = entry.index();
-    appliedTimeMillis = entry.timeMillis();
-    unappliedBytes -= entry.weightBytes();
+  /** Points the view at the next entry, and counts that as applied. The caller owns its array. */
+  void takeNextToApply(Entry entry) {
+    entry.read(unapplied.removeFirst());
+    appliedIndex = entry.index;
+    appliedTimeMillis = entry.timeMillis;
     appliedMembership = after(appliedMembership, entry);
-    window.letGo(appliedIndex);
     long base = usualBase();
     if (base > pinnedIndex && !limit.stretchTo(lastIndex() - pinnedIndex)) pin(NO_PIN);
     window.moveBase(Math.min(base, pinnedIndex));
@@ -154,12 +155,13 @@ final class RaftLog {
 
   /** Keeps the window within its bytes, and asks storage to keep its records. */
   void boundWindow() {
-
     long highestBase = Math.min(appliedIndex, pinnedIndex);
-    while (baseIndex() < highestBase && window.bytes() > group.settings.windowBytes()) {
+    while (baseIndex() < highestBase
+        && window.bytesBetween(baseIndex(), lastIndex()) > group.settings.windowBytes()) {
       window.moveBase(baseIndex() + 1);
     }
     window.shrinkIfSparse();
+    unapplied.shrinkIfSparse();
     group.storage.keepFrom(addressAfter(baseIndex()));
     group.storage.pinFrom(addressAfter(Math.max(baseIndex(), pinnedIndex)));
   }
@@ -169,46 +171,72 @@ final class RaftLog {
   }
 
   private long addressAfter(long index) {
-    return index < lastIndex() ? window.location(index + 1).address() : Long.MAX_VALUE;
+    return index < lastIndex() ? window.address(index + 1) : Long.MAX_VALUE;
   }
 
-  private void add(Entry entry, Location location) {
-    if (entry.index() <= lastIndex()) removeFrom(entry.index());
+  private void add(Entry entry, long address, int length) {
+    if (entry.index <= lastIndex()) removeFrom(entry.index);
     Invariant.check(
-        entry.timeMillis() >= lastTimeMillis(),
+        entry.timeMillis >= lastTimeMillis,
         "log time would fall from %d to %d",
-        lastTimeMillis(),
-        entry.timeMillis());
-    window.add(entry, location);
-    unappliedBytes += entry.weightBytes();
+        lastTimeMillis,
+        entry.timeMillis);
+    window.add(entry.index, entry.term, address, length);
+    unapplied.add(entry.encoded());
+    lastTimeMillis = entry.timeMillis;
     membership = after(membership, entry);
   }
 
   private void removeFrom(long index) {
     Invariant.check(
         index > appliedIndex, "entry %d would be replaced, but %d is applied", index, appliedIndex);
-    rewrites++;
     syncedIndex = Math.min(syncedIndex, index - 1);
+    awaitedIndex = Math.min(awaitedIndex, index - 1);
     while (lastIndex() >= index) {
-      unappliedBytes -= unapplied(lastIndex()).weightBytes();
+      group.scratch.entryArrays.giveBack(unapplied.removeLast());
       window.removeLast();
     }
     membership = appliedMembership;
-    for (long i = appliedIndex + 1; i < index; i++) membership = after(membership, unapplied(i));
+    lastTimeMillis = appliedTimeMillis;
+    var entry = new Entry();
+    for (long i = appliedIndex + 1; i < index; i++) {
+      membership = after(membership, entry.read(unapplied(i)));
+      lastTimeMillis = entry.timeMillis;
+    }
   }
 
+  /** Waits for the oldest unsynced entry only. The addresses then tell how many came with it. */
   private void awaitSync() {
-    long index = lastIndex();
-    long rewritesBefore = rewrites;
-    group.whenSynced(() -> {
-      if (rewrites != rewritesBefore) return;
-      syncedIndex = index;
-      onSynced.run();
-    });
+    if (awaitsSync || syncedIndex == lastIndex()) return;
+    awaitsSync = true;
+    awaitedIndex = Math.min(Math.max(syncedIndex, baseIndex()) + 1, lastIndex());
+    if (awaitedIndex == baseIndex()) group.storage.whenSynced(takeSync);
+    else group.storage.whenSynced(endAddress(awaitedIndex), takeSync);
+  }
+
+  private void takeSync() {
+    if (group.isClosed()) return;
+    long syncedAddress = group.storage.syncedAddress();
+    long index = Math.max(syncedIndex, awaitedIndex);
+    for (long next = Math.max(index, baseIndex()) + 1;
+        next <= lastIndex() && endAddress(next) <= syncedAddress;
+        next++) {
+      index = next;
+    }
+    boolean gained = index > syncedIndex;
+    syncedIndex = index;
+    awaitsSync = false;
+    awaitSync();
+    if (!gained) return;
+    group.witness.promise();
+    onSynced.run();
+  }
+
+  private long endAddress(long index) {
+    return window.address(index) + window.length(index);
   }
 
   private static Membership after(Membership before, Entry entry) {
-    if (entry.kind() != Entry.Kind.MEMBERSHIP) return before;
-    return Membership.decode(new Decoder(entry.command()));
+    return entry.kind == Entry.Kind.MEMBERSHIP ? Membership.decode(entry.command()) : before;
   }
 }

@@ -20,6 +20,7 @@ public final class RaftNode {
   private final Semaphore snapshotSlots;
   private final Semaphore spareWindowEntries;
   private final Map<Loop, Ticker> tickers = new ConcurrentHashMap<>();
+  private final Map<Loop, Scratch> scratches = new ConcurrentHashMap<>();
 
   /** Call it on the housekeeping loop, before any peer is heard. It attaches storage group -1. */
   public RaftNode(int self, Storage storage, Loop housekeepingLoop, RaftSettings settings) {
@@ -69,6 +70,10 @@ public final class RaftNode {
     return tickers.computeIfAbsent(loop, _ -> new Ticker(loop, settings.heartbeatMillis()));
   }
 
+  Scratch scratch(Loop loop) {
+    return scratches.computeIfAbsent(loop, _ -> new Scratch(settings));
+  }
+
   private record Host(
       RaftNode node,
       int group,
@@ -78,7 +83,7 @@ public final class RaftNode {
       List<Integer> founders)
       implements GroupHost {
     @Override
-    public <R> Replica<R> start(StateMachine<R> machine) {
+    public <W extends Waiter> Replica<W> start(StateMachine<W> machine) {
       return new RaftReplica<>(new Group(node, this), founders, machine);
     }
   }

@@ -1,10 +1,7 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Ports;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +9,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Starts and stops a replica, and takes its owner's calls to the parts in {@link Core}. */
-final class RaftReplica<R> implements Replica<R> {
+final class RaftReplica<W extends Waiter> implements Replica<W> {
   private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
 
   private final Group group;
-  private final Core<R> core;
+  private final Core<W> core;
   private final Checkpointer checkpointer;
   private final Runnable stopTicks;
   private final Runnable stopLinkReports;
 
-  RaftReplica(Group group, List<Integer> founders, StateMachine<R> machine) {
+  RaftReplica(Group group, List<Integer> founders, StateMachine<W> machine) {
     this.group = group;
     core = new Core<>(group, founders, machine);
     checkpointer = new Checkpointer(core);
@@ -34,34 +31,24 @@ final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
-  public void propose(Encodable command, long deadlineMillis, @Nullable R waiter) {
-    core.proposals.add(List.of(command.toBytes()), deadlineMillis, false, (Waiter) waiter);
+  public void propose(Encodable command, long deadlineMillis, @Nullable W waiter) {
+    var run = group.scratch.commands;
+    run.add(command);
+    core.proposals.add(run, deadlineMillis, /* mayForward= */ false, waiter);
   }
 
   @Override
-  public void submit(Encodable command, long deadlineMillis, @Nullable R waiter) {
-    core.proposals.add(List.of(command.toBytes()), deadlineMillis, true, (Waiter) waiter);
+  public void submit(Encodable command, long deadlineMillis, @Nullable W waiter) {
+    var run = group.scratch.commands;
+    run.add(command);
+    core.proposals.add(run, deadlineMillis, /* mayForward= */ true, waiter);
   }
 
   @Override
-  public void submit(Commands commands, long deadlineMillis, @Nullable R waiter) {
-    var encoded = new ArrayList<Bytes>();
-    for (int i = 0; i < commands.count(); i++) {
-      var out = new Encoder(64);
-      commands.encode(i, out);
-      encoded.add(out.toBytes());
-    }
-    core.proposals.add(encoded, deadlineMillis, true, (Waiter) waiter);
-  }
-
-  @Override
-  public void propose(Bytes command, long deadlineMillis, Consumer<Proposal<R>> done) {
-    core.proposals.add(List.of(command), deadlineMillis, false, Outcomes.ofOne(done));
-  }
-
-  @Override
-  public void submit(List<Bytes> commands, long deadlineMillis, Consumer<List<Proposal<R>>> done) {
-    core.proposals.add(commands, deadlineMillis, true, new Outcomes<>(commands.size(), done));
+  public void submit(Commands commands, long deadlineMillis, @Nullable W waiter) {
+    var run = group.scratch.commands;
+    run.addAll(commands);
+    core.proposals.add(run, deadlineMillis, /* mayForward= */ true, waiter);
   }
 
   @Override
@@ -107,7 +94,7 @@ final class RaftReplica<R> implements Replica<R> {
 
   @Override
   public void onApplied(Runnable listener) {
-    core.appliedListeners.add(listener);
+    core.onApplied(listener);
   }
 
   @Override

@@ -1,9 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,29 +9,20 @@ import org.jspecify.annotations.Nullable;
  * This node's member of one Raft group. It belongs to the group's loop. Every callback runs there,
  * exactly once, within a few seconds, and never inside the call that passed it.
  */
-public interface Replica<R> {
+public interface Replica<W extends Waiter> {
   long NO_DEADLINE = Long.MAX_VALUE;
 
   /**
    * Proposes a command if this replica leads. It is encoded before this returns. The deadline is in
-   * this group's log time. The waiter must be a {@link Waiter}.
+   * this group's log time.
    */
-  void propose(Encodable command, long deadlineMillis, @Nullable R waiter);
+  void propose(Encodable command, long deadlineMillis, @Nullable W waiter);
 
   /** Proposes a command through the leader, wherever it is. */
-  void submit(Encodable command, long deadlineMillis, @Nullable R waiter);
+  void submit(Encodable command, long deadlineMillis, @Nullable W waiter);
 
   /** Submits consecutive entries, so a later one is never applied without those before it. */
-  void submit(Commands commands, long deadlineMillis, @Nullable R waiter);
-
-  /** Proposes a command if this replica leads. The deadline is in this group's log time. */
-  void propose(Bytes command, long deadlineMillis, Consumer<Proposal<R>> done);
-
-  /**
-   * Proposes commands through the leader, wherever it is. They become consecutive entries, so a
-   * later one is never applied without those before it. There is one outcome for each.
-   */
-  void submit(List<Bytes> commands, long deadlineMillis, Consumer<List<Proposal<R>>> done);
+  void submit(Commands commands, long deadlineMillis, @Nullable W waiter);
 
   /**
    * Gives true once this replica has applied all that was committed before this call, as a quorum

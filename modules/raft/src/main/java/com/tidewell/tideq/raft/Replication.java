@@ -1,11 +1,9 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.raft.Message.Append;
 import com.tidewell.tideq.raft.Message.Commit;
 import com.tidewell.tideq.raft.Message.Offer;
 import com.tidewell.tideq.raft.Message.Reject;
 import com.tidewell.tideq.raft.Progress.Mode;
-import java.util.List;
 
 /** Brings each follower's log up to the leader's, with one append a turn while it keeps up. */
 final class Replication {
@@ -18,7 +16,8 @@ final class Replication {
   private final Followers followers;
   private final long term;
   private final EntryReader reader;
-  private final Runnable feedSoon;
+  private final Runnable feedAll = this::feedAll;
+  private boolean feedDue;
   private boolean ended;
 
   Replication(Core<?> core, Followers followers) {
@@ -28,12 +27,20 @@ final class Replication {
     term = core.term();
     this.followers = followers;
     reader = new EntryReader(group, log);
-    feedSoon = group.oncePerTurn(() -> followers.all().forEach(this::feed));
   }
 
   /** Sends, at the end of the turn, whatever there is to send by then. */
   void feedSoon() {
-    feedSoon.run();
+    if (feedDue) return;
+    feedDue = true;
+    group.loop.atEndOfTurn(feedAll);
+  }
+
+  /** Most acknowledgements leave nothing to send. */
+  void feedSoonIfOwed() {
+    for (var follower : followers.all()) {
+      if (follower.nextIndex <= log.lastIndex() || awaitsCommit(follower)) feedSoon();
+    }
   }
 
   void onReject(Progress follower, Reject reject) {
@@ -93,7 +100,7 @@ final class Replication {
   /** It queues behind what was sent before, so it is refused only if some of that was lost. */
   void probe(Progress follower) {
     follower.nextIndex = Math.max(follower.nextIndex, log.baseIndex() + 1);
-    send(follower, List.of());
+    send(follower);
   }
 
   /**
@@ -110,22 +117,32 @@ final class Replication {
     ended = true;
   }
 
+  private void feedAll() {
+    feedDue = false;
+    if (ended || group.isClosed()) return;
+    for (var follower : followers.all()) feed(follower);
+  }
+
   private void feed(Progress follower) {
-    if (ended) return;
     while (canTakeMore(follower)) {
       if (follower.nextIndex <= log.baseIndex()) {
         offerSnapshot(follower, log.baseIndex());
         return;
       }
-      var batch = reader.fromMemory(follower.nextIndex, follower.readAhead);
+      var batch = group.scratch.appendOut.entries;
+      reader.fromMemory(follower.nextIndex, follower.readAhead, batch);
       if (batch.isEmpty()) readFromDisk(follower);
-      else send(follower, batch);
+      else send(follower);
     }
     // Otherwise the commit waits for the next append or heartbeat, which spares a wake-up.
-    if (follower.toldCommit < Math.min(follower.awaitedIndex, log.appliedIndex())) {
+    if (awaitsCommit(follower)) {
       follower.toldCommit = log.appliedIndex();
       group.send(follower.node, new Commit(term, follower.toldCommit));
     }
+  }
+
+  private boolean awaitsCommit(Progress follower) {
+    return follower.toldCommit < Math.min(follower.awaitedIndex, log.appliedIndex());
   }
 
   private boolean canTakeMore(Progress follower) {
@@ -133,7 +150,7 @@ final class Replication {
         && follower.nextIndex <= log.lastIndex()
         && !follower.reading
         && !isLeftOut(follower)
-        && follower.inFlightBytes() < group.settings.inFlightBytes()
+        && follower.inFlightBytes(log.window()) < group.settings.inFlightBytes()
         && !group.peers.isCongested(follower.node);
   }
 
@@ -155,16 +172,15 @@ final class Replication {
         });
   }
 
-  private void send(Progress follower, List<Entry> entries) {
+  /** Sends the entries that have been gathered, if any. */
+  private void send(Progress follower) {
     long previous = follower.nextIndex - 1;
     follower.toldCommit = log.appliedIndex();
-    group.send(
-        follower.node,
-        new Append(term, previous, log.window().term(previous), follower.toldCommit, entries));
-    if (entries.isEmpty()) return;
-    long bytes = 0;
-    for (var entry : entries) bytes += entry.weightBytes();
-    follower.sent(previous + entries.size(), bytes);
+    var append = group.scratch.appendOut;
+    append.set(term, previous, log.window().term(previous), follower.toldCommit);
+    group.send(follower.node, append);
+    follower.nextIndex += append.entries.size();
+    append.entries.clear();
   }
 
   private void offerSnapshot(Progress follower, long neededIndex) {

@@ -1,8 +1,9 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.raft.Message.Heartbeat;
+import com.tidewell.tideq.raft.Message.ReadReply;
 import java.util.ArrayDeque;
-import java.util.function.LongConsumer;
 
 /**
  * Numbered heartbeats. A majority's answer to one that was begun after a read was asked for proves
@@ -12,14 +13,23 @@ final class Rounds {
   /** Askers repeat themselves, so dropping the oldest loses nothing. */
   private static final int MAX_READS = 1024;
 
-  private record Read(long round, LongConsumer reply) {}
+  /** One member's question, which that round answers. */
+  private static final class Read {
+    long round;
+    int node;
+    long id;
+  }
 
   private final Core<?> core;
   private final Followers followers;
   private final ArrayDeque<Read> reads = new ArrayDeque<>();
+  private final Pool<Read> spareReads = new Pool<>(8, Read::new);
   private final Runnable beginSoon;
   private long begun;
   private long confirmed;
+
+  /** False while no round and no read is open, which spares each acknowledgement a count. */
+  private boolean mayWait;
 
   Rounds(Core<?> core, Followers followers) {
     this.core = core;
@@ -34,10 +44,14 @@ final class Rounds {
     return begun + 1;
   }
 
-  /** Gives the commit index, once a round begun after this call is confirmed. */
-  void confirm(LongConsumer reply) {
-    if (reads.size() == MAX_READS) reads.remove();
-    reads.add(new Read(next(), reply));
+  /** Tells that member the commit index, once a round begun after this call is confirmed. */
+  void confirm(int node, long id) {
+    var read = reads.size() == MAX_READS ? reads.remove() : spareReads.take();
+    read.round = next();
+    read.node = node;
+    read.id = id;
+    reads.add(read);
+    mayWait = true;
     if (needsRound()) beginSoon.run();
   }
 
@@ -50,10 +64,7 @@ final class Rounds {
    * next tick, in a write that they make anyway.
    */
   void tick() {
-    beat(
-        !reads.isEmpty()
-            || confirmed < begun
-            || followers.all().stream().anyMatch(follower -> follower.trust != Trust.TRUSTED));
+    beat(!reads.isEmpty() || confirmed < begun || followers.anyIsSuspect());
   }
 
   private void beat(boolean awaited) {
@@ -68,20 +79,32 @@ final class Rounds {
         new Heartbeat(core.term(), begun, commit, heldByAll, core.clock.nowMillis(), roomBytes);
     for (var follower : followers.all()) core.group.sendUrgent(follower.node, heartbeat);
     core.log.forgetUpTo(heldByAll);
+    mayWait = true;
     advance();
   }
 
   void advance() {
+    if (!mayWait) return;
     confirmed = followers.reachedByMajority(begun, follower -> follower.round);
     // Until its first entry commits, a leader does not know how much its predecessor committed.
     while (!reads.isEmpty() && reads.element().round <= confirmed && core.isEstablishedLeader()) {
-      reads.remove().reply.accept(core.log.appliedIndex());
+      answer(reads.remove());
     }
+    mayWait = confirmed < begun || !reads.isEmpty();
     if (needsRound()) beginSoon.run();
   }
 
   void end() {
     reads.clear();
+  }
+
+  private void answer(Read read) {
+    int node = read.node;
+    long id = read.id;
+    spareReads.giveBack(read);
+    long index = core.log.appliedIndex();
+    if (node == core.group.self) core.barriers.answered(id, index);
+    else core.group.sendUrgent(node, new ReadReply(core.term(), id, index));
   }
 
   /**

@@ -2,10 +2,11 @@ package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.Loop;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** How far this node has seen each peer's log synced. Safe for any thread. */
 final class Sightings {
@@ -15,7 +16,8 @@ final class Sightings {
   private static final long SAVE_MILLIS = 1_000;
 
   private static final class Peer {
-    private final LinkedHashMap<Long, Long> addresses = new LinkedHashMap<>();
+    private final Long2LongLinkedOpenHashMap addresses =
+        new Long2LongLinkedOpenHashMap(BOOTS_PER_PEER + 1);
     private boolean unsaved;
 
     /**
@@ -24,32 +26,36 @@ final class Sightings {
      */
     private long lastMet;
 
+    /** Rises with all that can make a current meeting stale, so that each frame need not ask. */
+    private final AtomicLong version = new AtomicLong(1);
+
     /** Returns whether this is the first news since the last save. */
     synchronized boolean note(long boot, long address) {
-      if (address <= addresses.getOrDefault(boot, 0L)) return false;
+      if (address <= addresses.get(boot)) return false;
       addresses.put(boot, address);
-      if (addresses.size() > BOOTS_PER_PEER) addresses.pollFirstEntry();
+      if (addresses.size() > BOOTS_PER_PEER) addresses.removeFirstLong();
+      if (boot != lastMet) version.incrementAndGet();
       boolean first = !unsaved;
       unsaved = true;
       return first;
     }
 
     synchronized List<Sighting> list() {
-      return addresses.entrySet().stream()
-          .map(e -> new Sighting(e.getKey(), e.getValue()))
+      return addresses.long2LongEntrySet().stream()
+          .map(e -> new Sighting(e.getLongKey(), e.getLongValue()))
           .toList();
     }
 
     synchronized void met(long boot) {
       lastMet = boot;
+      version.incrementAndGet();
     }
 
     /** Whether that run is still the one to talk to, and has been told all about the others. */
     synchronized boolean isCurrent(long boot, List<Sighting> told) {
       if (boot != lastMet) return false;
-      for (var seen : addresses.entrySet()) {
-        if (seen.getKey() != boot && !told.contains(new Sighting(seen.getKey(), seen.getValue())))
-          return false;
+      for (var seen : list()) {
+        if (seen.boot() != boot && !told.contains(seen)) return false;
       }
       return true;
     }
@@ -82,6 +88,8 @@ final class Sightings {
     var peer = peer(node);
     peer.met(boot);
     return new Meeting() {
+      private volatile long currentAtVersion;
+
       @Override
       public void stamped(long stamp) {
         if (peer.note(boot, stamp)) saveSoon(node);
@@ -89,7 +97,11 @@ final class Sightings {
 
       @Override
       public boolean isStale() {
-        return !peer.isCurrent(boot, told);
+        long version = peer.version.get();
+        if (version == currentAtVersion) return false;
+        if (!peer.isCurrent(boot, told)) return true;
+        currentAtVersion = version;
+        return false;
       }
     };
   }

@@ -1,9 +1,6 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import org.jspecify.annotations.Nullable;
@@ -12,19 +9,9 @@ import org.jspecify.annotations.Nullable;
  * What a group replicates. The same entries must yield the same results and pages on every replica.
  * It is called on the group's loop only, and applying never waits.
  */
-public interface StateMachine<R> {
+public interface StateMachine<W extends Waiter> {
   /** Drops all state in memory and starts from these pages: at start, and after a snapshot. */
   void load(Pages pages);
-
-  /**
-   * Applies a committed command.
-   *
-   * @param timeMillis log time, which never falls from one entry to the next
-   * @param location the entry's record, whose body is the command; retain it to keep it
-   */
-  default R apply(long index, long timeMillis, Bytes command, Location location) {
-    throw Invariant.broken("the machine applies nothing");
-  }
 
   /**
    * Applies a committed command, and tells its waiter the result.
@@ -35,12 +22,8 @@ public interface StateMachine<R> {
    * @param length of that record
    * @param waiter null unless it was proposed on this replica, and is still awaited
    */
-  @SuppressWarnings("unchecked")
-  default void apply(
-      long index, long timeMillis, Decoder command, long address, int length, @Nullable R waiter) {
-    R result = apply(index, timeMillis, command.rest(), new Location(address, length));
-    if (waiter != null) ((Outcomes<R>) waiter).applied(result);
-  }
+  void apply(
+      long index, long timeMillis, Decoder command, long address, int length, @Nullable W waiter);
 
   /** Applies the start of an epoch, which comes before any command of its term. */
   default void begin(Epoch epoch) {}

@@ -19,13 +19,13 @@ final class Suspicion {
   Suspicion(Core<?> core) {
     this.core = core;
     group = core.group;
-    doubts = group.node.witness().doubts();
+    doubts = group.witness.doubts();
     incarnation = Group.randomId(group.loop);
   }
 
   /** Takes up a doubt that the node has raised since. It runs before any message is handled. */
   void refresh() {
-    var current = group.node.witness().doubts();
+    var current = group.witness.doubts();
     if (current.equals(doubts)) return;
     doubts = current;
     if (!isSuspect()) return;
@@ -35,7 +35,7 @@ final class Suspicion {
 
   Trust trust() {
     if (isOfEarlierEra()) return Trust.LOST;
-    var trust = doubts.trustOf(core.promises.state().cleared());
+    var trust = doubts.trustOf(core.promises.cleared());
     return trust == Trust.TRUSTED ? untilSynced : trust;
   }
 
@@ -63,8 +63,8 @@ final class Suspicion {
   }
 
   void clear(int leader) {
-    if (doubts.trustOf(core.promises.state().cleared()) == Trust.TRUSTED) return;
+    if (doubts.trustOf(core.promises.cleared()) == Trust.TRUSTED) return;
     LOG.info("Node {} is trusted in group {}", group.self, group.id);
-    core.promises.clear(doubts.withSoundFrom(group.node.witness().boot()), leader);
+    core.promises.clear(doubts.withSoundFrom(group.witness.boot()), leader);
   }
 }

@@ -12,7 +12,7 @@ class BarrierTest {
     var trio = new Trio(seed);
     int leader = trio.leader();
 
-    trio.replica(leader).propose(Ledger.command(7, 0), Replica.NO_DEADLINE, _ -> {});
+    trio.replica(leader).propose(Ledger.command(7, 0), Replica.NO_DEADLINE, null);
 
     assertThat(trio.simulation.<Boolean>await(trio.replica(leader)::drain)).isTrue();
     assertThat(trio.values(leader)).containsExactly(7L);

@@ -96,7 +96,7 @@ class CatchUpTest {
       leader.propose(
           Ledger.command(i, PADDING_BYTES),
           NO_DEADLINE,
-          outcome -> refused += outcome instanceof Proposal.Failed ? 1 : 0);
+          Outcomes.ofOne(outcome -> refused += outcome instanceof Proposal.Failed ? 1 : 0));
       if ((i + 1) % perStep == 0) trio.simulation.runFor(10);
     }
     return leader.appliedIndex() - before;

@@ -66,7 +66,7 @@ class ElectionTest {
     int successor = trio.follower(1);
     trio.read(successor);
     var outcomes = new ArrayList<Proposal<Integer>>();
-    trio.replica(old).propose(Ledger.command(1, 0), NO_DEADLINE, outcomes::add);
+    trio.replica(old).propose(Ledger.command(1, 0), NO_DEADLINE, Outcomes.ofOne(outcomes::add));
 
     trio.replica(old).transferLeadership(successor);
     trio.simulation.runFor(50);

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.raft;
 
-import com.tidewell.tideq.raft.Message.Append;
 import com.tidewell.tideq.raft.Message.FromLeader;
 import com.tidewell.tideq.raft.Proposal.Applied;
 import com.tidewell.tideq.raft.Proposal.Failed;
@@ -32,12 +31,14 @@ final class Invariants {
       require(leaders.computeIfAbsent(message.term(), _ -> node) == node, "one leader a term");
     }
     if (!(message instanceof Append append)) return;
-    long previousTerm = append.previousTerm();
-    for (var entry : append.entries()) {
-      var link = new Link(previousTerm, entry.ticket(), entry.timeMillis());
-      var first = entries.computeIfAbsent(new Slot(entry.index(), entry.term()), _ -> link);
+    long previousTerm = append.previousTerm;
+    for (var encoded : append.entries) {
+      var entry = new Entry().read(encoded);
+      require(entry.previousTerm == previousTerm, "an entry names its predecessor's term");
+      var link = new Link(previousTerm, entry.ticket, entry.timeMillis);
+      var first = entries.computeIfAbsent(new Slot(entry.index, entry.term), _ -> link);
       require(first.equals(link), "an index and a term name one entry with one predecessor");
-      previousTerm = entry.term();
+      previousTerm = entry.term;
     }
   }
 

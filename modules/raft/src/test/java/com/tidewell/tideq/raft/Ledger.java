@@ -2,15 +2,17 @@ package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
-import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A state machine that keeps every number that it is given, in order, one page each. */
-final class Ledger implements StateMachine<Integer> {
+final class Ledger implements StateMachine<Outcomes<Integer>> {
   /** Told of each command as it is applied. */
   @FunctionalInterface
   interface Observer {
@@ -20,7 +22,7 @@ final class Ledger implements StateMachine<Integer> {
   final List<Long> values = new ArrayList<>();
   final List<Epoch> epochs = new ArrayList<>();
   final GroupHost host;
-  final Replica<Integer> replica;
+  final Replica<Outcomes<Integer>> replica;
   int snapshots;
   long prepareMillis = 20;
 
@@ -38,13 +40,33 @@ final class Ledger implements StateMachine<Integer> {
     replica = host.start(this);
   }
 
-  static Bytes command(long value, int paddingBytes) {
-    return new Encoder(8).fixed64(value).raw(Bytes.wrap(new byte[paddingBytes])).toBytes();
+  static Encodable command(long value, int paddingBytes) {
+    return out -> out.fixed64(value).raw(Bytes.wrap(new byte[paddingBytes]));
+  }
+
+  static void submit(
+      Replica<Outcomes<Integer>> replica,
+      List<Encodable> commands,
+      long deadlineMillis,
+      Consumer<List<Proposal<Integer>>> done) {
+    var run =
+        new Commands() {
+          @Override
+          public int count() {
+            return commands.size();
+          }
+
+          @Override
+          public void encode(int position, Encoder out) {
+            commands.get(position).encode(out);
+          }
+        };
+    replica.submit(run, deadlineMillis, new Outcomes<>(commands.size(), done));
   }
 
   /** Changes a page behind the log's back, as a bug in a machine would. */
   void tamper() {
-    pages.put(key(0), command(-1, 0));
+    pages.put(key(0), command(-1, 0).toBytes());
   }
 
   @Override
@@ -55,13 +77,19 @@ final class Ledger implements StateMachine<Integer> {
     saved = values.size();
   }
 
-  /** Returns how many numbers came before. */
+  /** The result is how many numbers came before. */
   @Override
-  public Integer apply(long index, long timeMillis, Bytes command, Location location) {
-    long value = new Decoder(command).fixed64();
+  public void apply(
+      long index,
+      long timeMillis,
+      Decoder command,
+      long address,
+      int length,
+      @Nullable Outcomes<Integer> waiter) {
+    long value = command.fixed64();
     observer.applied(index, timeMillis, value, values.size());
     values.add(value);
-    return values.size() - 1;
+    if (waiter != null) waiter.applied(values.size() - 1);
   }
 
   @Override
@@ -71,7 +99,8 @@ final class Ledger implements StateMachine<Integer> {
 
   @Override
   public void save() {
-    for (; saved < values.size(); saved++) pages.put(key(saved), command(values.get(saved), 0));
+    for (; saved < values.size(); saved++)
+      pages.put(key(saved), command(values.get(saved), 0).toBytes());
   }
 
   @Override

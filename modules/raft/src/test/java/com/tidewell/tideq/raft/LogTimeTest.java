@@ -90,8 +90,8 @@ class LogTimeTest {
     long deadline = trio.replica(follower).timeMillis() + 200;
 
     List<Proposal<Integer>> outcomes =
-        trio.simulation.await(
-            done -> trio.replica(follower).submit(List.of(Ledger.command(1, 0)), deadline, done));
+        trio.simulation.await(done ->
+            Ledger.submit(trio.replica(follower), List.of(Ledger.command(1, 0)), deadline, done));
 
     assertThat(outcomes).containsExactly(new Failed<>(Failure.EXPIRED));
     assertThat(trio.read(leader)).isEmpty();

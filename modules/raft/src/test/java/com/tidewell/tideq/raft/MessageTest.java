@@ -18,10 +18,11 @@ class MessageTest {
     Message message;
     try {
       message =
-          Message.decode(new Decoder(new Encoder(64).u8(kind).raw(Bytes.wrap(rest)).toBytes()));
+          Puppets.decode(new Decoder(new Encoder(64).u8(kind).raw(Bytes.wrap(rest)).toBytes()));
     } catch (MalformedException _) {
       return;
     }
-    assertThat(Message.decode(new Decoder(message.toBytes()))).isEqualTo(message);
+    var again = Puppets.decode(new Decoder(message.toBytes()));
+    assertThat(again).usingRecursiveComparison().isEqualTo(message);
   }
 }

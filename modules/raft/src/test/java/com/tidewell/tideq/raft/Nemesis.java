@@ -80,12 +80,12 @@ final class Nemesis {
     victims.forEach(this::revive);
   }
 
-  private void onLeader(int group, Consumer<Replica<Integer>> action) {
+  private void onLeader(int group, Consumer<Replica<Outcomes<Integer>>> action) {
     int leader = nodes.currentLeader(group);
     if (leader != 0) action.accept(world.replica(leader, group));
   }
 
-  private void changeSeat(Replica<Integer> leader, int node) {
+  private void changeSeat(Replica<Outcomes<Integer>> leader, int node) {
     var voters = voters(leader);
     if (voters.contains(node)) {
       if (voters.size() > 3) leader.remove(node, _ -> {});

@@ -2,8 +2,8 @@ package com.tidewell.tideq.raft;
 
 import static com.tidewell.tideq.raft.Trio.GROUP;
 
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Ports;
-import com.tidewell.tideq.raft.Message.Ack;
 import com.tidewell.tideq.raft.Message.Heartbeat;
 import com.tidewell.tideq.raft.Message.Vote;
 import com.tidewell.tideq.raft.Message.VoteRequest;
@@ -32,16 +32,45 @@ final class Puppets {
               if (node.id() == REAL) ledger = new Ledger(node.host(GROUP));
               else
                 node.peers()
-                    .listen(
-                        Ports.raft(GROUP), (_, in) -> heard.get(node.id()).add(Message.decode(in)));
+                    .listen(Ports.raft(GROUP), (_, in) -> heard.get(node.id()).add(decode(in)));
               return node;
             });
     simulation = nodes.simulation();
     simulation.runFor(5);
   }
 
-  static Entry entry(long index, long term, long value) {
-    return new Entry(index, term, 0, Entry.Kind.COMMAND, 0, Ledger.command(value, 0));
+  /** A message that nothing reuses. */
+  static Message decode(Decoder in) {
+    return Message.decode(in, newScratch());
+  }
+
+  /** One entry of that term for each value. */
+  static Append append(
+      long term, long previousIndex, long previousTerm, long commit, long... values) {
+    var scratch = newScratch();
+    var append = scratch.appendOut.set(term, previousIndex, previousTerm, commit);
+    for (long value : values) {
+      var entry = new Entry();
+      entry.previousTerm = append.entries.isEmpty() ? previousTerm : term;
+      entry.index = previousIndex + append.entries.size() + 1;
+      entry.term = term;
+      entry.commit = commit;
+      entry.encode(new Decoder(Ledger.command(value, 0).toBytes()), scratch);
+      append.entries.add(entry.encoded());
+    }
+    return append;
+  }
+
+  static Ack ack(Heartbeat heartbeat, int puppet, Trust trust, long synced) {
+    var ack = new Ack();
+    ack.term = heartbeat.term();
+    ack.incarnation = puppet;
+    ack.trust = trust;
+    ack.round = heartbeat.round();
+    ack.agreed = synced;
+    ack.synced = synced;
+    ack.roomBytes = Long.MAX_VALUE;
+    return ack;
   }
 
   /** Sends the message, and gives the real replica a moment to act on it. */
@@ -68,23 +97,16 @@ final class Puppets {
 
   /** Confirms the newest heartbeat, and claims to have synced that much. */
   void acknowledge(int puppet, Trust trust, long synced) {
-    var heartbeat = heard(puppet, Heartbeat.class).getLast();
-    say(
-        puppet,
-        new Ack(
-            heartbeat.term(),
-            puppet,
-            trust,
-            heartbeat.round(),
-            synced,
-            synced,
-            Long.MAX_VALUE,
-            false));
+    say(puppet, ack(heard(puppet, Heartbeat.class).getLast(), puppet, trust, synced));
   }
 
   void powerCutAndRestart() {
     nodes.powerCut(REAL);
     nodes.disk(REAL).stall(0);
     nodes.restart(REAL);
+  }
+
+  private static Scratch newScratch() {
+    return new Scratch(RaftSettings.defaults());
   }
 }

@@ -50,11 +50,11 @@ class ReplicationTest {
     trio.sent.clear();
 
     for (int i = 0; i < 20; i++)
-      trio.replica(leader).propose(Ledger.command(i, 0), NO_DEADLINE, _ -> {});
+      trio.replica(leader).propose(Ledger.command(i, 0), NO_DEADLINE, null);
     trio.simulation.runFor(50);
 
     assertThat(trio.values(leader)).hasSize(20);
-    assertThat(trio.sent(Message.Append.class)).hasSize(2);
+    assertThat(trio.sent(Append.class)).hasSize(2);
     assertThat(trio.sent).hasSize(4);
   }
 
@@ -66,7 +66,8 @@ class ReplicationTest {
     var commands = List.of(Ledger.command(7, 0), Ledger.command(8, 0));
 
     List<Proposal<Integer>> outcomes =
-        trio.simulation.await(done -> trio.replica(follower).submit(commands, NO_DEADLINE, done));
+        trio.simulation.await(
+            done -> Ledger.submit(trio.replica(follower), commands, NO_DEADLINE, done));
 
     assertThat(outcomes).containsExactly(new Applied<>(0), new Applied<>(1));
     assertThat(trio.propose(follower, 9)).isEqualTo(new Failed<>(Failure.NOT_LEADER));
@@ -79,7 +80,7 @@ class ReplicationTest {
     trio.read(follower);
     trio.nodes.network().setWeather(new Weather(100, 400, 0, 1, 0, 0));
 
-    trio.replica(follower).submit(List.of(Ledger.command(7, 0)), NO_DEADLINE, _ -> {});
+    Ledger.submit(trio.replica(follower), List.of(Ledger.command(7, 0)), NO_DEADLINE, _ -> {});
     trio.simulation.runFor(500);
 
     assertThat(trio.read(follower)).containsExactly(7L);
@@ -135,7 +136,7 @@ class ReplicationTest {
     trio.write(1, 20);
     int node = trio.leader();
     var outcomes = new ArrayList<Proposal<Integer>>();
-    trio.replica(node).propose(Ledger.command(21, 0), NO_DEADLINE, outcomes::add);
+    trio.replica(node).propose(Ledger.command(21, 0), NO_DEADLINE, Outcomes.ofOne(outcomes::add));
 
     trio.replica(node).close();
     trio.simulation.runFor(5_000);
@@ -152,7 +153,8 @@ class ReplicationTest {
     var outcomes = new ArrayList<Proposal<Integer>>();
 
     for (int i = 0; i < 20; i++)
-      trio.replica(leader).propose(Ledger.command(i, 100), NO_DEADLINE, outcomes::add);
+      trio.replica(leader)
+          .propose(Ledger.command(i, 100), NO_DEADLINE, Outcomes.ofOne(outcomes::add));
     trio.simulation.runUntil(() -> outcomes.size() == 20);
 
     assertThat(outcomes).contains(new Failed<>(Failure.BUSY));

@@ -1,18 +1,15 @@
 package com.tidewell.tideq.raft;
 
 import static com.tidewell.tideq.raft.Puppets.REAL;
-import static com.tidewell.tideq.raft.Puppets.entry;
+import static com.tidewell.tideq.raft.Puppets.append;
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.raft.Message.Ack;
-import com.tidewell.tideq.raft.Message.Append;
 import com.tidewell.tideq.raft.Message.Heartbeat;
 import com.tidewell.tideq.raft.Message.Vote;
 import com.tidewell.tideq.raft.Message.VoteRequest;
 import com.tidewell.tideq.raft.Message.Vouch;
 import java.util.ArrayList;
-import java.util.List;
 
 /** Orders of events that are too rare for random faults to find reliably. */
 class ScriptedPeersTest {
@@ -36,15 +33,15 @@ class ScriptedPeersTest {
     var puppets = new Puppets(seed);
     puppets.nodes.disk(REAL).setLatency(50_000, 50_000);
     puppets.simulation.runFor(2_000);
-    puppets.say(2, new Append(1, 0, 0, 0, List.of(entry(1, 1, 10), entry(2, 1, 11))));
+    puppets.say(2, append(1, 0, 0, 0, 10, 11));
     puppets.simulation.runFor(60);
-    puppets.say(3, new Append(2, 0, 0, 0, List.of(entry(1, 2, 20))));
+    puppets.say(3, append(2, 0, 0, 0, 20));
     puppets.say(3, new Heartbeat(2, 1, 0, 0, 0, Long.MAX_VALUE));
 
     puppets.simulation.runUntil(
-        () -> puppets.heard(3, Ack.class).stream().anyMatch(ack -> ack.synced() == 1));
+        () -> puppets.heard(3, Ack.class).stream().anyMatch(ack -> ack.synced == 1));
     puppets.powerCutAndRestart();
-    puppets.say(3, new Append(2, 1, 2, 1, List.of()));
+    puppets.say(3, append(2, 1, 2, 1));
 
     assertThat(puppets.ledger.values).containsExactly(20L);
   }
@@ -73,8 +70,7 @@ class ScriptedPeersTest {
     var passed = new ArrayList<Boolean>();
 
     puppets.ledger.replica.barrier(passed::add);
-    puppets.say(
-        2, new Ack(idle.term(), 2, Trust.TRUSTED, idle.round(), 1, 1, Long.MAX_VALUE, false));
+    puppets.say(2, Puppets.ack(idle, 2, Trust.TRUSTED, 1));
     assertThat(passed).isEmpty();
     puppets.acknowledge(2, Trust.TRUSTED, 1);
 
@@ -85,7 +81,7 @@ class ScriptedPeersTest {
   @Story
   void entryOfAnEarlierTermCommitsOnlyWithOneOfTheLeadersOwn(long seed) {
     var puppets = new Puppets(seed);
-    puppets.say(3, new Append(1, 0, 0, 0, List.of(entry(1, 1, 10))));
+    puppets.say(3, append(1, 0, 0, 0, 10));
     puppets.electReal();
     var reads = new ArrayList<Integer>();
     puppets.ledger.replica.barrier(_ -> reads.add(puppets.ledger.values.size()));
@@ -102,7 +98,7 @@ class ScriptedPeersTest {
   void suspectIsVouchedForOnlyWhenItHoldsTheWholeLog(long seed) {
     var puppets = new Puppets(seed);
     puppets.electReal();
-    puppets.ledger.replica.propose(Ledger.command(10, 0), NO_DEADLINE, _ -> {});
+    puppets.ledger.replica.propose(Ledger.command(10, 0), NO_DEADLINE, null);
 
     for (long held = 1; held <= 2; held++) {
       assertThat(puppets.heard(3, Vouch.class)).isEmpty();

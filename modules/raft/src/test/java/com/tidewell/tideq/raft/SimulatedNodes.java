@@ -266,7 +266,7 @@ public final class SimulatedNodes<T> {
       Map<Integer, Replica<?>> replicas)
       implements GroupHost {
     @Override
-    public <R> Replica<R> start(StateMachine<R> machine) {
+    public <W extends Waiter> Replica<W> start(StateMachine<W> machine) {
       var replica = host.start(machine);
       replicas.put(group, replica);
       return replica;

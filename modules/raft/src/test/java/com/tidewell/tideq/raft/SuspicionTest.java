@@ -232,7 +232,7 @@ class SuspicionTest {
     trio.nodes.isolate(trio.follower(1));
     var image = trio.nodes.image(b);
     trio.nodes.network().delay(b, a, 300);
-    trio.replica(a).propose(Ledger.command(1, 100), Replica.NO_DEADLINE, done);
+    trio.replica(a).propose(Ledger.command(1, 100), Replica.NO_DEADLINE, Outcomes.ofOne(done));
     trio.simulation.runFor(10);
 
     trio.nodes.rollBack(b, image);

@@ -36,7 +36,7 @@ final class Trio {
                   node.host(
                       GROUP,
                       founders,
-                      TappedPeers.watching(node.peers(), Message.class, sent::add)));
+                      TappedPeers.watching(node.peers(), Puppets::decode, sent::add)));
             });
     simulation = nodes.simulation();
   }
@@ -57,7 +57,7 @@ final class Trio {
     return nodes.followers(GROUP).get(which);
   }
 
-  Replica<Integer> replica(int node) {
+  Replica<Outcomes<Integer>> replica(int node) {
     return nodes.get(node).replica;
   }
 
@@ -66,8 +66,9 @@ final class Trio {
   }
 
   Proposal<Integer> propose(int node, long value) {
-    return simulation.await(
-        done -> replica(node).propose(Ledger.command(value, 100), Replica.NO_DEADLINE, done));
+    return simulation.await(done ->
+        replica(node)
+            .propose(Ledger.command(value, 100), Replica.NO_DEADLINE, Outcomes.ofOne(done)));
   }
 
   /** Writes the numbers one by one through the leader. Each must succeed. */

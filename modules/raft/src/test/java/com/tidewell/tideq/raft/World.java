@@ -2,7 +2,7 @@ package com.tidewell.tideq.raft;
 
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 
-import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
 import com.tidewell.tideq.simkit.TappedPeers;
@@ -48,7 +48,7 @@ final class World {
     callForEver();
   }
 
-  Replica<Integer> replica(int node, int group) {
+  Replica<Outcomes<Integer>> replica(int node, int group) {
     return nodes.get(node).get(group).replica;
   }
 
@@ -86,7 +86,7 @@ final class World {
     var watch = invariants.get(group);
     var wiretap =
         TappedPeers.watching(
-            node.peers(), Message.class, message -> watch.sent(node.id(), message));
+            node.peers(), Puppets::decode, message -> watch.sent(node.id(), message));
     return new Ledger(
         node.host(group, founders.contains(node.id()) ? founders : List.of(), wiretap),
         watch::applied);
@@ -119,16 +119,17 @@ final class World {
     }
   }
 
-  private void write(SimProcess process, Replica<Integer> replica, Invariants watch) {
+  private void write(SimProcess process, Replica<Outcomes<Integer>> replica, Invariants watch) {
     long deadline =
         random.nextInt(5) == 0 ? replica.timeMillis() + random.nextInt(200) : NO_DEADLINE;
     long first = lastCall + 1;
-    var commands = new ArrayList<Bytes>();
+    var commands = new ArrayList<Encodable>();
     for (int n = random.nextInt(1, 4); n > 0; n--) {
       watch.proposed(++lastCall, deadline);
       commands.add(Ledger.command(lastCall, random.nextInt(random.nextInt(20) == 0 ? 5_000 : 100)));
     }
-    replica.submit(
+    Ledger.submit(
+        replica,
         commands,
         deadline,
         once(

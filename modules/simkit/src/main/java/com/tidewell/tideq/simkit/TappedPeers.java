@@ -1,8 +1,10 @@
 package com.tidewell.tideq.simkit;
 
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Peers;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /** Shows a test every message that is sent, and lets it drop any. */
@@ -18,12 +20,12 @@ public record TappedPeers(Peers peers, Tap tap) implements Peers {
     }
   }
 
-  /** Drops nothing. */
-  public static <M> Peers watching(Peers peers, Class<M> kind, Consumer<M> listener) {
+  /** Drops nothing. The listener gets a decoded copy, since the sender may reuse its own. */
+  public static <M> Peers watching(Peers peers, Function<Decoder, M> decode, Consumer<M> listener) {
     return new TappedPeers(
         peers,
         (_, message) -> {
-          listener.accept(kind.cast(message));
+          listener.accept(decode.apply(new Decoder(message.toBytes())));
           return true;
         });
   }

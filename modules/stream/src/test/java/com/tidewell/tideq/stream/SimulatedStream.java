@@ -11,6 +11,7 @@ import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.SimulatedNodes;
 import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.raft.Waiter;
 import com.tidewell.tideq.simkit.Simulation;
 import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Location;
@@ -60,7 +61,7 @@ final class SimulatedStream {
     }
 
     @Override
-    public <R> Replica<R> start(StateMachine<R> machine) {
+    public <W extends Waiter> Replica<W> start(StateMachine<W> machine) {
       return real.start(machine);
     }
   }

@@ -5,8 +5,8 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Epoch;
+import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.StateMachine;
-import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Entries stay in the pages. The node's own copy has them on the heap already.
  */
-final class CatalogMachine implements StateMachine<Answer.Confirmed> {
+final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   static final int KEPT_REMOVALS = 10_000;
 
   /** More than the writes that a loss can have taken, so that no revision is used twice. */
@@ -96,8 +96,19 @@ final class CatalogMachine implements StateMachine<Answer.Confirmed> {
   }
 
   @Override
-  public Answer.Confirmed apply(long index, long timeMillis, Bytes command, Location location) {
-    return switch (Command.decode(new Decoder(command))) {
+  public void apply(
+      long index,
+      long timeMillis,
+      Decoder command,
+      long address,
+      int length,
+      @Nullable Outcomes<Answer.Confirmed> waiter) {
+    var outcome = apply(Command.decode(command));
+    if (waiter != null) waiter.applied(outcome);
+  }
+
+  Answer.Confirmed apply(Command command) {
+    return switch (command) {
       case Command.Write write -> write(write);
       case Command.Restore restore -> outcome(restore(restore));
       case Command.Leap leap -> outcome(leap(leap));

@@ -3,10 +3,10 @@ package com.tidewell.tideq.cluster.catalog;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.GroupHost;
+import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,7 +22,7 @@ final class CatalogServer {
   private record Parked(Question.Poll poll, Consumer<Answer> answer) {}
 
   private final CatalogMachine machine = new CatalogMachine();
-  private final Replica<Answer.Confirmed> replica;
+  private final Replica<Outcomes<Answer.Confirmed>> replica;
   private final Loop loop;
   private final Supplier<Answer> elsewhere;
   private final int pageBytes;
@@ -48,7 +48,7 @@ final class CatalogServer {
     replica.onApplied(this::announce);
   }
 
-  Replica<Answer.Confirmed> replica() {
+  Replica<Outcomes<Answer.Confirmed>> replica() {
     return replica;
   }
 
@@ -79,14 +79,13 @@ final class CatalogServer {
                       : elsewhere.get()));
       case Question.Change change ->
           replica.submit(
-              List.of(change.command().toBytes()),
+              change.command(),
               Replica.NO_DEADLINE,
-              outcomes ->
+              Outcomes.ofOne(outcome ->
                   answer.accept(
-                      outcomes.getFirst()
-                              instanceof Proposal.Applied<Answer.Confirmed>(var confirmed)
+                      outcome instanceof Proposal.Applied<Answer.Confirmed>(var confirmed)
                           ? confirmed
-                          : elsewhere.get()));
+                          : elsewhere.get())));
       case Question.Poll poll -> poll(from, new Parked(poll, answer));
       case Question.Dump _ -> throw Invariant.broken("a dump is the copy's to answer");
     }

@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import org.slf4j.Logger;
@@ -62,8 +63,9 @@ public final class Restoration {
     server
         .replica()
         .propose(
-            command.toBytes(),
+            command,
             Replica.NO_DEADLINE,
-            outcome -> (outcome instanceof Proposal.Applied<?> ? next : failed).run());
+            Outcomes.ofOne(
+                outcome -> (outcome instanceof Proposal.Applied<?> ? next : failed).run()));
   }
 }

@@ -7,7 +7,6 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.simkit.SimDisk;
 import com.tidewell.tideq.simkit.SimProcess;
 import com.tidewell.tideq.simkit.Simulation;
-import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.util.List;
@@ -46,13 +45,7 @@ class CatalogCopyTest {
 
   @CanIgnoreReturnValue
   private boolean write(long asOf, Edit edit) {
-    return machine
-        .apply(
-            0,
-            0,
-            new Command.Write(asOf, List.of(edit), Allowance.UNLIMITED).toBytes(),
-            new Location(0, 0))
-        .written();
+    return machine.apply(new Command.Write(asOf, List.of(edit), Allowance.UNLIMITED)).written();
   }
 
   private void put(long account, String name) {

@@ -9,9 +9,9 @@ import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.MemoryPages;
-import com.tidewell.tideq.storage.Location;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,7 +45,7 @@ class LedgerTest {
   }
 
   private Answer.Confirmed apply(Bytes command) {
-    return machine.apply(0, 0, command, new Location(0, 0));
+    return machine.apply(Command.decode(new Decoder(command)));
   }
 
   private boolean isTaken(Edit edit) {

@@ -1,0 +1,54 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+
+/** All that the leader needs to know of a follower, as one reused object. */
+final class Ack implements Message.ToLeader {
+  static final int KIND = 7;
+
+  long term;
+
+  /** Changes whenever the follower may hold less than it said before. */
+  long incarnation;
+
+  Trust trust = Trust.TRUSTED;
+
+  /** The newest heartbeat that it has seen. */
+  long round;
+
+  /** How far its log is known to equal the leader's. */
+  long agreed;
+
+  /** How much of that is on its disk. */
+  long synced;
+
+  /** What new messages may still take of that disk. */
+  long roomBytes;
+
+  /** Whether half of that disk's reserve is gone too. */
+  boolean exhausted;
+
+  @Override
+  public long term() {
+    return term;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.u8(KIND).number(term).fixed64(incarnation).choice(trust).number(round);
+    out.number(agreed).number(synced).number(roomBytes).bool(exhausted);
+  }
+
+  Ack read(long term, Decoder in) {
+    this.term = term;
+    incarnation = in.fixed64();
+    trust = Trust.decode(in);
+    round = in.number();
+    agreed = in.number();
+    synced = in.number();
+    roomBytes = in.number();
+    exhausted = in.bool();
+    return this;
+  }
+}

@@ -1,0 +1,68 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.base.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/** The encoded entries that wait to be applied, oldest first, in a ring that grows and shrinks. */
+final class UnappliedEntries {
+  private static final int MIN_CAPACITY = 16;
+
+  private byte[] @Nullable [] ring = new byte[MIN_CAPACITY][];
+  private int first;
+  private int count;
+  private int mostLately;
+  private long bytes;
+
+  /** The memory that their arrays take. */
+  long bytes() {
+    return bytes;
+  }
+
+  byte[] get(int position) {
+    Invariant.check(position >= 0 && position < count, "no entry %d of %d", position, count);
+    return Invariant.present(ring[slot(position)], "an unapplied entry");
+  }
+
+  void add(byte[] encoded) {
+    if (count == ring.length) resize(2 * count);
+    ring[slot(count++)] = encoded;
+    mostLately = Math.max(mostLately, count);
+    bytes += encoded.length;
+  }
+
+  byte[] removeFirst() {
+    byte[] encoded = take(0);
+    // Starting over keeps a group with few entries at a time to the ring's first cache line.
+    first = count == 0 ? 0 : slot(1);
+    return encoded;
+  }
+
+  byte[] removeLast() {
+    return take(count - 1);
+  }
+
+  /** Judges by the most that it has held since the last call. */
+  void shrinkIfSparse() {
+    if (ring.length > MIN_CAPACITY && mostLately < ring.length / 16) resize(ring.length / 2);
+    mostLately = count;
+  }
+
+  private byte[] take(int position) {
+    byte[] encoded = get(position);
+    ring[slot(position)] = null;
+    count--;
+    bytes -= encoded.length;
+    return encoded;
+  }
+
+  private int slot(int position) {
+    return (first + position) & (ring.length - 1);
+  }
+
+  private void resize(int capacity) {
+    var resized = new byte[capacity][];
+    for (int position = 0; position < count; position++) resized[position] = get(position);
+    ring = resized;
+    first = 0;
+  }
+}
