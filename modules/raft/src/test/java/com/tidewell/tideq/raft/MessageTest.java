@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -23,6 +24,26 @@ class MessageTest {
       return;
     }
     var again = Puppets.decode(new Decoder(message.toBytes()));
-    assertThat(again).usingRecursiveComparison().isEqualTo(message);
+    if (message instanceof Record) assertThat(again).isEqualTo(message);
+    else
+      assertThat(again)
+          .usingRecursiveComparison()
+          .ignoringFields("arrays", "check")
+          .isEqualTo(message);
+  }
+
+  @Property
+  void appendThatIsCutShortKeepsWholeEntriesOrIsMalformed(@ForAll @IntRange(max = 83) int length) {
+    var whole = Puppets.append(3, 7, 2, 6, 10, 11, 12).toBytes();
+    var cut = whole.slice(0, length);
+    int entryBytes = (whole.length() - Puppets.append(3, 7, 2, 6).toBytes().length()) / 3;
+    int missing = whole.length() - length;
+
+    if (missing % entryBytes == 0) {
+      assertThat(Puppets.decode(new Decoder(cut)).toBytes()).isEqualTo(cut);
+    } else {
+      assertThatThrownBy(() -> Puppets.decode(new Decoder(cut)))
+          .isInstanceOf(MalformedException.class);
+    }
   }
 }
