@@ -1,9 +1,11 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Message.ReadRequest;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that wait on this replica: first for the leader's confirmed commit index, then for this
@@ -19,10 +21,8 @@ final class Barriers {
   static final class Barrier {
     private long mark;
     private long expiresMillis;
-    private Consumer<Boolean> done = NOBODY;
+    private @Nullable Consumer<Boolean> done;
   }
-
-  private static final Consumer<Boolean> NOBODY = _ -> {};
 
   private final Core<?> core;
   private final Group group;
@@ -128,8 +128,8 @@ final class Barriers {
 
   /** Returns whom to tell. */
   private Consumer<Boolean> end(Barrier barrier) {
-    var done = barrier.done;
-    barrier.done = NOBODY;
+    var done = Invariant.present(barrier.done, "a barrier's listener");
+    barrier.done = null;
     group.scratch.barriers.giveBack(barrier);
     count--;
     return done;
