@@ -96,7 +96,7 @@ class RetriedChangeTest {
     cluster.finish(retain(1, 600, doubtful(0, 0)));
     cluster.finish(retain(2, 60, unique(1)));
     cluster.finish(retain(3, 600, doubtful(0, 1)));
-    assertThat(cluster.lookUp(1, "jobs").settings().rules().retentionSeconds()).isEqualTo(600);
+    assertThat(cluster.lookUp(3, "jobs").settings().rules().retentionSeconds()).isEqualTo(600);
 
     cluster.finish(retain(2, 86_400, unique(2)));
 
