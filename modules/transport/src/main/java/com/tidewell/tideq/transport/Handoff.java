@@ -23,10 +23,10 @@ final class Handoff implements Runnable {
   static final int HEAD_BYTES = 8;
 
   private static final Purpose[] PURPOSES = Purpose.values();
-  private static final int FIRST_BYTES = 1 << 10;
+  private static final int FIRST_BYTES = 12 << 10;
 
   private final Outbox source;
-  private final Encoder out = new Encoder(FIRST_BYTES);
+  private final Encoder out;
   private final Decoder in = new Decoder();
   private final Decoder message = new Decoder();
   private Outbox target;
@@ -34,11 +34,19 @@ final class Handoff implements Runnable {
   Handoff(Outbox source) {
     this.source = source;
     target = source;
+    out = new Encoder(source.arrays());
   }
 
   void begin(Outbox to) {
     target = to;
-    out.clear();
+    out.reserve(FIRST_BYTES);
+  }
+
+  /** On the source's thread, whose pool the memory is from. */
+  void release() {
+    out.release();
+    in.borrow(out);
+    message.borrow(out);
   }
 
   void add(Purpose purpose, int node, int port, Encodable content) {
@@ -65,6 +73,7 @@ final class Handoff implements Runnable {
         case SEND_URGENT -> target.sendOnOwnLink(LinkKind.URGENT, node, port, message);
       }
     }
+    // A large one is not pooled, and would stay in memory for as long as its source sleeps.
     if (out.array().length <= ArrayPool.MAX_POOLED_BYTES) source.giveBack(this);
   }
 }

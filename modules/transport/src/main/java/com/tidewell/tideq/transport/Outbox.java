@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.base.Ports;
 import io.netty.util.internal.PlatformDependent;
 import java.util.ArrayList;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * share it, so a turn makes one write for each peer and one {@link Handoff} for each thread.
  */
 final class Outbox {
-  private static final int MAX_SPARE_HANDOFFS = 16;
-  private static final long MAX_SPARE_BYTES = 1 << 20;
+  private static final int MAX_SPARE_HANDOFFS = 64;
+  private static final long MAX_SPARE_BYTES = 2 << 20;
 
   /** Writes a message that has been read, as it is. */
   private static final class Copy implements Encodable {
@@ -43,7 +44,8 @@ final class Outbox {
   /** Those being filled, by their target. This thread's own is already among its tasks. */
   private final @Nullable Handoff[] handoffs;
 
-  private final Queue<Handoff> spares = PlatformDependent.newFixedMpscQueue(MAX_SPARE_HANDOFFS);
+  private final Pool<Handoff> spares = new Pool<>(MAX_SPARE_HANDOFFS, () -> new Handoff(this));
+  private final Queue<Handoff> returned = PlatformDependent.newFixedMpscQueue(MAX_SPARE_HANDOFFS);
   private final List<OutboundLink> waitingLinks = new ArrayList<>();
   private final Runnable flush = this::flush;
   private final Runnable flushAfterTurn = this::flushAfterTurn;
@@ -59,7 +61,7 @@ final class Outbox {
     return thread;
   }
 
-  /** For the frames of this thread's links, both ways. */
+  /** For this thread's runs, and for the frames of its links, both ways. */
   ArrayPool arrays() {
     return arrays;
   }
@@ -122,7 +124,7 @@ final class Outbox {
 
   /** Safe for any thread. */
   void giveBack(Handoff done) {
-    var _ = spares.offer(done);
+    var _ = returned.offer(done);
   }
 
   private void pass(
@@ -136,13 +138,20 @@ final class Outbox {
   }
 
   private Handoff begin(LoopThread target) {
-    var handoff = spares.poll();
-    if (handoff == null) handoff = new Handoff(this);
+    takeBack();
+    var handoff = spares.take();
     handoff.begin(mesh.outbox(target.index()));
     handoffs[target.index()] = handoff;
     if (target.equals(thread)) thread.execute(handoff);
     else flushAfterTurn();
     return handoff;
+  }
+
+  private void takeBack() {
+    for (var done = returned.poll(); done != null; done = returned.poll()) {
+      done.release();
+      spares.giveBack(done);
+    }
   }
 
   private void handOver(int target) {
