@@ -41,6 +41,8 @@ public final class QueueMemory {
   /** Each charge holds on to its account's counter, so one that is collected was at 0. */
   private final Map<Long, AtomicLong> bytesByAccount = new MapMaker().weakValues().makeMap();
 
+  private final AtomicLong unknownBytes = counterOf(NO_ACCOUNT);
+
   /** Takes what gives a subject's account, on any loop. */
   public QueueMemory(long limitBytes, LongUnaryOperator accountOf) {
     this.limitBytes = limitBytes;
@@ -81,7 +83,7 @@ public final class QueueMemory {
   final class Charge {
     private final long subject;
     private long account = NO_ACCOUNT;
-    private AtomicLong accountBytes = counterOf(NO_ACCOUNT);
+    private AtomicLong accountBytes = unknownBytes;
     private long bytes;
 
     private Charge(long subject) {

@@ -44,12 +44,25 @@ final class SimPages {
     return copy;
   }
 
+  private static void addCopy(PageChange change, List<PageChange> batch) {
+    if (change instanceof PageChange.Many(var writeTo)) {
+      writeTo.accept((key, value) ->
+          batch.add(
+              value == null
+                  ? new PageChange.Delete(key.rest())
+                  : new PageChange.Put(key.rest(), value.rest())));
+    } else {
+      batch.add(change);
+    }
+  }
+
   private static void apply(List<PageChange> batch, SortedMap<Bytes, Bytes> pages) {
     for (var change : batch) {
       switch (change) {
         case PageChange.Put(var key, var value) -> pages.put(key, Bytes.wrap(value.toArray()));
         case PageChange.Delete(var key) -> pages.remove(key);
         case PageChange.DeleteRange(var from, var to) -> pages.subMap(from, to).clear();
+        case PageChange.Many _ -> throw new IllegalArgumentException("borrowed changes were kept");
       }
     }
   }
@@ -92,7 +105,7 @@ final class SimPages {
     public void write(Iterable<PageChange> changes) {
       beforeChange.run();
       var batch = new ArrayList<PageChange>();
-      changes.forEach(batch::add);
+      changes.forEach(change -> addCopy(change, batch));
       apply(batch, pages);
       unflushed.add(batch);
     }

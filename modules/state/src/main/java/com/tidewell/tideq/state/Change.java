@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 public final class Change {
   private final Encoder before = new Encoder(64);
   private final Decoder view = new Decoder();
-  private final Encoder after = new Encoder(64);
+
+  /** The new value lies in the log entry that is being applied. */
+  private byte[] entry = {};
+
+  private int valueOffset;
+  private int valueBytes;
   private long space;
   private long key;
   private long revision;
@@ -36,7 +41,7 @@ public final class Change {
 
   /** Valid until this or {@link #valueBefore} is called again. */
   public Decoder value() {
-    return view.borrow(after);
+    return view.borrow(entry, valueOffset, valueBytes);
   }
 
   /** What a swap has replaced. */
@@ -64,7 +69,8 @@ public final class Change {
     attachment = changed.attachment;
     key = changedKey;
     revision = newRevision;
-    after.clear();
-    after.raw(newValue, newValue.remaining());
+    entry = newValue.array();
+    valueOffset = newValue.position();
+    valueBytes = newValue.remaining();
   }
 }

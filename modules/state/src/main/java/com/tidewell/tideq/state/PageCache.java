@@ -2,6 +2,8 @@ package com.tidewell.tideq.state;
 
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.Hash;
@@ -45,6 +47,8 @@ final class PageCache {
   private final SequencedSet<RecordPage> newest = new ObjectLinkedOpenHashSet<>();
   private final ObjectLinkedOpenCustomHashSet<RecordPage> older =
       new ObjectLinkedOpenCustomHashSet<>(new ByPlace());
+  private final Encoder rowKey = new Encoder(32);
+  private final Decoder rowValue = new Decoder();
   private final RecordPage probe = new RecordPage(0);
   private final List<RecordPage> changed = new ArrayList<>();
 
@@ -78,7 +82,7 @@ final class PageCache {
   void delete(Space space, long number) {
     var page = inMemory(space, number);
     if (page != null) drop(page);
-    table.delete(Rows.page(space.space, number));
+    table.delete(Rows.page(space.space, number, rowKey));
   }
 
   /** For a space that leaves memory. */
@@ -148,8 +152,8 @@ final class PageCache {
   private void writeBack(RecordPage page) {
     if (!page.unsaved) return;
     page.unsaved = false;
-    var row = Rows.page(page.space, page.number);
+    var row = Rows.page(page.space, page.number, rowKey);
     if (page.isEmpty()) table.delete(row);
-    else table.put(row, page.toBytes());
+    else table.put(row, page.stored(rowValue));
   }
 }

@@ -4,7 +4,6 @@ import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
-import java.util.Arrays;
 
 /**
  * The records of 32 neighbouring keys, in the same form as in a checkpoint. It is read and changed
@@ -54,7 +53,7 @@ sealed class RecordPage permits Space {
   }
 
   /** Gives a record in the form that {@link #replace} takes. */
-  static void encode(Encoder out, long key, long revision, boolean pinned, Decoder value) {
+  static void encodeRecord(Encoder out, long key, long revision, boolean pinned, Decoder value) {
     long head = revision << 1 | (pinned ? 1 : 0);
     int headBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(head | 1), 7);
     int valueBytes = value.remaining();
@@ -91,8 +90,8 @@ sealed class RecordPage permits Space {
     return slots == 0;
   }
 
-  final Bytes toBytes() {
-    return Bytes.wrap(Arrays.copyOf(array, size));
+  final Decoder stored(Decoder into) {
+    return into.borrow(array, 0, size);
   }
 
   final boolean contains(long key) {

@@ -38,6 +38,7 @@ final class Records {
   private final StoredSpaces storedSpaces;
   private final Decoder stored = new Decoder();
   private final Encoder encoded = new Encoder(64);
+  private final Encoder rowKey = new Encoder(16);
   private final Change change = new Change();
 
   /** Invariant: every write that takes effect gets the next one, so none is ever used twice. */
@@ -228,7 +229,7 @@ final class Records {
   private long store(Space space, RecordPage page, long key, Decoder value, boolean pinned) {
     change.stores(space, key, ++revision, value);
     encoded.clear();
-    RecordPage.encode(encoded, key, revision, pinned, change.value());
+    RecordPage.encodeRecord(encoded, key, revision, pinned, value);
     boolean wasEmpty = page.isEmpty();
     page.replace(key, encoded, cache.arrays);
     changed(space, page, wasEmpty);
@@ -261,7 +262,8 @@ final class Records {
 
   private void saveSpaces() {
     for (var space : unsavedSpaces) {
-      table.put(Rows.space(space.space), space.toRow());
+      encoded.clear();
+      table.put(Rows.space(space.space, rowKey), encoded.value(space));
       space.rowUnsaved = false;
     }
     unsavedSpaces.clear();

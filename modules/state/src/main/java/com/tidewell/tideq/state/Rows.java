@@ -23,15 +23,26 @@ final class Rows {
   private Rows() {}
 
   static Bytes space(long space) {
-    return start(Kind.SPACE).fixed64(space).toBytes();
+    return space(space, new Encoder(1 + Long.BYTES)).toBytes();
   }
 
   static long spaceOf(Bytes row) {
     return new Decoder(row.slice(1, Long.BYTES)).fixed64();
   }
 
+  /** Writes the key of a space's row over whatever the encoder held. */
+  static Encoder space(long space, Encoder out) {
+    out.clear();
+    return out.choice(Kind.SPACE).fixed64(space);
+  }
+
+  static Encoder page(long space, long number, Encoder out) {
+    out.clear();
+    return out.choice(Kind.RECORDS).fixed64(space).fixed64(number);
+  }
+
   static Bytes page(long space, long number) {
-    return of(Kind.RECORDS, space, number);
+    return page(space, number, new Encoder(1 + 2 * Long.BYTES)).toBytes();
   }
 
   static Bytes of(Kind kind, long space, long number) {

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.state;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What is in memory of a space in use: its floor, its retired keys and which pages it has. It is
  * also its own newest page, while that is cached, so one probe finds a space and its live records.
  */
-final class Space extends RecordPage {
+final class Space extends RecordPage implements Encodable {
   /** Above the floor only. */
   final PagedSet retired;
 
@@ -58,17 +58,17 @@ final class Space extends RecordPage {
     return retired.isPaged() || pages.isPaged();
   }
 
-  /** It may change bitmaps, so they are saved afterwards. */
-  Bytes toRow() {
+  /** Writes the space's own row. It may change bitmaps, so they are saved afterwards. */
+  @Override
+  public void encode(Encoder out) {
     boolean hasBitmaps = settle();
-    var out = new Encoder(32).number(floor.key()).number(floor.revision());
+    out.number(floor.key()).number(floor.revision());
     retired.encodeInline(out);
     pages.encodeInline(out);
     if (hasBitmaps) {
       retired.encodeBitmapNumbers(out);
       pages.encodeBitmapNumbers(out);
     }
-    return out.toBytes();
   }
 
   StateStore.Floor floor() {

@@ -19,7 +19,7 @@ class PagedSetTest {
     Space space = new Space(1, bitmaps);
 
     void saveAndLoad() {
-      Bytes row = space.toRow();
+      Bytes row = space.toBytes();
       table.put(Rows.space(1), row);
       bitmaps.save();
       bitmaps = new Bitmaps(table, 1);

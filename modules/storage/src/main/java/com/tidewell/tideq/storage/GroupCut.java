@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 record GroupCut(
     Group group,
     @Nullable PageChange row,
-    PackedChanges pages,
+    Changes pages,
     Long2LongMap liveBytes,
     boolean awaitsReplay,
     List<Runnable> waiters) {

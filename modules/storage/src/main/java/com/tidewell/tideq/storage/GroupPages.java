@@ -1,9 +1,12 @@
 package com.tidewell.tideq.storage;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import com.tidewell.tideq.base.disk.PageView;
+import java.lang.ref.WeakReference;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -13,21 +16,27 @@ import org.jspecify.annotations.Nullable;
  * writing, then at the database.
  */
 final class GroupPages {
-  /** About what a change costs on the heap, beside its bytes. */
+  /** What a change counts for beside its bytes: its index, and the room left for growth. */
   private static final int CHANGE_OVERHEAD_BYTES = 128;
 
   private final int group;
   private final PageDatabase database;
   private final IntConsumer onChange;
-  private OpenChanges open;
-  private @Nullable PackedChanges sealed;
+  private final Encoder wholeKey = new Encoder(64);
+  private final Decoder keyView = new Decoder();
+  private final Decoder valueView = new Decoder();
+  private Changes open;
+  private @Nullable Changes sealed;
+
+  /** The last checkpoint's arrays, for the next. The collector may have them if it needs to run. */
+  private WeakReference<PackedRows> spare = new WeakReference<>(null);
 
   /** The listener is told how many bytes of memory each change takes. */
   GroupPages(int group, PageDatabase database, IntConsumer onChange) {
     this.group = group;
     this.database = database;
     this.onChange = onChange;
-    this.open = new OpenChanges(group);
+    this.open = new Changes(group);
   }
 
   Pages table(int table) {
@@ -42,23 +51,24 @@ final class GroupPages {
    * Gives the changes since the last call, with those that the task makes. They are read from here
    * until {@link #written}.
    */
-  PackedChanges seal(Runnable save) {
+  Changes seal(Runnable save) {
     Invariant.check(sealed == null, "two checkpoints overlap");
-    // The open changes have been promoted by now. Even when dead, they would keep all that is added
-    // to them alive through young collections.
-    open = open.copy();
+    var rows = spare.get();
+    if (rows != null) open.moveTo(rows);
+    spare.clear();
     save.run();
-    sealed = open.pack();
-    open = new OpenChanges(group);
+    sealed = open;
+    open = new Changes(group);
     return sealed;
   }
 
   void written() {
+    if (sealed != null) spare = new WeakReference<>(sealed.rows());
     sealed = null;
   }
 
-  private PageView onTopOf(PageView stored, Changes newest) {
-    return new Overlay(newest, sealed == null ? stored : new Overlay(sealed, stored));
+  private static PageView layered(Changes newest, @Nullable Changes older, PageView stored) {
+    return new Overlay(newest, older == null ? stored : new Overlay(older, stored));
   }
 
   private abstract class Reader implements PageReader {
@@ -106,19 +116,32 @@ final class GroupPages {
 
     @Override
     PageView view() {
-      return onTopOf(database, open);
+      return layered(open, sealed, database);
     }
 
     @Override
     public void put(Bytes key, Bytes value) {
-      open.put(whole(key), value.compact());
-      onChange.accept(CHANGE_OVERHEAD_BYTES + key.length() + value.length());
+      change(key.array(), key.offset(), key.length(), new Decoder(value));
+    }
+
+    @Override
+    public void put(Encoder key, Decoder value) {
+      change(key.array(), 0, key.size(), value);
+    }
+
+    @Override
+    public void put(Encoder key, Encoder value) {
+      put(key, valueView.borrow(value));
     }
 
     @Override
     public void delete(Bytes key) {
-      open.put(whole(key), null);
-      onChange.accept(CHANGE_OVERHEAD_BYTES + key.length());
+      change(key.array(), key.offset(), key.length(), null);
+    }
+
+    @Override
+    public void delete(Encoder key) {
+      change(key.array(), 0, key.size(), null);
     }
 
     @Override
@@ -130,7 +153,16 @@ final class GroupPages {
     /** Whether or not the snapshot has the sealed changes yet, with them on top it reads right. */
     @Override
     public Frozen freeze() {
-      return new FrozenTable(table, onTopOf(database.snapshot(), open.pack()));
+      var older = sealed == null ? null : sealed.frozenCopy();
+      return new FrozenTable(table, layered(open.frozenCopy(), older, database.snapshot()));
+    }
+
+    private void change(byte[] key, int offset, int length, @Nullable Decoder value) {
+      int bytes = CHANGE_OVERHEAD_BYTES + length + (value == null ? 0 : value.remaining());
+      wholeKey.clear();
+      Keys.startPage(wholeKey, group, table).raw(key, offset, length);
+      open.rows().put(keyView.borrow(wholeKey), value);
+      onChange.accept(bytes);
     }
   }
 

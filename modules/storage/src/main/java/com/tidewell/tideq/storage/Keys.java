@@ -33,7 +33,14 @@ final class Keys {
   }
 
   static Bytes page(int group, int table, Bytes key) {
-    return start(PAGES, group, 2 + key.length()).u8(table >> 8).u8(table).raw(key).toBytes();
+    return startPage(new Encoder(PAGE_PREFIX_BYTES + key.length()), group, table)
+        .raw(key)
+        .toBytes();
+  }
+
+  /** Writes what comes before a page's own key. */
+  static Encoder startPage(Encoder out, int group, int table) {
+    return out.raw(PAGES).fixed32(group).u8(table >> 8).u8(table);
   }
 
   /** Below every page of this table, and above those of the table before. */

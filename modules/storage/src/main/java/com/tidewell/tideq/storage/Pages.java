@@ -1,6 +1,8 @@
 package com.tidewell.tideq.storage;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 
 /**
  * One group's table of pages. A change is visible at once. It becomes durable with the group's next
@@ -18,6 +20,19 @@ public interface Pages extends PageReader {
   void put(Bytes key, Bytes value);
 
   void delete(Bytes key);
+
+  /** Copies the key, and what is left of the value. A node's own tables allocate nothing for it. */
+  default void put(Encoder key, Decoder value) {
+    put(new Decoder().borrow(key).rest(), Bytes.wrap(value.rest().toArray()));
+  }
+
+  default void put(Encoder key, Encoder value) {
+    put(key, new Decoder().borrow(value));
+  }
+
+  default void delete(Encoder key) {
+    delete(new Decoder().borrow(key).rest());
+  }
 
   /** Removes every page, in constant time. */
   void clear();

@@ -23,7 +23,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
 
 /** The page database on RocksDB. */
 final class RocksPages implements PageDatabase {
@@ -91,9 +90,9 @@ final class RocksPages implements PageDatabase {
   @Override
   public void write(Iterable<PageChange> changes) {
     run(() -> {
-      try (var batch = new WriteBatch()) {
-        for (var change : changes) add(change, batch);
-        db.write(options.write, batch);
+      try (var batch = new RocksBatch()) {
+        for (var change : changes) batch.add(change);
+        db.write(options.write, batch.steps());
       }
     });
   }
@@ -164,14 +163,6 @@ final class RocksPages implements PageDatabase {
       return new NoSpaceException(directory + ": " + e.getMessage(), e);
     }
     return new UncheckedIOException(new IOException(directory + ": " + e.getMessage(), e));
-  }
-
-  private static void add(PageChange change, WriteBatch batch) throws RocksDBException {
-    switch (change) {
-      case PageChange.Put(var key, var value) -> batch.put(array(key), array(value));
-      case PageChange.Delete(var key) -> batch.delete(array(key));
-      case PageChange.DeleteRange(var from, var to) -> batch.deleteRange(array(from), array(to));
-    }
   }
 
   private static byte[] array(Bytes bytes) {
