@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The tail, past the newest message that anything has happened to, is all visible and costs
  * nothing. The 64 messages before it are the window, and take a bit in each of three words. Only
  * what is still alive when it slides out of the window goes to the {@link Overflow}, which most
- * queues never have. {@link QueueView} extends this so that a queue is one object.
+ * queues never have. A view extends this so that a queue is one object.
  *
  * <p>It does not follow the stream, so it does not matter which of the two replicas is ahead.
  */

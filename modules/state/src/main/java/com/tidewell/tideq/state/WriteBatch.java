@@ -92,32 +92,32 @@ final class WriteBatch implements Encodable {
   private static long applyNext(Decoder in, boolean late, Records records, Decoder value) {
     int kind = in.u8();
     long space = in.number();
-    switch (kind) {
+    return switch (kind) {
       case CREATE, SWAP -> {
         long key = in.number();
         long revision = kind == SWAP ? in.number() : 0;
         in.view(in.smallNumber(), value);
         boolean pinned = in.bool();
-        if (late) return EXPIRED;
-        return kind == SWAP
+        if (late) yield EXPIRED;
+        yield kind == SWAP
             ? records.swap(space, key, revision, value, pinned)
             : records.create(space, key, value, pinned);
       }
       case RETIRE -> {
         long key = in.number();
         long revision = in.number();
-        return late ? EXPIRED : records.retire(space, key, revision);
+        yield late ? EXPIRED : records.retire(space, key, revision);
       }
       case RAISE_FLOOR -> {
         long revision = in.number();
         long floor = in.number();
-        return late ? EXPIRED : records.raiseFloor(space, revision, floor);
+        yield late ? EXPIRED : records.raiseFloor(space, revision, floor);
       }
       case RETIRE_CLOSED -> {
         long key = in.number();
-        return late ? EXPIRED : records.retireClosed(space, key);
+        yield late ? EXPIRED : records.retireClosed(space, key);
       }
       default -> throw new MalformedException("unknown write " + kind);
-    }
+    };
   }
 }

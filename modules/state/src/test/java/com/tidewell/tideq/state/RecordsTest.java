@@ -64,6 +64,21 @@ class RecordsTest {
     }
   }
 
+  @Test
+  void newAndAbsentSpacesCostNoReadOnceTheStoredOnesAreListed() {
+    var table = new MemoryPages();
+    var first = open(table);
+    create(first, 1);
+    first.save();
+    var records = open(table);
+    records.spacesFrom(0, 10);
+    // A read would find this row, and choke on it.
+    table.put(Rows.space(SPACE - 1), Bytes.EMPTY);
+
+    assertThat(records.space(SPACE - 1)).isNull();
+    assertThat(records.space(SPACE)).isNotNull();
+  }
+
   private static long writeAnything(Records records, int step, long seed) {
     var random = new SplittableRandom(seed);
     long id = random.nextInt(4);

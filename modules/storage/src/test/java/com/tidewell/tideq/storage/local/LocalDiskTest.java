@@ -161,6 +161,40 @@ class LocalDiskTest {
   }
 
   @Test
+  void putsOfAnySizeAndDeletesReachTheDatabaseThroughReusedArrays() {
+    fill(SETTINGS);
+    var random = new Random(1);
+    var expected = new TreeMap<Bytes, Bytes>();
+    try (var node = new RealNode(data(), SETTINGS)) {
+      for (int round = 0; round < 4; round++) {
+        node.run(
+            1,
+            group -> {
+              for (int i = 0; i < 100; i++) {
+                var key = Bytes.utf8("page " + random.nextInt(150));
+                if (expected.remove(key) != null) {
+                  group.pages(17).delete(key);
+                } else {
+                  expected.put(key, Bytes.utf8(key.asUtf8().repeat(random.nextInt(4) * 1_000)));
+                  group.pages(17).put(key, expected.get(key));
+                }
+              }
+            });
+        node.await(1, GroupStorage::checkpoint);
+      }
+    }
+
+    var found = new TreeMap<Bytes, Bytes>();
+    try (var node = new RealNode(data(), SETTINGS)) {
+      node.run(
+          1,
+          group ->
+              group.pages(17).scanFrom(Bytes.EMPTY, (key, value) -> found.put(key, value) == null));
+    }
+    assertThat(found).isEqualTo(expected);
+  }
+
+  @Test
   void frozenPagesOutlastAClearAndItsCheckpoint() {
     fill(SETTINGS);
     try (var node = new RealNode(data(), SETTINGS)) {

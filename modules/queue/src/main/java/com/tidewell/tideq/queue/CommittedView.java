@@ -1,0 +1,317 @@
+package com.tidewell.tideq.queue;
+
+import static com.tidewell.tideq.queue.SequenceSet.NONE;
+
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Invariant;
+import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link QueueView} that follows what the two stores have committed, and the time.
+ *
+ * <p>Invariant, while the stores are consistent: each message above the floor is visible, in
+ * flight, delayed or finished, and just one of these. Every update adds to a set or removes from
+ * one, so the view comes right in whichever order the two stores report.
+ */
+abstract class CommittedView extends MessageWindow {
+  final ViewContext context;
+  final long subject;
+
+  /** When to look for records to retire, in the state group's time. */
+  long retireMillis;
+
+  private long floor;
+  private Profile profile;
+
+  // Copies of what every call wants from the profile.
+  private long version;
+  private int maxInFlight;
+  private Rules.@Nullable DeadLetter deadLetter;
+  private boolean dropped;
+  private boolean redriving;
+
+  CommittedView(ViewContext context, long subject, Profile profile) {
+    this.context = context;
+    this.subject = subject;
+    this.profile = profile;
+    onProfile(profile);
+  }
+
+  /** Null for a standard queue. */
+  abstract @Nullable GroupOrder groups();
+
+  /** The message can be picked again. */
+  abstract void offer(long sequence);
+
+  abstract QueueMemory.Charge charge();
+
+  abstract void recharge();
+
+  long subject() {
+    return subject;
+  }
+
+  Profile profile() {
+    return profile;
+  }
+
+  Rules rules() {
+    return profile.rules();
+  }
+
+  boolean serves(long routeVersion) {
+    return !dropped && routeVersion >= version;
+  }
+
+  int maxInFlight() {
+    return maxInFlight;
+  }
+
+  Rules.@Nullable DeadLetter deadLetter() {
+    return deadLetter;
+  }
+
+  boolean isDropped() {
+    return dropped;
+  }
+
+  boolean isRedriving() {
+    return redriving;
+  }
+
+  long floor() {
+    return floor;
+  }
+
+  long lastSequence() {
+    return context.stores.stream().last(subject);
+  }
+
+  long visibleCount() {
+    return visibleCount(lastSequence());
+  }
+
+  void retireBy(long millis) {
+    retireMillis = Math.min(retireMillis, millis);
+  }
+
+  /** Null if no move is under way. */
+  @Nullable Departures departures() {
+    var overflow = overflow();
+    return overflow == null ? null : overflow.departures;
+  }
+
+  /** The lowest message on the move that is not below {@code from}. */
+  long nextDeparture(long from) {
+    var departures = departures();
+    return departures == null ? NONE : departures.next(from);
+  }
+
+  boolean isDelayed(long sequence) {
+    var delayed = delayed();
+    return delayed != null && delayed.contains(sequence);
+  }
+
+  long delayedCount() {
+    var delayed = delayed();
+    return delayed == null ? 0 : delayed.count();
+  }
+
+  /** Null if the message is gone. */
+  Message.@Nullable State stateOf(long sequence) {
+    if (isVisible(sequence)) return Message.State.VISIBLE;
+    if (isInFlight(sequence)) return Message.State.IN_FLIGHT;
+    return isDelayed(sequence) ? Message.State.DELAYED : null;
+  }
+
+  /** Fills the list with the messages that a receive attempt may hold, in rising order. */
+  void heldBy(long attempt, LongList found) {
+    found.clear();
+    if (attempt == 0) return;
+    var overflow = overflow();
+    if (overflow != null) overflow.attempts.find(attempt, found);
+    for (long live = nextLiveInWindow(0); live != NONE; live = nextLiveInWindow(live + 1)) {
+      var record = context.read(subject, live);
+      if (record.isLeased() && record.attempt() == attempt) found.add(live);
+    }
+  }
+
+  /** How long until time alone may make a message visible, or {@link Long#MAX_VALUE}. */
+  long millisUntilTimed() {
+    long lapseMillis = nextLapseMillis();
+    long lapse =
+        lapseMillis == TimedSet.NEVER
+            ? Long.MAX_VALUE
+            : millisUntil(lapseMillis, context.stores.stateMillis());
+    var delayed = delayed();
+    if (delayed == null) return lapse;
+    return Math.min(lapse, millisUntil(delayed.nextDueMillis(), context.stores.streamMillis()));
+  }
+
+  /** Lets leases lapse and delays end. Only a leader may go by more than the applied time. */
+  void catchUpWithTime() {
+    var stores = context.stores;
+    long lapseMillis = nextLapseMillis();
+    if (lapseMillis != TimedSet.NEVER) {
+      long nowMillis =
+          stores.isLeader() ? stores.stateMillis() : stores.state().replica().appliedTimeMillis();
+      if (lapseMillis <= nowMillis) lapseLeases(nowMillis);
+    }
+    var overflow = overflow();
+    if (overflow == null || overflow.delayed == null) return;
+    overflow.delayed.removeDue(
+        stores.isLeader() ? stores.streamMillis() : stores.stream().replica().appliedTimeMillis(),
+        this::show);
+    if (overflow.delayed.count() == 0) overflow.delayed = null;
+  }
+
+  final void onProfile(Profile next) {
+    profile = next;
+    version = next.version();
+    maxInFlight = next.rules().maxInFlight();
+    deadLetter = next.rules().deadLetter();
+    dropped = next.dropped();
+    redriving = next.activeRedrive() != null;
+  }
+
+  void onAppended(long sequence, long timeMillis, long tag) {
+    int delaySeconds = Tag.delaySeconds(tag);
+    if (delaySeconds == 0 || !isVisible(sequence)) return;
+    removeVisible(sequence);
+    var overflow = ensureOverflow();
+    if (overflow.delayed == null) overflow.delayed = new Delayed(context.stores, subject);
+    overflow.delayed.add(sequence, timeMillis + delaySeconds * 1000L);
+    recharge();
+  }
+
+  void onWritten(long sequence, MessageRecord before, MessageRecord after) {
+    if (!before.isAbsent()) leave(sequence, before);
+    removeVisible(sequence);
+    if (after.isFinished()) finish(sequence, before, after.finishedMillis());
+    else if (after.isMoving()) depart(sequence, after);
+    else if (sequence > floor) takeOff(sequence, after);
+    else retireBy(after.claimedMillis() + Chores.KEEP_FINISHED_MILLIS);
+    recharge();
+  }
+
+  void onFloorRaised(long to) {
+    boolean closesMessages = oldest() <= to;
+    floor = to;
+    if (!closesMessages) return;
+    removeThrough(to);
+    var groups = groups();
+    if (groups != null) groups.closedThrough(to);
+    retireBy(context.stores.state().replica().appliedTimeMillis() + Chores.KEEP_FINISHED_MILLIS);
+    recharge();
+  }
+
+  @Override
+  Overflow newOverflow() {
+    return new Overflow(new InFlight(context, subject));
+  }
+
+  @Override
+  void spill(long sequence, boolean inFlight, Overflow into) {
+    var record = context.read(subject, sequence);
+    if (inFlight) into.inFlight.add(sequence, InFlight.deadlineMillis(record));
+    else into.visible.add(sequence);
+    noteAttempt(sequence, record, into);
+  }
+
+  private void leave(long sequence, MessageRecord record) {
+    Invariant.check(
+        !record.isFinished(), "finished message %d of subject %d changed", sequence, subject);
+    var overflow = overflow();
+    if (overflow == null) return;
+    if (record.isLeased()) {
+      if (!isInWindow(sequence)) overflow.attempts.remove(record.attempt(), sequence);
+    } else if (overflow.departures != null) {
+      overflow.departures.remove(record.target(), record.revision(), sequence);
+      if (overflow.departures.isEmpty()) overflow.departures = null;
+    }
+  }
+
+  private void finish(long sequence, MessageRecord before, long finishedMillis) {
+    removeInFlight(sequence);
+    addFinished(sequence);
+    retireBy(finishedMillis + Chores.KEEP_FINISHED_MILLIS);
+    if (before.isAbsent()) return;
+    // A stream that is behind reports a delay after the lease that followed it has lapsed.
+    removeDelayed(sequence);
+    var groups = groups();
+    if (groups != null) groups.finished(sequence, before.tag());
+  }
+
+  private void depart(long sequence, MessageRecord move) {
+    var overflow = ensureOverflow();
+    if (overflow.departures == null) overflow.departures = new Departures();
+    overflow.departures.add(move.target(), move.revision(), sequence);
+    if (sequence > floor) takeOff(sequence, move);
+  }
+
+  private void takeOff(long sequence, MessageRecord record) {
+    addInFlight(sequence, InFlight.deadlineMillis(record));
+    if (!isInWindow(sequence)) noteAttempt(sequence, record, ensureOverflow());
+    removeDelayed(sequence);
+    var groups = groups();
+    if (groups != null) groups.changed(sequence, record.tag());
+  }
+
+  /** Without its attempt a lease is not replayed, and its message waits for the timeout. */
+  private void noteAttempt(long sequence, MessageRecord record, Overflow overflow) {
+    if (record.isLeased()
+        && (overflow.attempts.hasFreePlace() || charge().isWithinShare(QueueMemory.Margin.WIDE)))
+      overflow.attempts.add(record.attempt(), sequence);
+  }
+
+  private long nextLapseMillis() {
+    var overflow = overflow();
+    return Math.min(
+        windowDueMillis(), overflow == null ? TimedSet.NEVER : overflow.inFlight.nextDueMillis());
+  }
+
+  private void lapseLeases(long nowMillis) {
+    var overflow = overflow();
+    if (overflow != null) overflow.inFlight.removeDue(nowMillis, this::lapsed);
+    if (windowDueMillis() > nowMillis) return;
+    long dueMillis = TimedSet.NEVER;
+    for (long each = nextInFlightInWindow(0); each != NONE; each = nextInFlightInWindow(each + 1)) {
+      long deadlineMillis = InFlight.deadlineMillis(context.read(subject, each));
+      if (deadlineMillis > nowMillis) {
+        dueMillis = Math.min(dueMillis, deadlineMillis);
+      } else {
+        removeInFlight(each);
+        lapsed(each);
+      }
+    }
+    setWindowDueMillis(dueMillis);
+  }
+
+  private void lapsed(long sequence) {
+    show(sequence);
+    var groups = groups();
+    if (groups != null) groups.changed(sequence, context.read(subject, sequence).tag());
+    if (context.stores.isLeader()) context.stores.mishaps().lapsedLeases.count(subject);
+  }
+
+  private void show(long sequence) {
+    addVisible(sequence);
+    offer(sequence);
+  }
+
+  private @Nullable Delayed delayed() {
+    var overflow = overflow();
+    return overflow == null ? null : overflow.delayed;
+  }
+
+  private void removeDelayed(long sequence) {
+    var delayed = delayed();
+    if (delayed != null) delayed.remove(sequence);
+  }
+
+  static long millisUntil(long dueMillis, long nowMillis) {
+    return dueMillis == Long.MAX_VALUE ? Long.MAX_VALUE : Math.max(0, dueMillis - nowMillis);
+  }
+}
