@@ -45,13 +45,24 @@ record Membership(SortedMap<Integer, Seat> seats) implements Encodable {
     return seats.keySet().stream().filter(this::isVoter).toList();
   }
 
-  boolean hasMajority(Predicate<Integer> counts) {
-    return hasMajorityWithout(Seat.INCOMING, counts) && hasMajorityWithout(Seat.OUTGOING, counts);
+  /** The voters: the old ones and the new ones if it is joint. */
+  List<List<Integer>> electorates() {
+    return isJoint()
+        ? List.of(votersWithout(Seat.INCOMING), votersWithout(Seat.OUTGOING))
+        : List.of(voters());
   }
 
-  private boolean hasMajorityWithout(Seat seat, Predicate<Integer> counts) {
-    var voters = voters().stream().filter(node -> seats.get(node) != seat).toList();
-    return 2 * voters.stream().filter(counts).count() > voters.size();
+  boolean hasMajority(Predicate<Integer> counts) {
+    return hasMajority(electorates(), counts);
+  }
+
+  static boolean hasMajority(List<List<Integer>> electorates, Predicate<Integer> counts) {
+    return electorates.stream()
+        .allMatch(voters -> 2 * voters.stream().filter(counts).count() > voters.size());
+  }
+
+  private List<Integer> votersWithout(Seat seat) {
+    return voters().stream().filter(node -> seats.get(node) != seat).toList();
   }
 
   /** The same with that node in that seat, or without it. */

@@ -162,7 +162,13 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   public ReplicaStatus status() {
     var members = core.log.membership().seats().keySet().stream().map(this::member).toList();
     return new ReplicaStatus(
-        leader(), core.term(), appliedIndex(), appliedIndex(), core.suspicion.isSuspect(), members);
+        leader(),
+        core.term(),
+        appliedIndex(),
+        appliedIndex(),
+        core.suspicion.isSuspect(),
+        members,
+        core.log.membership().electorates());
   }
 
   @Override

@@ -1,11 +1,13 @@
 package com.tidewell.tideq.raft;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A replica's view of its group, for operators and for steering leaders.
  *
  * @param members with their lag and health, which only the leader knows
+ * @param electorates its voters: one set, or the old and the new while two are being exchanged
  */
 public record ReplicaStatus(
     int leader,
@@ -13,7 +15,13 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     boolean suspect,
-    List<Member> members) {
+    List<Member> members,
+    List<List<Integer>> electorates) {
+  /** Whether those nodes can elect a leader and commit. */
+  public boolean hasMajority(Predicate<Integer> counts) {
+    return Membership.hasMajority(electorates, counts);
+  }
+
   /**
    * One replica of the group.
    *

@@ -169,19 +169,10 @@ final class Repairs {
   }
 
   /** A group that is merely between two leaders must not be made to lose anything. */
-  private static boolean canElect(Survey survey, int group) {
+  static boolean canElect(Survey survey, int group) {
     var sound = survey.replicas(group).stream().filter(seen -> !seen.status().suspect()).toList();
-    return sound.stream()
-        .anyMatch(seen -> {
-          var voters =
-              seen.status().members().stream()
-                  .filter(member -> member.voter())
-                  .map(member -> member.node())
-                  .toList();
-          return 2 * sound.stream().filter(other -> voters.contains(other.node())).count()
-                  > voters.size()
-              && !voters.isEmpty();
-        });
+    var nodes = sound.stream().map(Report.Seen::node).toList();
+    return sound.stream().anyMatch(seen -> seen.status().hasMajority(nodes::contains));
   }
 
   private void closeSubjects(Job<?> job, int shard, Runnable next) {

@@ -45,6 +45,9 @@ record Report(
                   .number(member.lagEntries())
                   .bool(member.active())
                   .bool(member.suspect()));
+      out.list(
+          status.electorates(),
+          (to, voters) -> to.list(voters, (each, voter) -> each.number(voter)));
     }
 
     static Seen decode(Decoder in) {
@@ -59,7 +62,8 @@ record Report(
               in.bool(),
               in.list(from ->
                   new ReplicaStatus.Member(
-                      from.smallNumber(), from.bool(), from.number(), from.bool(), from.bool()))));
+                      from.smallNumber(), from.bool(), from.number(), from.bool(), from.bool())),
+              in.list(from -> from.list(Decoder::smallNumber))));
     }
   }
 

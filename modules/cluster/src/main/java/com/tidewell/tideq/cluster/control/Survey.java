@@ -73,17 +73,20 @@ final class Survey {
           obstacles.add(name + " has no leader.");
           continue;
         }
-        var voters = leader.status().members().stream().filter(member -> member.voter()).toList();
-        long left =
-            voters.stream()
-                .filter(member ->
-                    member.node() != node && isUp(member.node()) && Steering.keepsUp(member))
-                .filter(member -> bodies(group, member.node()).isFullCopy())
-                .count();
-        if (2 * left <= voters.size())
+        var left =
+            leader.status().members().stream()
+                .filter(member -> member.voter() && member.node() != node)
+                .filter(member -> isUp(member.node()) && Steering.keepsUp(member))
+                .map(member -> member.node())
+                .filter(voter -> bodies(group, voter).isFullCopy())
+                .toList();
+        if (!leader.status().hasMajority(left::contains))
           obstacles.add(
               "%s would have %d of its %d replicas up to date."
-                  .formatted(name, left, voters.size()));
+                  .formatted(
+                      name,
+                      left.size(),
+                      leader.status().members().stream().filter(member -> member.voter()).count()));
       }
     }
     return obstacles;
