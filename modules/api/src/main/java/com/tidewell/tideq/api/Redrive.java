@@ -31,7 +31,9 @@ public record Redrive(
     /** A destination has been deleted. */
     FAILED_DESTINATION_GONE,
     /** A message was sent straight to the dead-letter queue, so it has no source to go back to. */
-    FAILED_NO_SOURCE;
+    FAILED_NO_SOURCE,
+    /** No replica could give some message's body. It stays, with the rest of its FIFO group. */
+    FAILED_UNREADABLE;
 
     public boolean isActive() {
       return this == RUNNING || this == CANCELLING;

@@ -17,6 +17,7 @@ public final class WideRedrives {
           Redrive.Status.CANCELLING,
           Redrive.Status.FAILED_DESTINATION_GONE,
           Redrive.Status.FAILED_NO_SOURCE,
+          Redrive.Status.FAILED_UNREADABLE,
           Redrive.Status.CANCELLED,
           Redrive.Status.COMPLETED);
 

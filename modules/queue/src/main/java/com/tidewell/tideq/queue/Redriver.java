@@ -6,8 +6,8 @@ import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.state.WriteOutcome;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,12 +27,31 @@ final class Redriver {
   /** How soon a cancellation is noticed during a long pause. */
   private static final long LONGEST_NAP_MILLIS = 1_000;
 
+  /** How often a task tries its unreadable messages again, and how far apart, before it fails. */
+  private static final int REREADS = 15;
+
+  private static final long REREAD_MILLIS = 1_000;
+
+  /** What the leader keeps of a running task. */
+  private static final class Progress {
+    long pickedMillis;
+    int rereads;
+
+    /** Ends the reservations that keep unreadable messages out of the way of the others. */
+    final List<Runnable> unreadable = new ArrayList<>();
+
+    void releaseUnreadable() {
+      unreadable.forEach(Runnable::run);
+      unreadable.clear();
+    }
+  }
+
   private final Stores stores;
   private final Views views;
   private final Mover mover;
 
-  /** When each running task last picked a batch, by subject. */
-  private final Long2LongMap pickedMillis = new Long2LongOpenHashMap();
+  /** By subject. */
+  private final Long2ObjectMap<Progress> running = new Long2ObjectOpenHashMap<>();
 
   Redriver(Stores stores, Views views, Mover mover) {
     this.stores = stores;
@@ -42,8 +61,10 @@ final class Redriver {
 
   /** Takes a queue that has an active task. */
   void notice(QueueView view) {
-    if (!pickedMillis.containsKey(view.subject())) {
-      pickedMillis.put(view.subject(), stores.loop().nowMillis());
+    if (!running.containsKey(view.subject())) {
+      var progress = new Progress();
+      progress.pickedMillis = stores.loop().nowMillis();
+      running.put(view.subject(), progress);
       stepAfter(0, view.subject());
     }
   }
@@ -62,7 +83,7 @@ final class Redriver {
     var view = stores.isLeader() ? views.get(subject) : null;
     var task = view == null ? null : view.profile().activeRedrive();
     if (view == null || task == null) {
-      pickedMillis.remove(subject);
+      running.remove(subject).releaseUnreadable();
     } else if (!current || view.departures() != null) {
       stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
     } else if (task.status() == Status.CANCELLING) {
@@ -76,12 +97,15 @@ final class Redriver {
 
   private void pickBatch(QueueView view, Redrive task) {
     view.catchUpWithTime();
-    long max = Math.min(task.toMove() - task.moved(), takeAllowance(view.subject(), task));
+    var progress = running.get(view.subject());
+    long left = task.toMove() - task.moved() - progress.unreadable.size();
+    long max = Math.min(left, takeAllowance(progress, task));
     var picked = new LongArrayList();
     if (max > 0) view.pick((int) max, picked);
     if (picked.isEmpty()) {
       boolean more = max > 0 && view.hasMoreToSearch();
-      save(view.subject(), task, more ? null : Status.COMPLETED, 0);
+      if (more) save(view.subject(), task, null, 0);
+      else endPass(view.subject(), task, progress);
       return;
     }
     picked.forEach(view::reserve);
@@ -100,10 +124,23 @@ final class Redriver {
         bodies -> begin(view, task, candidates, bodies, () -> picked.forEach(view::unreserve)));
   }
 
+  /** A replica that is away may come back with the bodies that could not be read. */
+  private void endPass(long subject, Redrive task, Progress progress) {
+    if (progress.unreadable.isEmpty()) {
+      save(subject, task, Status.COMPLETED, 0);
+    } else if (progress.rereads++ < REREADS) {
+      progress.releaseUnreadable();
+      stepAfter(REREAD_MILLIS, subject);
+    } else {
+      save(subject, task, Status.FAILED_UNREADABLE, 0);
+    }
+  }
+
   /** A batch makes up for the time that the last one took, or slow commits would set the pace. */
-  private long takeAllowance(long subject, Redrive task) {
+  private long takeAllowance(Progress progress, Redrive task) {
     long nowMillis = stores.loop().nowMillis();
-    long millis = Math.min(nowMillis - pickedMillis.put(subject, nowMillis), LONGEST_BATCH_MILLIS);
+    long millis = Math.min(nowMillis - progress.pickedMillis, LONGEST_BATCH_MILLIS);
+    progress.pickedMillis = nowMillis;
     return Math.max(leastBatch(task), (long) (perSecond(task) * millis / 1000));
   }
 
@@ -122,7 +159,10 @@ final class Redriver {
     Status status = null;
     for (int i = 0; i < candidates.size() && status == null; i++) {
       var body = bodies.get(i);
-      if (body == null) break;
+      if (body == null) {
+        setAside(view, candidates.get(i).sequence());
+        break;
+      }
       var target = target(task, Envelope.open(candidates.get(i).tag(), body));
       if (target == null) status = Status.FAILED_NO_SOURCE;
       else targets.add(target);
@@ -134,7 +174,16 @@ final class Redriver {
     save(view.subject(), task, status, targets.size());
   }
 
+  private void setAside(QueueView view, long sequence) {
+    view.reserve(sequence);
+    running.get(view.subject()).unreadable.add(() -> view.unreserve(sequence));
+  }
+
   private void save(long subject, Redrive task, @Nullable Status status, int moved) {
+    if (status != null) {
+      // The queue's next task may begin before this one's end is noticed.
+      running.put(subject, new Progress()).releaseUnreadable();
+    }
     long unpaid = Math.min(moved, leastBatch(task));
     long pauseMillis = moved == 0 ? WAIT_MILLIS : (long) (unpaid * 1000L / perSecond(task));
     stores.updateProfile(

@@ -317,6 +317,27 @@ class MovesTest {
     assertThat(dead.tally()).isEqualTo(new Tally(50 - task.moved(), 0, 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void redriveGoesPastAnUnreadableMessageAndFailsUnlessItsBodyIsBack(boolean isBack) {
+    shards = new SimulatedShards(1);
+    dead = shards.queueOn(0, STANDARD);
+    var destination = shards.queueOn(1, STANDARD);
+    dead.send(List.of("before", "unreadable", "after"));
+    shards.unreadable.add(2L);
+    shards.restartAll();
+    dead.call(new Call.StartRedrive(7, destination.part, 0, 0));
+    shards.simulation.runFor(5_000);
+    assertThat(destination.drain()).containsExactly("before", "after");
+
+    if (isBack) shards.unreadable.clear();
+    assertThat(awaitRedrive())
+        .extracting(Redrive::status, Redrive::moved)
+        .containsExactly(isBack ? Status.COMPLETED : Status.FAILED_UNREADABLE, isBack ? 3L : 2L);
+    shards.unreadable.clear();
+    assertThat((isBack ? destination : dead).drain()).containsExactly("unreadable");
+  }
+
   @Test
   void redriveWithNowhereToGoFailsAndLosesNothing() {
     createQueues(1, STANDARD, 1);

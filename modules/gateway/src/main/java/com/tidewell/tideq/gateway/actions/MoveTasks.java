@@ -136,6 +136,7 @@ final class MoveTasks {
       case RUNNING, COMPLETED, CANCELLING, CANCELLED -> null;
       case FAILED_DESTINATION_GONE -> SqsError.QUEUE_DOES_NOT_EXIST.code();
       case FAILED_NO_SOURCE -> "CouldNotDetermineMessageSource";
+      case FAILED_UNREADABLE -> "CouldNotReadMessage";
     };
   }
 
