@@ -93,8 +93,13 @@ final class Evacuation {
       move(batch.get(i), records.get(i), damaged);
     }
     // A body that cannot be repaired now keeps its segment, for a later evacuation to try again.
-    Gather.<BodyRef, @Nullable Bytes>all(
-        damaged, reader::repair, _ -> context.loop().execute(this::step));
+    Gather.<BodyRef, @Nullable Bytes>all(damaged, reader::repair, _ -> stepOnceSynced());
+  }
+
+  /** Copies that ran ahead of the disk would back the log up, and have sends refused. */
+  private void stepOnceSynced() {
+    if (context.isClosed()) step();
+    else context.storage().whenSynced(this::step);
   }
 
   private void move(Survivor survivor, @Nullable LogRecord record, List<BodyRef> damaged) {

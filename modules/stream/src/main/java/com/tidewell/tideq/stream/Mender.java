@@ -189,7 +189,8 @@ final class Mender {
         example = result.missing().getFirst();
         leave(result.lackingNodes());
       }
-      context.later(0, this::step);
+      // Copies that ran ahead of the disk would back the log up, and have sends refused.
+      if (!context.isClosed()) context.storage().whenSynced(this::step);
     }
 
     private void leave(List<Integer> nodesWithout) {

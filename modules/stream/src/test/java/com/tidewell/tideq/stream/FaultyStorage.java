@@ -6,6 +6,7 @@ import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.LogRecord;
 import com.tidewell.tideq.storage.Pages;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class FaultyStorage implements GroupStorage {
 
     /** Stops bulk writes once this many copies have been made. */
     long backedUpAfterCopies = Long.MAX_VALUE;
+
+    /** While it is set, what waits for a sync is put here. */
+    @Nullable List<Runnable> unsynced;
 
     long copies;
     long copiesByEvacuation;
@@ -125,7 +129,8 @@ final class FaultyStorage implements GroupStorage {
 
   @Override
   public void whenSynced(Runnable task) {
-    real.whenSynced(task);
+    if (faults.unsynced != null) faults.unsynced.add(task);
+    else real.whenSynced(task);
   }
 
   @Override

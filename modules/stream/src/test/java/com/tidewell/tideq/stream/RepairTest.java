@@ -31,6 +31,27 @@ class RepairTest {
   }
 
   @Test
+  void mendingWaitsForTheDiskAndSoCannotBackTheLogUp() {
+    var slow = new SimulatedStream(9);
+    slow.appendAll(1, 1, 2_000);
+    int node = slow.follower();
+    slow.catchUp(node);
+    slow.nodes.get(node).storage().damageAll();
+    var faults = slow.faults(node);
+    long before = faults.copies;
+    var waiting = new ArrayList<Runnable>();
+    faults.unsynced = waiting;
+    assertThat(slow.on(node).copies().check(1)).isNull();
+    slow.simulation.runFor(3_000);
+    // A batch has about 33 bodies.
+    assertThat(faults.copies - before).isBetween(1L, 70L);
+
+    faults.unsynced = null;
+    waiting.forEach(slow.nodes.get(node).loop()::execute);
+    slow.simulation.runUntil(() -> faults.copies >= before + 2_000);
+  }
+
+  @Test
   void flippedBitsAndLostFilesUnderTheCheckpointAreRepairedUnaided() {
     cluster.appendAll(ORDERS, 1, 2_000);
     int damaged = leave(cluster.follower());
