@@ -19,7 +19,7 @@ class FullCatalogTest {
           .boxed()
           .collect(toMap(i -> i + LETTER.repeat(126), _ -> LETTER.repeat(256)));
 
-  /** Their tags take 38 MB. The smallest node has a heap of 80 MB, and a budget of 32 MB. */
+  /** Their tags take 38 MB. The smallest node has a heap of 88 MB, and a budget of 24 MB. */
   private static final int QUEUES = 500;
 
   @Test
@@ -37,7 +37,7 @@ class FullCatalogTest {
       assertThat(greedy.listQueueTags(queue -> queue.queueUrl(urls.getLast())).tags())
           .isEqualTo(LARGEST_TAGS);
       greedy.sendMessage(send -> send.queueUrl(urls.getLast()).messageBody("job"));
-      urls.subList(0, 130).parallelStream()
+      urls.subList(0, 225).parallelStream()
           .forEach(url -> greedy.deleteQueue(queue -> queue.queueUrl(url)));
       Tenant.assertRefused("OverLimit", () -> greedy.createQueue(queue -> queue.queueName("more")));
       try (var neighbour = new Tenant(cluster)) {
@@ -47,11 +47,19 @@ class FullCatalogTest {
     }
   }
 
+  /** The first start has a log to replay that suits the old size. The second has the new heap. */
   private static void restartWithLeastMemory(DevCluster cluster)
       throws IOException, InterruptedException {
-    cluster.stop(1);
+    cluster.kill(1);
     Files.writeString(cluster.nodeDir(1).resolve("node.yaml"), "\nmemoryMb: 256\n", APPEND);
     cluster.restart(1);
     cluster.awaitReady(1);
+    var ceiling = cluster.nodeDir(1).resolve("heap-mb");
+    assertThat(ceiling).hasContent("2048");
+
+    cluster.stop(1);
+    cluster.restart(1);
+    cluster.awaitReady(1);
+    assertThat(ceiling).hasContent("88");
   }
 }

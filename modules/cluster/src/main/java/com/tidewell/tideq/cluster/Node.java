@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.NodeMemory.Share;
 import com.tidewell.tideq.cluster.catalog.Admission;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.CatalogSizes;
@@ -40,22 +41,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a cluster: all of it but its disk, its sockets and HTTP. Safe for any thread. */
 public final class Node {
-  /** The part of the node's memory that held calls may take. */
-  private static final int HELD_CALLS_DIVISOR = 8;
+  /** The gateway's budget for requests pays for held calls, and this must not bind before it. */
+  private static final int HELD_CALLS_FACTOR = 2;
 
-  /** The part of that which may lie unused, for the next calls. */
-  private static final int SPARE_CALLS_DIVISOR = 16;
+  /** The routers' part of the memory for spares. */
+  private static final int SPARE_CALLS_DIVISOR = 4;
 
   /** Calls to shards that do not answer may pin half of what the gateway has for all calls. */
-  private static final int STALLED_CALLS_DIVISOR = 32;
+  private static final int STALLED_CALLS_DIVISOR = 2;
 
   /** An eighth of it for calls that wait for the catalog, and as much for a queue's change. */
-  private static final int LOBBY_DIVISOR = 128;
-
-  /** A fifth of the default memory holds the keys of over 200,000 sends a second. */
-  private static final int DEDUP_DIVISOR = 5;
-
-  private static final long MIN_DEDUP_BYTES = 8 << 20;
+  private static final int LOBBY_DIVISOR = 8;
 
   private final ShardSizes sizes;
   private final Catalog catalog;
@@ -86,7 +82,8 @@ public final class Node {
     var raft = new RaftNode(spec.id(), storage, home, raftSettings);
     var admission = new Admission(spec.id(), raft.greeter());
     var peers = IntStream.range(0, loops.size()).mapToObj(network.join(admission)).toList();
-    long lobbyBytes = spec.memoryBytes() / LOBBY_DIVISOR;
+    long requestBytes = spec.memory().bytes(Share.REQUESTS);
+    long lobbyBytes = requestBytes / LOBBY_DIVISOR;
     var catalog =
         new Catalog(
             home,
@@ -97,13 +94,10 @@ public final class Node {
     admission.follow(catalog.revocations());
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
-    long heldBytes = spec.memoryBytes() / HELD_CALLS_DIVISOR;
-    var budget = new Budget(heldBytes, spec.memoryBytes() / STALLED_CALLS_DIVISOR);
-    long spareBytes = heldBytes / SPARE_CALLS_DIVISOR / loops.size();
+    var budget = new Budget(HELD_CALLS_FACTOR * requestBytes, requestBytes / STALLED_CALLS_DIVISOR);
+    long spareBytes = spec.memory().bytes(Share.SPARES) / SPARE_CALLS_DIVISOR / loops.size();
     var inLobbies = new AtomicLong();
-    var dedupBudget =
-        new DedupBudget(
-            Math.max(spec.memoryBytes() / DEDUP_DIVISOR, MIN_DEDUP_BYTES), index::accountOf);
+    var dedupBudget = new DedupBudget(spec.memory().dedupBytes(), index::accountOf);
     var sizes = ShardSizes.of(spec, dedupBudget, index);
 
     var holdings = new Holdings(home, catalog, index, storage);

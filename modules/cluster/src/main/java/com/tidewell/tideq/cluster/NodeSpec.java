@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster;
 
+import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.function.LongSupplier;
  *
  * @param shards fixed when the cluster is created
  * @param cpuMillis the CPU time that this process has used
- * @param memoryBytes what the process may use; held calls get a share of it
+ * @param memoryBytes what {@link NodeMemory} divides
  * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
  */
 public record NodeSpec(
@@ -22,6 +23,10 @@ public record NodeSpec(
     long replaceAfterMillis,
     Weighing weighing) {
   public static final long DEFAULT_REPLACE_AFTER_MILLIS = 600_000;
+
+  public NodeMemory memory() {
+    return new NodeMemory(memoryBytes);
+  }
 
   /** How many shards a node holds a replica of, on average, when the cluster is founded. */
   public int shardsPerNode() {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** The nodes have 64 MB, and so a budget of 16 MB. */
 class CatalogBudgetTest {
-  private static final long BUDGET_BYTES = 16 << 20;
+  private static final long BUDGET_BYTES = 12 << 20;
   private static final long GREEDY = 8;
   private static final QueueSettings LARGEST = withTags(TestCluster.SETTINGS, 50);
 
@@ -84,7 +84,7 @@ class CatalogBudgetTest {
     cluster.start(1, 2, 3);
     cluster.awaitReady();
 
-    assertThat(made).hasSizeBetween(140, 170);
+    assertThat(made).hasSizeBetween(88, 106);
     cluster.eventually(
         10_000, () -> cluster.node(2).catalogUsage().usedBytes() > BUDGET_BYTES * 3 / 4);
     assertThat(cluster.refusal(create(1, "more", wide))).isEqualTo(Refusal.CATALOG_FULL);

@@ -35,7 +35,7 @@ public final class Gateway {
     this.watcher = watcher;
     this.settings = settings;
     budget = new MemoryBudget(settings.maxHeldBytes());
-    footprints = new ConnectionBudget(2 * settings.maxHeldBytes(), settings.maxConnections());
+    footprints = new ConnectionBudget(settings.connectionBytes(), settings.maxConnections());
     answers = new AnswerBudget(settings.maxHeldBytes());
     // The budget counts a body twice, so calls that wait can take half of it.
     usage = new Usage(settings.maxHeldBytes() / 4);

@@ -8,12 +8,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterSecret the same on every node, for ever: IDs, receipts and dedup keys depend on it
  * @param publicUrl what queue URLs start with; if null, the host that each request names
- * @param maxHeldBytes the most memory, over all loops, that unanswered calls may hold. Open
- *     connections may take twice as much again, and answers one and a half times.
+ * @param maxHeldBytes the most memory, over all loops, that unanswered calls may hold. Large
+ *     answers may take as much again, and small ones that lie unread half as much.
+ * @param connectionBytes the most that open connections may take
  * @param maxConnections as many as the limit on open files allows
  */
 public record GatewaySettings(
-    Bytes clusterSecret, @Nullable String publicUrl, long maxHeldBytes, int maxConnections) {
+    Bytes clusterSecret,
+    @Nullable String publicUrl,
+    long maxHeldBytes,
+    long connectionBytes,
+    int maxConnections) {
+  /** Gives connections twice as much as calls. */
+  GatewaySettings(
+      Bytes clusterSecret, @Nullable String publicUrl, long maxHeldBytes, int maxConnections) {
+    this(clusterSecret, publicUrl, maxHeldBytes, 2 * maxHeldBytes, maxConnections);
+  }
+
   @Override
   public String toString() {
     return "publicUrl="

@@ -2,7 +2,6 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.base.Shares;
 
 /**
  * The bodies that one shard holds for replies. Large replies have a budget of their own, shared by
@@ -11,12 +10,12 @@ import com.tidewell.tideq.base.Shares;
 final class BodyBudget {
   private final Loop loop;
   private final Quota small;
-  private final Shares large;
+  private final BodyMemory.Shared large;
 
-  BodyBudget(Loop loop, long limitBytes) {
+  BodyBudget(Loop loop, BodyMemory memory) {
     this.loop = loop;
-    small = new Quota(limitBytes);
-    large = new Shares(limitBytes / 2);
+    small = memory.smallReplies.newPart();
+    large = memory.largeReplies;
   }
 
   /** Whether even a small reply must wait. */
@@ -25,7 +24,7 @@ final class BodyBudget {
   }
 
   boolean hasRoom(long subject, long bytes) {
-    return bytes > Allowance.SMALL_BYTES ? large.admits(subject, 0) : bytes == 0 || !isSpent();
+    return bytes > Allowance.SMALL_BYTES ? large.hasRoom(subject) : bytes == 0 || !isSpent();
   }
 
   void take(long subject, long bytes) {

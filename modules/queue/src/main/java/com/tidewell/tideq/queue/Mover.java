@@ -51,6 +51,7 @@ final class Mover {
     long triedMillis;
     boolean failing;
     long purgedThrough;
+    long heldBytes;
 
     /** The target's first answer since this leader last sent anything, or null. */
     @Nullable Asked asked;
@@ -70,9 +71,11 @@ final class Mover {
   private final Stores stores;
   private final Views views;
   private final Engine.Courier courier;
+  private final BodyMemory.Shared memory;
   private final Map<Way, Lane> lanes = new HashMap<>();
 
-  Mover(int shard, Stores stores, Views views, Engine.Courier courier) {
+  Mover(int shard, Stores stores, Views views, Engine.Courier courier, BodyMemory.Shared memory) {
+    this.memory = memory;
     this.shard = shard;
     this.stores = stores;
     this.views = views;
@@ -134,6 +137,7 @@ final class Mover {
   }
 
   private void step(Lane lane) {
+    hold(lane, 0);
     var view = stores.isLeader() ? views.get(lane.subject) : null;
     var departures = view == null ? null : view.departures();
     var waiting = departures == null ? List.<Long>of() : departures.to(lane.target);
@@ -167,7 +171,12 @@ final class Mover {
   }
 
   private void read(Lane lane, List<Move> moves) {
+    if (!memory.hasRoom(lane.target.shard())) {
+      retryLater(lane);
+      return;
+    }
     var entries = moves.stream().map(Move::entry).toList();
+    hold(lane, entries.stream().mapToLong(Stores.Entry::bodyBytes).sum());
     stores.readBodies(lane.subject, entries, bodies -> send(lane, moves, bodies));
   }
 
@@ -331,7 +340,13 @@ final class Mover {
         _ -> {});
   }
 
+  private void hold(Lane lane, long bytes) {
+    memory.add(lane.target.shard(), bytes - lane.heldBytes);
+    lane.heldBytes = bytes;
+  }
+
   private void retryLater(Lane lane) {
+    hold(lane, 0);
     lane.failing = true;
     stores.loop().schedule(RETRY_MILLIS, () -> step(lane));
   }

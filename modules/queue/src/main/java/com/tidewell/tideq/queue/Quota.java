@@ -1,7 +1,7 @@
 package com.tidewell.tideq.queue;
 
 /** A bound on something that is taken and given back. The last taker may overshoot it. */
-final class Quota {
+sealed class Quota permits SharedQuota.Part {
   private long left;
 
   Quota(long limit) {

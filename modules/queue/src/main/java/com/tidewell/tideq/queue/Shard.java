@@ -26,7 +26,7 @@ final class Shard implements Views.Observer {
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes);
     workspace = new Workspace(this, limits);
     sweeper = new Sweeper(stores, views, retention);
-    mover = new Mover(id, stores, views, courier);
+    mover = new Mover(id, stores, views, courier, limits.bodyBytes().moves);
     redriver = new Redriver(stores, views, mover);
   }
 

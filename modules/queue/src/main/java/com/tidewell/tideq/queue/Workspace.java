@@ -10,11 +10,13 @@ import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * The memory that a shard's operations use again and again. The pools keep only what has been in
- * use at once, up to about 300 KB and a sixteenth of the budget for bodies.
+ * use at once, up to the limit for spares.
  */
 final class Workspace {
   private static final int MAX_SPARES = 256;
-  private static final int SPARE_BODIES_DIVISOR = 16;
+
+  /** About what one slot of each pool takes together. */
+  private static final int SLOTS_BYTES = 1200;
 
   final Quota openReceives;
   final Quota openOtherCalls;
@@ -22,9 +24,9 @@ final class Workspace {
   final Pool<Send> sends;
   final Pool<Receive> receives;
   final Pool<Delivery> deliveries;
-  final Pool<Claim> claims = new Pool<>(MAX_SPARES, Claim::new);
+  final Pool<Claim> claims;
   final Pool<Receipts> receipts;
-  final Pool<ReceiptUse> receiptUses = new Pool<>(MAX_SPARES, ReceiptUse::new);
+  final Pool<ReceiptUse> receiptUses;
 
   // Each of these is filled and read within one step, which calls no other operation.
   final SendFrame.Reader sendReader = new SendFrame.Reader();
@@ -38,11 +40,14 @@ final class Workspace {
 
   Workspace(Shard shard, EngineLimits limits) {
     openReceives = new Quota(limits.receives());
-    openOtherCalls = new Quota(limits.otherCalls());
-    var bodies = new ArrayPool(limits.bodyBytes() / SPARE_BODIES_DIVISOR);
-    sends = new Pool<>(MAX_SPARES, () -> new Send(shard, openOtherCalls));
-    receives = new Pool<>(MAX_SPARES, () -> new Receive(shard, openReceives));
-    deliveries = new Pool<>(MAX_SPARES, () -> new Delivery(shard, bodies));
-    receipts = new Pool<>(MAX_SPARES, () -> new Receipts(shard, openOtherCalls));
+    openOtherCalls = limits.otherCalls().newPart();
+    int spares = (int) Math.min(MAX_SPARES, limits.spareBytes() / 2 / SLOTS_BYTES);
+    var bodies = new ArrayPool(limits.spareBytes() - (long) spares * SLOTS_BYTES);
+    claims = new Pool<>(spares, Claim::new);
+    receiptUses = new Pool<>(spares, ReceiptUse::new);
+    sends = new Pool<>(spares, () -> new Send(shard, openOtherCalls));
+    receives = new Pool<>(spares, () -> new Receive(shard, openReceives));
+    deliveries = new Pool<>(spares, () -> new Delivery(shard, bodies));
+    receipts = new Pool<>(spares, () -> new Receipts(shard, openOtherCalls));
   }
 }

@@ -1,14 +1,16 @@
 package com.tidewell.tideq.server;
 
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.NodeMemory;
+import com.tidewell.tideq.base.NodeMemory.Share;
 import com.tidewell.tideq.cluster.Network;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.gateway.GatewaySettings;
 import com.tidewell.tideq.gateway.tenancy.Admins;
-import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.server.monitor.Monitor;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
@@ -42,6 +44,7 @@ public final class NodeProcess {
   private final NodeConfig config;
   private final OpenFiles files = OpenFiles.ofThisProcess();
   private final NodeTls tls;
+  private final HeapCeiling heapCeiling;
   private final LoopGroup loopGroup;
   private final List<Loop> loops;
   private final Node node;
@@ -56,9 +59,9 @@ public final class NodeProcess {
     tls = new NodeTls(config, nodeDir);
     long memoryBytes = config.memoryBytes();
     var settings = storageSettings(config);
-    storage =
-        NodeStorage.open(
-            LocalDisk.open(NodeConfig.dataDir(nodeDir), settings, NodeProcess::fail), settings);
+    var disk = LocalDisk.open(NodeConfig.dataDir(nodeDir), settings, NodeProcess::fail);
+    heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(memoryBytes).heapBytes());
+    storage = NodeStorage.open(disk, settings);
     loopGroup = new LoopGroup(config.loopCount(), NodeProcess::fail);
     loops = loopGroup.loops();
     LOG.info(
@@ -77,7 +80,7 @@ public final class NodeProcess {
             memoryBytes,
             config.replaceAfterMillis(),
             Weighing.DEFAULT);
-    var raftSettings = RaftSettings.defaults().withHeap(memoryBytes / 8, 2 * spec.shardsPerNode());
+    var raftSettings = ShardSizes.raft(spec);
     var addresses = new PeerAddresses();
     var mesh = new CompletableFuture<Mesh>();
     var security = tls.linkSecurity();
@@ -98,7 +101,8 @@ public final class NodeProcess {
             new GatewaySettings(
                 config.secretBytes(),
                 config.publicUrl(),
-                config.memoryBytes() / 16,
+                spec.memory().bytes(Share.REQUESTS),
+                spec.memory().bytes(Share.CONNECTIONS),
                 files.clientConnections()),
             monitor,
             monitor::watch);
@@ -115,6 +119,7 @@ public final class NodeProcess {
         LocalDisk.open(NodeConfig.dataDir(nodeDir), storageSettings(config), NodeProcess::fail)) {
       NodeStorage.format(disk);
     }
+    HeapCeiling.create(nodeDir);
     YamlFiles.create(NodeConfig.file(nodeDir), config);
   }
 
@@ -151,16 +156,16 @@ public final class NodeProcess {
     gateway.windDown().completeOnTimeout(null, WIND_DOWN_MILLIS, TimeUnit.MILLISECONDS).join();
     // A lead may have been steered back here meanwhile.
     boolean handedOver = handOver();
-    checkpoint();
+    if (checkpoint()) heapCeiling.lowerIfDataFits();
     LOG.info(
         "Node {} stops{}", config.id(), handedOver ? "" : ", though it still leads some groups");
   }
 
   /** What a start replays waits on the heap, and the next start may have a smaller one. */
-  private void checkpoint() {
+  private boolean checkpoint() {
     var saved = new CompletableFuture<Boolean>();
     storage.checkpoint(() -> saved.complete(true));
-    saved.completeOnTimeout(false, CHECKPOINT_SECONDS, TimeUnit.SECONDS).join();
+    return saved.completeOnTimeout(false, CHECKPOINT_SECONDS, TimeUnit.SECONDS).join();
   }
 
   private boolean handOver() {

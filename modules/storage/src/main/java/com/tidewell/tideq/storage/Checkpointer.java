@@ -74,7 +74,7 @@ final class Checkpointer {
   /** Safe for any thread. */
   void noteChange(int pageBytes) {
     if (!changed) changed = true;
-    if (pageBytes > 0 && unsavedPageBytes.addAndGet(pageBytes) > settings.pageCacheBytes() / 2)
+    if (pageBytes > 0 && unsavedPageBytes.addAndGet(pageBytes) > settings.unsavedPageBytes() / 2)
       request();
   }
 

@@ -1,12 +1,15 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.NodeMemory;
+
 /**
  * The sizes and paces of a node's storage. All may change from one start to the next.
  *
  * @param blockBytes batches are padded to a multiple of this, so no synced block is written again
  * @param chunkBytes the unit in which the log's memory is reused: a power of two, in whole blocks
  * @param logCacheBytes memory for the newest part of the log, synced or not
- * @param pageCacheBytes memory for the page database, and as much again for unsaved pages
+ * @param pageCacheBytes memory for the page database
+ * @param unsavedPageBytes heap for changed pages: half of it brings a checkpoint forward
  * @param segmentBytes the size of a log file; one that holds a single larger record is larger
  * @param checkpointBytes how much log brings a checkpoint forward, which bounds the time to restart
  * @param keepBytes the most log that is kept for lagging peers
@@ -19,6 +22,7 @@ public record StorageSettings(
     int chunkBytes,
     long logCacheBytes,
     long pageCacheBytes,
+    long unsavedPageBytes,
     int segmentBytes,
     long checkpointMillis,
     long checkpointBytes,
@@ -50,6 +54,7 @@ public record StorageSettings(
         /* chunkBytes= */ 1024 * KIB,
         logCacheBytes,
         /* pageCacheBytes= */ Math.clamp(memoryBytes / 16, 4 * MIB, 2048 * MIB),
+        new NodeMemory(memoryBytes).bytes(NodeMemory.Share.UNSAVED_PAGES),
         /* segmentBytes= */ (int) Math.min(logCacheBytes, Addresses.MAX_SEGMENT_BYTES),
         /* checkpointMillis= */ 5_000,
         /* checkpointBytes= */ Math.min(4 * logCacheBytes, 512 * MIB),
@@ -68,6 +73,7 @@ public record StorageSettings(
         /* chunkBytes= */ 4 * KIB,
         /* logCacheBytes= */ 64 * KIB,
         /* pageCacheBytes= */ 256 * KIB,
+        /* unsavedPageBytes= */ 256 * KIB,
         /* segmentBytes= */ 32 * KIB,
         /* checkpointMillis= */ 1_000,
         /* checkpointBytes= */ 256 * KIB,
@@ -87,6 +93,7 @@ public record StorageSettings(
         chunkBytes,
         logCacheBytes,
         pageCacheBytes,
+        unsavedPageBytes,
         (int) Math.min(segmentBytes, fittingSegment),
         checkpointMillis,
         Math.min(checkpointBytes, bytes / 16),
@@ -104,6 +111,7 @@ public record StorageSettings(
         chunkBytes,
         logCacheBytes,
         pageCacheBytes,
+        unsavedPageBytes,
         segmentBytes,
         checkpointMillis,
         checkpointBytes,

@@ -9,10 +9,16 @@ import org.jspecify.annotations.Nullable;
  * each states its budget there, and the smallest counts. It belongs to the home loop.
  */
 final class CatalogBudget {
-  /** Both are rounded up from a heap of 30,000 queues: see journal/the-catalogs-budget.md. */
+  /**
+   * This and 1,280 for a part are rounded up from a heap of 30,000 queues: see
+   * journal/the-catalogs-budget.md.
+   */
   private static final int ENTRY_BYTES = 768;
 
-  private static final int PART_BYTES = 1280;
+  /** A part may always have one long poll. It waits on one replica of three, and each pays. */
+  private static final int FIRST_POLL_BYTES = 256;
+
+  private static final int PART_BYTES = 1280 + FIRST_POLL_BYTES;
 
   /** A node may hold twice the average number of parts. */
   private static final int UNEVENNESS = 2;

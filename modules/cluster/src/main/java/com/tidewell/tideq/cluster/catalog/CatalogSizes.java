@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.base.NodeMemory;
+
 /**
  * What the catalog may take on this node.
  *
@@ -8,16 +10,11 @@ package com.tidewell.tideq.cluster.catalog;
  * @param pageBytes the size of one message with entries, short of its last write
  */
 public record CatalogSizes(long budgetBytes, long stalledBytes, int pageBytes) {
-  private static final int BUDGET_DIVISOR = 8;
-
-  /** Every node holds every queue, so a small one gives them a larger part: up to a quarter. */
-  private static final long SMALL_BUDGET_BYTES = 32 << 20;
-
   public static CatalogSizes of(long memoryBytes, long stalledBytes, int pageBytes) {
     return new CatalogSizes(budgetFor(memoryBytes), stalledBytes, pageBytes);
   }
 
   public static long budgetFor(long memoryBytes) {
-    return Math.clamp(SMALL_BUDGET_BYTES, memoryBytes / BUDGET_DIVISOR, memoryBytes / 4);
+    return new NodeMemory(memoryBytes).bytes(NodeMemory.Share.CATALOG);
   }
 }

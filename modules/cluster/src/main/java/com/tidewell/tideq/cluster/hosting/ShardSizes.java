@@ -1,9 +1,14 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import com.tidewell.tideq.base.NodeMemory;
+import com.tidewell.tideq.base.NodeMemory.Share;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.queue.BodyMemory;
 import com.tidewell.tideq.queue.EngineLimits;
 import com.tidewell.tideq.queue.QueueMemory;
+import com.tidewell.tideq.queue.SharedQuota;
+import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.stream.DedupBudget;
 import com.tidewell.tideq.stream.StreamSettings;
 
@@ -17,28 +22,44 @@ public record ShardSizes(StreamSettings stream, int statePages, EngineLimits eng
   /** Small nodes are slow ones, so they load less in a turn. */
   private static final int MEMORY_BYTES_PER_LOAD_STEP = 256 << 10;
 
-  /** A sixteenth of the default memory lets one queue have its 2 million messages in flight. */
-  private static final int QUEUE_MEMORY_DIVISOR = 16;
+  private static final int LEAST_STATE_PAGES = 16;
 
-  /**
-   * Divides the node's memory among its shards. The engine's limits may add up to more than the
-   * caches, since a node leads only a third of its shards, and few of those are at a limit at once.
-   */
+  /** The other half is for the pools of the gateway, the router and the links. */
+  private static final int SPARES_DIVISOR = 2;
+
+  /** Caches are divided evenly among the node's shards. What calls take, a busy one can borrow. */
   public static ShardSizes of(NodeSpec spec, DedupBudget dedupBudget, QueueIndex index) {
-    long shareBytes = spec.memoryBytes() / spec.shardsPerNode();
-    var memory = new QueueMemory(spec.memoryBytes() / QUEUE_MEMORY_DIVISOR, index::accountOf);
+    var node = spec.memory();
+    int shards = spec.shardsPerNode();
+    var memory = new QueueMemory(node.bytes(Share.QUEUES), index::accountOf);
     // One tenant's long polls must reach its share of the memory before they fill a shard.
     long waitingReceives = memory.limitBytes() / EngineLimits.WAITING_RECEIVE_BYTES;
     var engine =
         new EngineLimits(
             Math.clamp(waitingReceives, 10_000, Integer.MAX_VALUE),
-            Math.clamp(shareBytes / 8 / CALL_BYTES, 5_000, 50_000),
-            Math.clamp(shareBytes / 4, 4 << 20, 32 << 20),
-            Math.clamp(spec.memoryBytes() / MEMORY_BYTES_PER_LOAD_STEP, 1, 8192),
+            new SharedQuota(forCalls(node, Share.CALLS) / CALL_BYTES, shards),
+            new BodyMemory(forCalls(node, Share.BODIES), forCalls(node, Share.MOVES), shards),
+            node.bytes(Share.SPARES) / SPARES_DIVISOR / shards,
+            Math.clamp(node.bytes() / MEMORY_BYTES_PER_LOAD_STEP, 1, 8192),
             memory);
+    long statePages = node.bytes(Share.STATE_CACHES) / shards / STATE_PAGE_BYTES;
     return new ShardSizes(
-        StreamSettings.of(shareBytes / 16, dedupBudget),
-        Math.clamp(shareBytes / 16 / STATE_PAGE_BYTES, 256, 1 << 16),
+        StreamSettings.of(node.bytes(Share.STREAM_CACHES) / shards, dedupBudget),
+        Math.clamp(statePages, LEAST_STATE_PAGES, 1 << 16),
         engine);
+  }
+
+  /** Only one of a shard's two groups, its stream, fills its buffer with bodies. */
+  public static RaftSettings raft(NodeSpec spec) {
+    int shards = spec.shardsPerNode();
+    var settings = RaftSettings.defaults().withHeap(spec.memory().bytes(Share.WINDOWS), 2 * shards);
+    long pendingBytes = Math.min(spec.memory().bytes(Share.UNAPPLIED) / shards, 32 << 20);
+    long inFlightBytes = Math.clamp(pendingBytes, 2L * settings.batchBytes(), 16 << 20);
+    return settings.withBuffers(pendingBytes, settings.batchBytes(), inFlightBytes);
+  }
+
+  /** Simulated nodes are smaller than any real one, but their calls are not. */
+  private static long forCalls(NodeMemory node, Share share) {
+    return Math.max(node.bytes(share), NodeMemory.SMALLEST.bytes(share));
   }
 }

@@ -59,6 +59,7 @@ public record Shape(
         tiny.chunkBytes(),
         /* logCacheBytes= */ dice.powerOfTwo(15, 18),
         tiny.pageCacheBytes(),
+        tiny.unsavedPageBytes(),
         /* segmentBytes= */ dice.powerOfTwo(14, 16),
         /* checkpointMillis= */ dice.between(400, 2_000),
         /* checkpointBytes= */ dice.powerOfTwo(16, 18),

@@ -1,0 +1,82 @@
+package com.tidewell.tideq.base;
+
+/**
+ * How a node divides its memory. The shares of the heap add up to less than the heap at every size,
+ * so all can be full at once. The rest is for the process's fixed objects and for the collector.
+ *
+ * @param bytes what the process may use, less what a small node sets aside for the JVM
+ */
+public record NodeMemory(long bytes) {
+  public static final NodeMemory SMALLEST = new NodeMemory(128L << 20);
+
+  private static final NodeMemory DEFAULT = new NodeMemory(4096L << 20);
+  private static final long SMALL_BYTES = 512L << 20;
+
+  /** A fifth of the default memory holds the keys of over 200,000 sends a second. */
+  private static final int DEDUP_DIVISOR = 5;
+
+  private static final long LEAST_DEDUP_BYTES = 8 << 20;
+
+  /** A part of the heap, in MB on the smallest node and on a default one. */
+  public enum Share {
+    /** With the fixed cost of queues on their shards. Every node holds every queue. */
+    CATALOG(24, 320),
+    /** Leases, delays, FIFO groups and long polls: by default 2 million messages in flight. */
+    QUEUES(8, 192),
+    /** By default over 100,000. */
+    CONNECTIONS(5, 272),
+    /** Those that have no answer yet, with the router's copies of them. */
+    REQUESTS(8, 256),
+    /** The replies behind large answers: half their budget, as they are written off the heap. */
+    ANSWERS(8, 128),
+    /** Calls that are open on shards, other than receives. */
+    CALLS(1, 32),
+    /** Read by shards for replies whose claims have not committed. */
+    BODIES(6, 48),
+    /** Read by shards for dead letters and redrives. */
+    MOVES(1, 16),
+    /** Entries that Raft has not applied. */
+    UNAPPLIED(3, 96),
+    /** Where Raft's applied entries lie, for lagging peers. */
+    WINDOWS(2, 96),
+    STREAM_CACHES(2, 160),
+    STATE_CACHES(2, 96),
+    /** Half while they gather, and half while a checkpoint writes them. */
+    UNSAVED_PAGES(3, 64),
+    /** Slots and buffers that pools keep for reuse. */
+    SPARES(2, 64);
+
+    private final long smallestBytes;
+    private final long defaultBytes;
+
+    Share(long smallestMb, long defaultMb) {
+      smallestBytes = smallestMb << 20;
+      defaultBytes = defaultMb << 20;
+    }
+  }
+
+  /** The launcher, which must know it before the JVM starts, has the same rule. */
+  public long heapBytes() {
+    return bytes <= SMALL_BYTES ? bytes * 11 / 16 : bytes / 2;
+  }
+
+  /** It grows evenly from the smallest heap to the default one, and in proportion outside them. */
+  public long bytes(Share share) {
+    long heap = heapBytes();
+    long least = SMALLEST.heapBytes();
+    long usual = DEFAULT.heapBytes();
+    if (heap <= least) return scale(share.smallestBytes, heap, least);
+    if (heap >= usual) return scale(share.defaultBytes, heap, usual);
+    return share.smallestBytes
+        + scale(share.defaultBytes - share.smallestBytes, heap - least, usual - least);
+  }
+
+  /** Off the heap. */
+  public long dedupBytes() {
+    return Math.max(bytes / DEDUP_DIVISOR, LEAST_DEDUP_BYTES);
+  }
+
+  private static long scale(long amount, long part, long whole) {
+    return (long) ((double) amount * part / whole);
+  }
+}
