@@ -1,5 +1,7 @@
 # What an idle node spends its time on
 
+**Today.** The beats stay, and an idle node runs all its loops on one thread: see [Threads that follow load](threads-that-follow-load.md).
+
 ## The problem
 
 60,000 empty queues with 10,000 long polls of 20 s cost each of three nodes 5.8 to 8.4% of a core, against a goal of 5%.

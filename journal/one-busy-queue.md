@@ -1,5 +1,7 @@
 # One busy queue
 
+**Today.** Clients still leave an overworked thread, and others do its sending, but it encodes its own messages: see [Threads that follow load](threads-that-follow-load.md).
+
 ## The problem
 
 One queue in batches of 10 should carry 80,000 messages a second. It carried 67,081, and 52,000 on a slower host, where the figures

@@ -1,5 +1,7 @@
 # Packets between nodes
 
+**Today.** Two-way links and pooled calls stay. `Timetable` is gone: see [Threads that follow load](threads-that-follow-load.md).
+
 ## The problem
 
 27 nodes carried 63,732 unbatched messages a second, against a target of 150,000, and the machines' network took as much CPU as Tideq.

@@ -1,5 +1,7 @@
 # How a loop waits: pacing, io_uring and the log's writes
 
+**Today.** epoll and O_DIRECT stay. `Pace` is gone: see [Threads that follow load](threads-that-follow-load.md).
+
 ## Problem
 The baseline spent about 330 µs of server CPU on a message at saturation, and 460 µs at 30,000 a second. The profile was flat: a
 third in system calls, a quarter in the gateway, the rest spread thin. Below saturation each loop took 9,000 to 12,000 turns a
