@@ -20,6 +20,12 @@ public interface Directory {
   @Nullable Queue known(long account, String name);
 
   /**
+   * The same by a name's bytes, in one probe. It may also be null, or a moment older, where {@link
+   * #known} is not.
+   */
+  @Nullable QueueRoute route(long account, byte[] name, int start, int end);
+
+  /**
    * Answers from this node's copy if it can, so the route may be stale until a shard has accepted a
    * call under it. Only a quorum can say NO_SUCH_QUEUE.
    */

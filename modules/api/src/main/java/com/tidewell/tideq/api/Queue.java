@@ -33,7 +33,11 @@ public record Queue(
 
   /** Where it went at that width. Widening moves keys only to the new parts. */
   Part partFor(DedupKey key, int width) {
-    return parts.get(width == 1 ? 0 : Hashing.consistentHash(key.low(), width));
+    return parts.get(partIndex(key.low(), width));
+  }
+
+  static int partIndex(long keyLow, int width) {
+    return width == 1 ? 0 : Hashing.consistentHash(keyLow, width);
   }
 
   public Queue withVersion(long newVersion) {

@@ -8,12 +8,32 @@ import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.gateway.actions.Refusals;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes each call, so that fakes can work with records. */
-record FakeCalls(Loop loop, Queues queues) implements Calls {
+final class FakeCalls implements Calls {
+  private final Queues queues;
+
+  /** Outcomes that were ready at once, since no context is told inside its call. */
+  private final ArrayDeque<Runnable> due = new ArrayDeque<>();
+
+  /** Delivers them, unless a test's socket has done so first. */
+  Executor later;
+
+  FakeCalls(Loop loop, Queues queues) {
+    later = task -> loop.schedule(0, task);
+    this.queues = queues;
+  }
+
+  void deliver() {
+    while (!due.isEmpty()) due.remove().run();
+  }
+
   @Override
   public Ticket call(int shard, long subject, long version, Encodable call, CallContext context) {
     var reply =
@@ -26,17 +46,28 @@ record FakeCalls(Loop loop, Queues queues) implements Calls {
                 context.arrivedMillis(),
                 context.pinnedBytes());
     boolean[] cancelled = {false};
-    var _ =
-        reply.whenComplete((answer, failure) ->
-            loop.execute(() -> {
-              if (cancelled[0]) return;
-              if (failure == null) {
-                context.replied(new Decoder(answer.toBytes()));
-              } else {
-                var refused = (RefusedException) Refusals.unwrap(failure);
-                context.refused(refused.refusal(), refused.isInDoubt());
-              }
-            }));
+    Runnable tell =
+        () -> {
+          if (cancelled[0]) return;
+          if (reply.isCompletedExceptionally()) {
+            var refused = (RefusedException) reply.exceptionNow();
+            context.refused(refused.refusal(), refused.isInDoubt());
+          } else {
+            var borrowed = new Encoder(0).value(reply.resultNow());
+            context.replied(new Decoder().borrow(borrowed));
+            Arrays.fill(borrowed.array(), (byte) -1);
+          }
+        };
+    if (reply.isDone()) {
+      due.add(tell);
+      later.execute(this::deliver);
+    } else {
+      var _ =
+          reply.whenComplete((_, _) -> {
+            tell.run();
+            deliver();
+          });
+    }
     return () -> {
       cancelled[0] = true;
       reply.cancel(false);

@@ -12,9 +12,11 @@ import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,6 +75,12 @@ final class FakeCatalog implements Directory, Admin {
   public @Nullable Queue known(long account, String name) {
     var key = new QueueName(account, name);
     return staleCopy.getOrDefault(key, current.get(key));
+  }
+
+  @Override
+  public @Nullable QueueRoute route(long account, byte[] name, int start, int end) {
+    var queue = known(account, Bytes.wrap(name, start, end - start).asUtf8());
+    return queue == null ? null : new QueueRoute(queue);
   }
 
   @Override

@@ -33,15 +33,9 @@ final class TestNode {
   final FakeTenants tenants = new FakeTenants();
   final FakeShards shards = new FakeShards(catalog);
 
+  private final FakeCalls calls = new FakeCalls(loop, shards);
   private final Backend backend =
-      new Backend(
-          loop,
-          new FakeCalls(loop, shards),
-          shards,
-          catalog,
-          tenants,
-          catalog,
-          new FakeActivity(loop));
+      new Backend(loop, calls, shards, catalog, tenants, catalog, new FakeActivity(loop));
   private final Gateway gateway;
 
   TestNode() {
@@ -58,14 +52,16 @@ final class TestNode {
   }
 
   /** A connection. Requests are strings in which each character stands for a byte. */
-  record Socket(EmbeddedChannel channel) {
+  record Socket(EmbeddedChannel channel, FakeCalls calls) {
     @CanIgnoreReturnValue
     Socket write(String bytes) {
       if (channel.isOpen()) channel.writeInbound(Unpooled.copiedBuffer(bytes, ISO_8859_1));
+      calls.deliver();
       return this;
     }
 
     @Nullable Answer read() {
+      calls.deliver();
       ByteBuf response = channel.readOutbound();
       if (response == null) return null;
       var answer = Answer.parse(response.toString(UTF_8));
@@ -83,10 +79,11 @@ final class TestNode {
   Socket connect() {
     var channel = new EmbeddedChannel();
     serve(channel);
-    return new Socket(channel);
+    return new Socket(channel, calls);
   }
 
   void serve(Channel channel) {
+    if (!(channel instanceof EmbeddedChannel)) calls.later = channel.eventLoop();
     gateway.serve(channel, backend, () -> movedAway.add(channel));
   }
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.directory;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -32,6 +33,11 @@ record QueueDirectory(
   @Override
   public @Nullable Queue known(long account, String name) {
     return routes.known(new QueueName(account, name));
+  }
+
+  @Override
+  public @Nullable QueueRoute route(long account, byte[] name, int start, int end) {
+    return index.settled().find(account, name, start, end);
   }
 
   @Override

@@ -19,6 +19,7 @@ public final class QueueIndex {
   private final Map<Long, Queue> bySubject = new ConcurrentHashMap<>();
   private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
   private final Map<QueueName, QueueEntry> widened = new ConcurrentSkipListMap<>();
+  private final RouteTable settled = new RouteTable();
   private final AtomicIntegerArray partsByShard;
   private final AtomicIntegerArray widePartsByShard;
 
@@ -48,6 +49,11 @@ public final class QueueIndex {
     return queue == null ? QueueMemory.NO_ACCOUNT : queue.account();
   }
 
+  /** The queues whose shards have their latest change. */
+  RouteTable settled() {
+    return settled;
+  }
+
   int partsOn(int shard) {
     return partsByShard.get(shard);
   }
@@ -75,6 +81,8 @@ public final class QueueIndex {
   }
 
   private void changed(QueueName name, @Nullable QueueEntry before, @Nullable QueueEntry after) {
+    if (before != null) settled.remove(before.queue());
+    if (after != null && after.phase() == QueueEntry.Phase.SETTLED) settled.add(after.queue());
     deadLetterLinks.changed(name, before, after);
     if (after != null) {
       for (var part : after.queue().parts()) {

@@ -2,34 +2,23 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.Permission;
-import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Map;
 import java.util.function.Function;
 
-/** The operations, by name. */
-public final class Actions {
+/** The operations that run on futures, by name: all but those of {@link MessageActionType}. */
+final class Actions {
+  static final String SQS_SERVICE = "AmazonSQS";
+  private static final String ADMIN_SERVICE = "TideqAdmin";
+
   /** A full page of the longest URLs. */
   private static final int PAGE_BYTES = 512 * Limits.MAX_PAGE_SIZE;
 
   private static final Map<String, Action> SQS =
       Guards.forTenants(
           Map.ofEntries(
-              onQueue("SendMessage", Permission.SEND, SendEntry.ACTION::single),
-              onQueue("SendMessageBatch", Permission.SEND, SendEntry.ACTION::batch),
-              onQueue(
-                  "ReceiveMessage", Permission.RECEIVE, exchange -> new Receiving(exchange)::run),
-              onQueue("DeleteMessage", Permission.DELETE, ReceiptEntry.DELETE::single),
-              onQueue("DeleteMessageBatch", Permission.DELETE, ReceiptEntry.DELETE::batch),
-              onQueue(
-                  "ChangeMessageVisibility",
-                  Permission.CHANGE_VISIBILITY,
-                  ReceiptEntry.CHANGE::single),
-              onQueue(
-                  "ChangeMessageVisibilityBatch",
-                  Permission.CHANGE_VISIBILITY,
-                  ReceiptEntry.CHANGE::batch),
               listing(onQueue("ListMessages", Permission.RECEIVE, Peeking::list)),
               onQueue("GetMessage", Permission.RECEIVE, Peeking::get),
               onQueue("PurgeQueue", Permission.PURGE, QueueActions::purge),
@@ -86,21 +75,23 @@ public final class Actions {
 
   private Actions() {}
 
-  public static Action find(ApiRequest request, boolean signedByAdmin) {
+  static Action find(String service, String name, boolean signedByAdmin) {
     var action =
-        switch (request.service()) {
-          case ApiRequest.SQS -> SQS.get(request.action());
-          case ApiRequest.ADMIN -> ADMIN.get(request.action());
+        switch (service) {
+          case SQS_SERVICE -> SQS.get(name);
+          case ADMIN_SERVICE -> ADMIN.get(name);
           default -> null;
         };
     if (action == null)
       throw SqsError.INVALID_ACTION.because(
-          "The action " + request.action() + " is not valid for this endpoint.");
-    if (request.service().equals(ApiRequest.ADMIN) != signedByAdmin) {
-      throw SqsError.ACCESS_DENIED.because(
-          "Admin actions need the admin key, and queues need a tenant's key.");
-    }
+          "The action " + name + " is not valid for this endpoint.");
+    if (service.equals(ADMIN_SERVICE) != signedByAdmin) throw wrongKindOfKey();
     return action;
+  }
+
+  static SqsException wrongKindOfKey() {
+    return SqsError.ACCESS_DENIED.because(
+        "Admin actions need the admin key, and queues need a tenant's key.");
   }
 
   private static Map.Entry<String, Action> named(String name, Action action) {

@@ -16,6 +16,12 @@ final class Attempts {
   private boolean partDone;
   private boolean inDoubt;
 
+  void reset() {
+    route = null;
+    partDone = false;
+    inDoubt = false;
+  }
+
   boolean areInDoubt() {
     return inDoubt;
   }
@@ -24,10 +30,15 @@ final class Attempts {
     inDoubt = true;
   }
 
-  /** Takes every call. One part of a wide queue can fail while another succeeds. */
+  /** For a call that is its step's only one, and so fails if its step does. */
+  void writesTo(Queue queue) {
+    if (!inDoubt) route = queue;
+  }
+
+  /** Takes every other call. One part of a wide queue can fail while another succeeds. */
   <R> CompletableFuture<R> watch(Queue queue, Call<?> call, CompletableFuture<R> reply) {
     if (!Effects.mayWrite(call)) return reply;
-    if (!inDoubt) route = queue;
+    writesTo(queue);
     if (queue.parts().size() == 1 || call instanceof Call.Receive) return reply;
     return reply.whenComplete((_, failure) -> {
       if (failure == null) partDone = true;

@@ -110,7 +110,7 @@ final class Audit {
     try {
       return name.equals("rights") || name.equals("goneNodes")
           ? String.join(",", params.texts(name))
-          : params.bytesOrEmpty(name).asUtf8();
+          : params.bytesOrEmpty(name).toString();
     } catch (SqsException _) {
       return "(invalid)";
     }

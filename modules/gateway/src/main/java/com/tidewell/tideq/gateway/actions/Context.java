@@ -4,14 +4,12 @@ import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.gateway.auth.Crypto;
 import com.tidewell.tideq.gateway.http.AnswerLine;
 import com.tidewell.tideq.gateway.message.DedupKeys;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.gateway.tenancy.Vault;
-import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
 /** What the actions on one loop share. */
@@ -25,8 +23,8 @@ public record Context(
     Admins admins,
     WidePolls widePolls,
     AnswerLine answerLine,
-    MessageDigest md5,
-    MessageDigest sha256) {
+    Workspace workspace) {
+
   public static Context of(Backend backend, Bytes clusterSecret, @Nullable String publicUrl) {
     return new Context(
         backend,
@@ -38,7 +36,6 @@ public record Context(
         new Admins(backend.tenants().adminKeys(), clusterSecret),
         new WidePolls(backend.loop(), backend.queues()),
         new AnswerLine(backend.loop()),
-        Crypto.md5(),
-        Crypto.sha256());
+        new Workspace());
   }
 }

@@ -1,29 +1,31 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.Slice;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import org.jspecify.annotations.Nullable;
 
-/**
- * One message or receipt of a request, whether it came alone or in a batch.
- *
- * @param <I> what the shard is told of it
- * @param <R> the shard's reply to all the entries that went to it
- */
-interface Entry<I, R> {
-  record Routed<I>(Part part, I item) {}
+/** One message or receipt of a request, whether it came alone or in a batch. It is reused. */
+abstract sealed class Entry permits SendEntry, ReceiptEntry {
+  /** Empty outside a batch. */
+  final Slice id = new Slice();
+
+  /** What is wrong with its parameters. */
+  @Nullable SqsException unreadable;
+
+  /** What has become of it under the current route. */
+  @Nullable SqsException failure;
+
+  /** Where it goes under the current route. */
+  int part;
 
   /** What it adds to the size of its batch. */
-  default int sizeBytes() {
-    return 0;
+  int sizeBytes;
+
+  /** Lets go of its request. */
+  void clear() {
+    id.clear();
+    unreadable = null;
+    failure = null;
+    sizeBytes = 0;
   }
-
-  /** Throws if it is so wrong for this queue that its whole batch fails. */
-  default void checkForBatch(Queue queue) {}
-
-  /** Throws if it fails alone, as {@link #answer} does. */
-  Routed<I> route(Queue queue);
-
-  /** Reads its own outcome, which is at {@code index} in the reply. */
-  Result answer(Queue queue, Part part, R reply, int index);
 }

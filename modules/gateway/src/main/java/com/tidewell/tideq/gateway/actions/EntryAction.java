@@ -1,49 +1,210 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Queues;
-import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.gateway.settings.Limits;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
-import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
-/** An action that has a single form and a batch form, which share their entries' code. */
-record EntryAction<I, R>(Reader<I, R> reader, Carrier<I, R> carrier) {
-  /** Takes the entries that go to one part there. */
-  @FunctionalInterface
-  interface Carrier<I, R> {
-    CompletableFuture<? extends R> carry(Queues via, Queue queue, Part part, List<I> items);
+/**
+ * An action that has a single form and a batch form. Its entries go to their parts in order, with
+ * one call for each part. In a batch an entry can fail alone.
+ */
+abstract sealed class EntryAction<E extends Entry> extends MessageAction permits Send, UseReceipts {
+  private static final String ENTRIES = "Entries";
+
+  /** The first {@link #count} are in use. */
+  private final List<E> entries = new ArrayList<>(1);
+
+  private int count;
+
+  EntryAction(Workspace workspace) {
+    super(workspace);
   }
 
-  @FunctionalInterface
-  interface Reader<I, R> {
-    /** The ID is empty outside a batch. */
-    Entry<I, R> read(Exchange exchange, Params params, String id);
+  abstract E newEntry();
+
+  abstract void read(E entry, Params params);
+
+  /** Throws if the entry is so wrong for this queue that its whole batch fails. */
+  void checkForBatch(E entry, QueueRoute route) {}
+
+  /** Returns the entry's part. Throws if it fails alone, as {@link #readOutcome} does. */
+  abstract int place(E entry, QueueRoute route);
+
+  /** Whether one call to a part is all that its entries need. */
+  boolean needsOneCall(QueueRoute route) {
+    return true;
   }
 
-  static <I, R extends Reply> EntryAction<I, R> ofOneCall(
-      Reader<I, R> reader, Function<List<I>, Call<R>> toCall) {
-    return new EntryAction<>(
-        reader, (via, queue, part, items) -> via.call(queue, part, toCall.apply(items)));
+  /** Takes entries to their part on futures, and gives each its outcome. */
+  abstract CompletableFuture<Void> carry(Part part, List<E> some);
+
+  /** Moves to the reply's first outcome, and returns how many it has. */
+  abstract int openReply(Decoder reply);
+
+  abstract void readOutcome(E entry, Decoder reply);
+
+  abstract void write(E entry, Output out);
+
+  final int count() {
+    return count;
   }
 
-  OnRoute<Result> single(Exchange exchange) {
-    var entry = reader.read(exchange, exchange.params(), "");
-    return queue -> {
-      entry.checkForBatch(queue);
-      var routed = entry.route(queue);
-      var part = routed.part();
-      return carrier
-          .carry(exchange, queue, part, List.of(routed.item()))
-          .thenApply(reply -> entry.answer(queue, part, reply, 0));
-    };
+  final E entry(int index) {
+    return entries.get(index);
   }
 
-  OnRoute<Result> batch(Exchange exchange) {
-    return new Batch<>(exchange, this)::run;
+  @Override
+  final void read(Params params) {
+    if (type().isBatch) readBatch(params);
+    else read(addEntry(), params);
+  }
+
+  @Override
+  final void run(QueueRoute route) {
+    for (int i = 0; i < count; i++) {
+      if (entry(i).unreadable == null) checkForBatch(entry(i), route);
+    }
+    int part = -1;
+    boolean scattered = false;
+    for (int i = 0; i < count; i++) {
+      var entry = entry(i);
+      entry.failure = entry.unreadable;
+      if (entry.failure != null) continue;
+      try {
+        entry.part = place(entry, route);
+        scattered |= part >= 0 && part != entry.part;
+        part = entry.part;
+      } catch (SqsException e) {
+        failAlone(entry, e);
+      }
+    }
+    if (part < 0) await(exchange().confirmed(route.queue(), this));
+    else if (scattered || !needsOneCall(route)) await(carryAll(route.queue().parts()));
+    else call(part);
+  }
+
+  @Override
+  final boolean take(Decoder reply) {
+    int outcomes = openReply(reply);
+    for (int i = 0; i < count; i++) {
+      if (entry(i).failure != null) continue;
+      if (outcomes-- == 0) throw new MalformedException("a reply lacks an entry's outcome");
+      settle(entry(i), reply);
+    }
+    return true;
+  }
+
+  final void settle(E entry, Decoder reply) {
+    try {
+      readOutcome(entry, reply);
+    } catch (SqsException e) {
+      failAlone(entry, e);
+    }
+  }
+
+  @Override
+  public final void write(Output out) {
+    if (!type().isBatch) {
+      write(entry(0), out);
+      return;
+    }
+    writeEntries(out, "Successful", type().resultEntry, false);
+    writeEntries(out, "Failed", "BatchResultErrorEntry", true);
+  }
+
+  @Override
+  final void clear() {
+    for (int i = 0; i < count; i++) entry(i).clear();
+    count = 0;
+  }
+
+  private E addEntry() {
+    if (count == entries.size()) entries.add(newEntry());
+    return entries.get(count++);
+  }
+
+  private void readBatch(Params params) {
+    var item = workspace.item;
+    int given = 0;
+    for (params.list(ENTRIES, item); item.next(); given++) {
+      if (!item.isStructure()) throw Params.wrongType(ENTRIES);
+    }
+    if (given == 0) throw SqsError.EMPTY_BATCH.because("A batch must have at least one entry.");
+    if (given > Limits.MAX_BATCH_ENTRIES)
+      throw SqsError.TOO_MANY_ENTRIES.because("A batch may have at most 10 entries.");
+    long sizeBytes = 0;
+    for (params.list(ENTRIES, item); item.next(); ) {
+      var entry = addEntry();
+      readId(entry, item);
+      try {
+        read(entry, item);
+        sizeBytes += entry.sizeBytes;
+      } catch (SqsException e) {
+        entry.unreadable = e;
+      }
+    }
+    if (sizeBytes > Limits.MAX_MESSAGE_BYTES) {
+      throw SqsError.BATCH_TOO_LONG.because(
+          "A batch may hold at most " + Limits.MAX_MESSAGE_BYTES + " bytes.");
+    }
+  }
+
+  private void readId(E last, Params params) {
+    if (!QueueName.isWord(params.textOrEmpty("Id", last.id))) {
+      throw SqsError.INVALID_ENTRY_ID.because(
+          "An entry's Id has from 1 to 80 letters, digits, hyphens and underscores.");
+    }
+    for (int i = 0; i < count - 1; i++) {
+      if (entry(i).id.is(last.id))
+        throw SqsError.ENTRY_IDS_NOT_DISTINCT.because("The Id " + last.id + " is repeated.");
+    }
+  }
+
+  private CompletableFuture<Void> carryAll(List<Part> parts) {
+    var byPart = new LinkedHashMap<Part, List<E>>();
+    for (var entry : entries.subList(0, count)) {
+      if (entry.failure == null)
+        byPart.computeIfAbsent(parts.get(entry.part), _ -> new ArrayList<>()).add(entry);
+    }
+    return WideCalls.forEach(
+        byPart.keySet(), part -> carry(part, Invariant.present(byPart.get(part), "its entries")));
+  }
+
+  private void failAlone(E entry, SqsException failure) {
+    if (!type().isBatch) throw failure;
+    entry.failure = exchange().mayHaveActed() ? failure.afterUnansweredAttempt() : failure;
+  }
+
+  private void writeEntries(Output out, String name, String element, boolean failed) {
+    out.beginList(name);
+    for (int i = 0; i < count; i++) {
+      var entry = entry(i);
+      var failure = entry.failure;
+      if ((failure != null) != failed) continue;
+      out.beginItem(element);
+      out.text("Id", entry.id);
+      if (failure == null) {
+        write(entry, out);
+      } else {
+        out.bool("SenderFault", failure.error().isSendersFault());
+        out.text("Code", failure.error().code());
+        out.text("Message", failure.getMessage());
+      }
+      out.endStructure(element);
+    }
+    out.endList();
   }
 }

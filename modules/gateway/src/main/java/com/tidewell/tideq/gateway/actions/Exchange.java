@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
@@ -16,7 +17,9 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.AnswerCharge;
 import com.tidewell.tideq.gateway.http.Header;
@@ -26,19 +29,25 @@ import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Pass;
-import com.tidewell.tideq.gateway.wire.ApiRequest;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One authenticated request, and its way to the cluster. */
-public final class Exchange implements Queues {
+/**
+ * One authenticated request after another, and its way to the cluster. It is reused with its HTTP
+ * slot, and encodes as the body of the successful answer.
+ */
+public final class Exchange implements Queues, Encodable {
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
+  private static final String SQS_TARGET = Actions.SQS_SERVICE + ".";
+  private static final String QUEUE_URL = "QueueUrl";
+  private static final int NO_SHARD = -1;
 
   /** An operator names a node's endpoint freely, and this is what fits a header. */
   private static final int MAX_ENDPOINT_CHARS = 128;
@@ -47,19 +56,25 @@ public final class Exchange implements Queues {
 
   private final Context context;
   private final HttpCall http;
-  private final Outcome outcome;
-
-  @SuppressWarnings("NullAway.Init")
-  private ApiRequest request;
-
-  private Result result = Result.NONE;
   private final Pass pass;
-  private long account;
   private final Signature signature;
-  private long startMillis;
+  private final Outcome outcome;
+  private final Encodable requestId;
   private final Attempts attempts = new Attempts();
-  private @Nullable Invocation invocation;
-  private @Nullable Queue called;
+
+  private long request;
+  private long account;
+  private long startMillis;
+  private Protocol protocol = Protocol.JSON;
+  private Kind kind = Kind.OTHER;
+  private String action = "";
+  private Result result = Result.NONE;
+
+  /** That of the narrow queue which was called last. */
+  private int calledShard;
+
+  /** Only an action on futures keeps them. */
+  private @Nullable Params params;
 
   public Exchange(Context context, HttpCall http, Pass pass, Signature signature, Outcome outcome) {
     this.context = context;
@@ -67,41 +82,122 @@ public final class Exchange implements Queues {
     this.pass = pass;
     this.signature = signature;
     this.outcome = outcome;
+    requestId = http::writeId;
   }
 
+  /** Parses the slot's request and runs its action, which ends in one call of the outcome. */
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
-  public void start(long arrivedMillis) {
-    http.forgoReuse();
-    startMillis = arrivedMillis;
-    account = pass.caller().account();
-    CompletableFuture<Result> running;
+  public void start(long nowMillis) {
+    request = context.keys().nextRequest();
+    account = caller().account();
+    startMillis = nowMillis;
+    protocol = Protocol.of(http.headers());
+    calledShard = NO_SHARD;
+    kind = Kind.OTHER;
+    attempts.reset();
+    Params parsed;
+    MessageActionType type;
     try {
-      request = protocol().parse(http);
+      parsed = parse();
+      var target = target(parsed);
+      type = messageActionType(target);
+      if (type == null) {
+        runOnFutures(target.toString(), parsed)
+            .whenComplete((answer, failure) -> {
+              if (failure == null) succeed(answer);
+              else fail(failure, true);
+            });
+        return;
+      }
+      kind = type.kind;
+      action = type.action;
       checkAge();
-      running = Actions.find(request, pass.caller().isAdmin()).run(this);
-    } catch (RuntimeException | Error e) {
-      outcome.fail(e, false);
+      if (caller().isAdmin()) throw Actions.wrongKindOfKey();
+    } catch (RuntimeException e) {
+      fail(e, false);
       return;
     }
-    running.whenComplete((made, failure) -> {
-      result = made;
-      if (failure == null) outcome.succeed();
-      else outcome.fail(failure, true);
-    });
+    type.take(context.workspace()).start(this, type, parsed);
   }
 
+  @Override
   public void encode(Encoder out) {
-    protocol().writeResult(out, action(), result, http.id());
+    context.workspace().output(protocol).writeAnswer(out, action, result, requestId);
   }
 
   public Kind kind() {
-    return switch (action()) {
-      case "SendMessage", "SendMessageBatch" -> Kind.SEND;
-      case "ReceiveMessage" -> Kind.RECEIVE;
-      case "DeleteMessage", "DeleteMessageBatch" -> Kind.DELETE;
-      case "ChangeMessageVisibility", "ChangeMessageVisibilityBatch" -> Kind.CHANGE_VISIBILITY;
-      default -> Kind.OTHER;
-    };
+    return kind;
+  }
+
+  /** Whether an attempt at this call, the client's or this node's, may have changed something. */
+  public boolean mayHaveActed() {
+    boolean onlyLooks = action.startsWith("Get") || action.startsWith("List");
+    return !onlyLooks && (attempts.areInDoubt() || invocation().isRetry());
+  }
+
+  /**
+   * Where the client would spare a hop by sending its next call on this queue. Behind a public URL
+   * the nodes' own addresses are none of its business.
+   */
+  public @Nullable String nearerEndpoint() {
+    if (calledShard == NO_SHARD || context.publicUrl() != null) return null;
+    String url = context.backend().calls().forwardsTo(calledShard);
+    return url != null && url.length() <= MAX_ENDPOINT_CHARS && VISIBLE.matchesAllOf(url)
+        ? url
+        : null;
+  }
+
+  private Params parse() {
+    var workspace = context.workspace();
+    var body = workspace.text.set(http.bodyArray(), 0, http.bodyLength());
+    if (protocol == Protocol.JSON) return workspace.parser.readJson(body);
+    var head = http.headers();
+    return workspace.parser.readQuery(
+        view(head.queryStart(), head.queryEnd(), workspace.otherText), body);
+  }
+
+  /** In JSON the service, a dot and the action; in the Query protocol the action alone. */
+  private Slice target(Params parsed) {
+    var text = context.workspace().text;
+    var head = http.headers();
+    return protocol == Protocol.JSON
+        ? view(head.start(Header.X_AMZ_TARGET), head.end(Header.X_AMZ_TARGET), text)
+        : parsed.text("Action", text);
+  }
+
+  private @Nullable MessageActionType messageActionType(Slice target) {
+    if (protocol == Protocol.QUERY) return MessageActionType.named(target, 0);
+    return target.hasAt(0, SQS_TARGET)
+        ? MessageActionType.named(target, SQS_TARGET.length())
+        : null;
+  }
+
+  private CompletableFuture<Result> runOnFutures(String target, Params parsed) {
+    forgoReuse();
+    params = parsed.keep();
+    String whole = protocol == Protocol.JSON ? target : SQS_TARGET + target;
+    int dot = whole.indexOf('.');
+    action = whole.substring(dot + 1);
+    checkAge();
+    return Actions.find(whole.substring(0, Math.max(dot, 0)), action, caller().isAdmin()).run(this);
+  }
+
+  void succeed(Result answer) {
+    result = answer;
+    outcome.succeed();
+  }
+
+  void fail(Throwable failure, boolean begun) {
+    outcome.fail(failure, begun);
+  }
+
+  /** For an action whose callbacks may outlive its outcome. */
+  void forgoReuse() {
+    http.forgoReuse();
+  }
+
+  void dropBody() {
+    http.dropBody();
   }
 
   Context context() {
@@ -111,7 +207,7 @@ public final class Exchange implements Queues {
   /** Throws if the request is too old to begin a job. */
   Directory directory() {
     checkAge();
-    return context.backend().directory().pinning(http.heldBytes());
+    return context.backend().directory().pinning(pinnedBytes());
   }
 
   /** The route, if this node's copy gives it at once. */
@@ -119,16 +215,25 @@ public final class Exchange implements Queues {
     return context.backend().directory().known(name.account(), name.name());
   }
 
+  /** The same for the queue that the request names, from its URL's bytes. */
+  @Nullable QueueRoute knownRoute(Params parsed) {
+    var name = context.workspace().otherText;
+    long owner = QueueName.split(queueUrl(parsed), account, name);
+    return owner < 0
+        ? null
+        : context.backend().directory().route(owner, name.array(), name.start(), name.end());
+  }
+
   Admin admin() {
     return context.backend().admin();
   }
 
   String action() {
-    return request.action();
+    return action;
   }
 
   Params params() {
-    return request.params();
+    return Invariant.present(params, "a request's parameters");
   }
 
   Caller caller() {
@@ -152,6 +257,12 @@ public final class Exchange implements Queues {
     }
   }
 
+  /** Whether {@link #checkPrefix} would pass. For most keys it reads no name. */
+  boolean isInScope(QueueRoute route) {
+    var scope = caller().scope();
+    return scope.prefix().isEmpty() || scope.covers(route.queue().name());
+  }
+
   /** The caller's. */
   long account() {
     return account;
@@ -172,13 +283,21 @@ public final class Exchange implements Queues {
     pass.checkStanding();
   }
 
+  boolean isInGoodStanding() {
+    return pass.isInGoodStanding();
+  }
+
   /** Goes on once this node's copy of the catalog is current, and the key still works in it. */
   CompletableFuture<?> confirmStanding() {
-    return context.backend().tenants().awaitCurrent(http.heldBytes()).thenRun(pass::checkStanding);
+    return context.backend().tenants().awaitCurrent(pinnedBytes()).thenRun(pass::checkStanding);
+  }
+
+  long wallMillis() {
+    return context.backend().loop().wallMillis();
   }
 
   long wallSeconds() {
-    return context.backend().loop().wallMillis() / 1000;
+    return wallMillis() / 1000;
   }
 
   long elapsedMillis() {
@@ -186,40 +305,33 @@ public final class Exchange implements Queues {
   }
 
   /** Throws if another attempt's effect may have been forgotten since the request arrived. */
-  public void checkAge() {
-    if (context
-        .backend()
-        .loop()
-        .clusterClock()
-        .isOlderThan(arrivedMillis(), CallLimits.LIFE_MILLIS))
+  private void checkAge() {
+    var clock = context.backend().loop().clusterClock();
+    if (clock.isOlderThan(arrivedMillis(), CallLimits.LIFE_MILLIS))
       throw SqsError.UNAVAILABLE.because(
           "The call may have waited too long in this node. Try again.");
   }
 
   /** The wait that a receive has asked for does not count toward its age. */
-  private long arrivedMillis() {
-    long mostWaitMillis = action().equals("ReceiveMessage") ? 1000L * Limits.MAX_WAIT_SECONDS : 0;
+  long arrivedMillis() {
     return http.arrivedMillis()
-        + (mostWaitMillis == 0 ? 0 : Math.min(elapsedMillis(), mostWaitMillis));
+        + (kind == Kind.RECEIVE ? Math.min(elapsedMillis(), 1000L * Limits.MAX_WAIT_SECONDS) : 0);
+  }
+
+  long pinnedBytes() {
+    return http.heldBytes();
   }
 
   Attempts attempts() {
     return attempts;
   }
 
-  /** Whether an attempt at this call, the client's or this node's, may have changed something. */
-  public boolean mayHaveActed() {
-    boolean onlyLooks = action().startsWith("Get") || action().startsWith("List");
-    return !onlyLooks && (attempts.areInDoubt() || invocation().isRetry());
-  }
-
+  /** It lasts only until another request of this loop asks for its own. */
   Invocation invocation() {
-    if (invocation == null) {
-      invocation =
-          Invocation.of(
-              http.headers(), account, signature.signedSeconds(), context.keys().nextRequest());
-    }
-    return invocation;
+    var shared = context.workspace().invocation;
+    return shared.request() == request
+        ? shared
+        : shared.read(http.headers(), account, signature.signedSeconds(), request);
   }
 
   /** For a change of the catalog, with what it names. */
@@ -227,10 +339,24 @@ public final class Exchange implements Queues {
     return context.keys().change(invocation(), action(), name, details);
   }
 
-  /** The queue that the request names, by a parameter or else by its path. */
   QueueName queueName() {
-    boolean byPath = !params().has("QueueUrl") && http.path().length() > 1;
-    return QueueName.fromUrl(byPath ? http.path() : params().text("QueueUrl"), account);
+    return queueName(params());
+  }
+
+  QueueName queueName(Params parsed) {
+    return QueueName.fromUrl(queueUrl(parsed), account);
+  }
+
+  /** A request names its queue by a parameter, or else by its path. */
+  private Slice queueUrl(Params parsed) {
+    var text = context.workspace().text;
+    var head = http.headers();
+    boolean byPath = head.pathEnd() - head.pathStart() > 1 && !parsed.has(QUEUE_URL);
+    return byPath ? view(head.pathStart(), head.pathEnd(), text) : parsed.text(QUEUE_URL, text);
+  }
+
+  private Slice view(int start, int end, Slice into) {
+    return into.set(http.headers().array(), start, end - start);
   }
 
   /** For what only an owner may do. To others the queue does not exist. */
@@ -251,7 +377,7 @@ public final class Exchange implements Queues {
   }
 
   Protocol protocol() {
-    return Protocol.of(http.headers());
+    return protocol;
   }
 
   AnswerCharge answerCharge() {
@@ -271,6 +397,36 @@ public final class Exchange implements Queues {
     });
   }
 
+  /**
+   * Why a call to a queue of that owner may not start, or null if it may. Nothing starts for a
+   * client that has gone: it may have retried long ago.
+   */
+  @Nullable RuntimeException admitCall(long owner, boolean sends, boolean waits) {
+    if (http.isAbandoned()) return new RefusedException(Refusal.UNAVAILABLE);
+    if (sends && pass.isFull(owner)) {
+      return SqsError.OVER_LIMIT.because(
+          "The queue's owner has reached its quota of stored bytes. Receives and deletes still work.");
+    }
+    if (waits && !http.tryPark()) {
+      return SqsError.UNAVAILABLE.because(
+          "The tenant has its share of the node's memory in long polls. Try again shortly.");
+    }
+    return null;
+  }
+
+  void noteCall(int width, int shard) {
+    pass.reachesShard();
+    calledShard = width == 1 ? shard : NO_SHARD;
+  }
+
+  /** Has a receive ended if its client goes, and one that waits also if its key stops working. */
+  void onEndOfWait(Runnable endWait, boolean waits) {
+    http.onAbandon(endWait);
+    if (!waits) return;
+    pass.parks();
+    pass.onLosingStanding(endWait);
+  }
+
   @Override
   @SuppressWarnings("unchecked") // A fetch's reply is its messages.
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
@@ -279,86 +435,56 @@ public final class Exchange implements Queues {
         : ask(queue, part, call);
   }
 
-  /** Starts nothing for a client that has gone: it may have retried long ago. */
   <R extends Reply> CompletableFuture<R> ask(Queue queue, Part part, Call<R> call) {
-    if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
-    if (call instanceof Call.Send && pass.isFull(queue.account())) {
-      return failedFuture(
-          SqsError.OVER_LIMIT.because(
-              "The queue's owner has reached its quota of stored bytes. Receives and deletes still work."));
-    }
-    if (call instanceof Call.Receive poll && poll.waitMillis() > 0 && !http.tryPark()) {
-      return failedFuture(
-          SqsError.UNAVAILABLE.because(
-              "The tenant has its share of the node's memory in long polls. Try again shortly."));
-    }
-    pass.reachesShard();
-    called = queue;
-
+    boolean waits = call instanceof Call.Receive poll && poll.waitMillis() > 0;
+    var refusal = admitCall(queue.account(), call instanceof Call.Send, waits);
+    if (refusal != null) return failedFuture(refusal);
+    noteCall(queue.parts().size(), part.shard());
     var queues = context.backend().queues().signedBy(caller().keyId());
     var reply =
-        attempts.watch(
-            queue, call, queues.call(queue, part, call, arrivedMillis(), http.heldBytes()));
-
-    if (!(call instanceof Call.Receive receive)) return reply;
-    http.onAbandon(() -> reply.cancel(false));
-    if (receive.waitMillis() == 0) return reply;
-    pass.parks();
-    return whileKeyWorks(reply)
+        attempts.watch(queue, call, queues.call(queue, part, call, arrivedMillis(), pinnedBytes()));
+    if (!(call instanceof Call.Receive)) return reply;
+    onEndOfWait(() -> reply.cancel(false), waits);
+    if (!waits) return reply;
+    return withKeysError(reply)
         .thenApply(answer -> {
-          if (!pass.isInGoodStanding()) handBack(queue, part, (Reply.Messages) answer);
-          pass.checkStanding();
+          if (!isInGoodStanding()) refuseClaimed(queue, part, (Reply.Messages) answer);
           return answer;
         });
   }
 
-  /** Ends the wait, with the key's own error, if the key stops working. */
-  private <T> CompletableFuture<T> whileKeyWorks(CompletableFuture<T> wait) {
-    if (wait.isDone()) return wait;
-    pass.onLosingStanding(() -> wait.cancel(false));
-    return wait.exceptionallyCompose(failure -> {
-      if (wait.isCancelled()) pass.checkStanding();
-      return failedFuture(failure);
-    });
-  }
-
-  /** For messages that were claimed just as their key stopped working. */
-  private void handBack(Queue queue, Part part, Reply.Messages claimed) {
+  /** Hands back messages that were claimed just as their key stopped working, and throws. */
+  void refuseClaimed(Queue queue, Part part, Reply.Messages claimed) {
     var changes =
         claimed.messages().stream()
             .map(message -> new Call.Change(new Receipt(message.sequence(), message.claim()), 0))
             .toList();
-    if (changes.isEmpty()) return;
-    // Their receive counts have risen, so the answer cannot be a refusal.
-    attempts.markInDoubt();
-    var _ = context.backend().queues().call(queue, part, new Call.ChangeVisibility(changes));
-  }
-
-  /**
-   * Where the client would spare a hop by sending its next call on this queue. Behind a public URL
-   * the nodes' own addresses are none of its business.
-   */
-  public @Nullable String nearerEndpoint() {
-    return called == null || called.parts().size() > 1 || context.publicUrl() != null
-        ? null
-        : context
-            .backend()
-            .queues()
-            .forwardsTo(called.parts().getFirst())
-            .filter(url -> url.length() <= MAX_ENDPOINT_CHARS && VISIBLE.matchesAllOf(url))
-            .orElse(null);
+    if (!changes.isEmpty()) {
+      // Their receive counts have risen, so the answer cannot be a refusal.
+      attempts.markInDoubt();
+      var _ = context.backend().queues().call(queue, part, new Call.ChangeVisibility(changes));
+    }
+    pass.checkStanding();
   }
 
   /** Waits for a turn at some part of a wide queue, for no longer than the client does. */
   CompletableFuture<Optional<WidePolls.Turn>> awaitTurn(Queue queue, int waitMillis) {
     if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
     var turn = context.widePolls().await(queue, waitMillis);
-    http.onAbandon(() -> turn.cancel(false));
-    return whileKeyWorks(turn);
+    onEndOfWait(() -> turn.cancel(false), true);
+    return withKeysError(turn);
   }
 
   /** Gives an answer that was made from the route alone, once a quorum has confirmed the route. */
   <T> CompletableFuture<T> confirmed(Queue queue, T answer) {
     return call(queue, queue.parts().getFirst(), new Call.Check()).thenApply(_ -> answer);
+  }
+
+  /** A wait that was ended because its key has stopped working fails with the key's own error. */
+  private <T> CompletableFuture<T> withKeysError(CompletableFuture<T> wait) {
+    return wait.exceptionallyCompose(failure -> {
+      if (wait.isCancelled()) pass.checkStanding();
+      return failedFuture(failure);
+    });
   }
 }

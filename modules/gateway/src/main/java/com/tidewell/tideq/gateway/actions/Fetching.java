@@ -45,8 +45,18 @@ final class Fetching {
         .thenCompose(reply ->
             reply.neededBytes() == 0
                 ? completedFuture(reply)
-                : new Fetching(exchange, queue, part, call, waitEndMillis)
-                    .askWithRoom(reply.neededBytes(), true));
+                : resume(exchange, queue, part, call, waitEndMillis, reply.neededBytes()));
+  }
+
+  /** Goes on from a first call that was made with the promised allowance, and needs more. */
+  static CompletableFuture<Reply.Messages> resume(
+      Exchange exchange,
+      Queue queue,
+      Part part,
+      Call.Fetch call,
+      long waitEndMillis,
+      int neededBytes) {
+    return new Fetching(exchange, queue, part, call, waitEndMillis).askWithRoom(neededBytes, true);
   }
 
   /** Past the first time it takes what fits, since each pick may find other messages. */

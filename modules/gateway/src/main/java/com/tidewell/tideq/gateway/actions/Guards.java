@@ -9,16 +9,7 @@ import java.util.Set;
 
 /** Says which right each SQS action needs, and which actions are audited. */
 final class Guards {
-  private static final Set<String> SENDING = Set.of("SendMessage", "SendMessageBatch");
-  private static final Set<String> RECEIVING =
-      Set.of(
-          "ReceiveMessage",
-          "DeleteMessage",
-          "DeleteMessageBatch",
-          "ChangeMessageVisibility",
-          "ChangeMessageVisibilityBatch",
-          "ListMessages",
-          "GetMessage");
+  private static final Set<String> RECEIVING = Set.of("ListMessages", "GetMessage");
 
   /** Any key may call these, since libraries do before they send or receive. */
   private static final Set<String> LOOKING =
@@ -70,7 +61,6 @@ final class Guards {
             (name, plain) -> {
               var action = ON_CATALOG.contains(name) ? withCurrentKey(plain) : plain;
               if (LOOKING.contains(name)) return action;
-              if (SENDING.contains(name)) return needing(Scope.Right.SEND, action);
               if (RECEIVING.contains(name)) return needing(Scope.Right.RECEIVE, action);
               var managing = needing(Scope.Right.MANAGE, action);
               return DESTROYING.contains(name) ? Audit.of(managing) : managing;
@@ -110,12 +100,17 @@ final class Guards {
 
   private static Action needing(Scope.Right right, Action action) {
     return exchange -> {
-      if (exchange.caller().scope().rights().contains(right)) return action.run(exchange);
-      throw SqsError.ACCESS_DENIED.because(
-          exchange.action()
-              + " needs a key with the right to "
-              + Ascii.toLowerCase(right.name())
-              + ".");
+      checkRight(exchange, right);
+      return action.run(exchange);
     };
+  }
+
+  static void checkRight(Exchange exchange, Scope.Right right) {
+    if (exchange.caller().scope().rights().contains(right)) return;
+    throw SqsError.ACCESS_DENIED.because(
+        exchange.action()
+            + " needs a key with the right to "
+            + Ascii.toLowerCase(right.name())
+            + ".");
   }
 }

@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
 import com.tidewell.tideq.gateway.settings.Limits;
@@ -103,7 +105,10 @@ final class Peeking {
 
   private static Result describe(Exchange exchange, Part part, Reply.Listed listed) {
     return out -> {
-      out.text("MessageId", exchange.context().ids().of(part, listed.serial(), listed.origin()));
+      exchange
+          .context()
+          .ids()
+          .write(out, "MessageId", part.subject(), listed.serial(), listed.origin());
       out.text("State", name(listed.state()));
       out.number("VisibleInSeconds", Math.ceilDiv(listed.hiddenMillis(), 1000));
       out.number("ReceiveCount", listed.receiveCount());
@@ -112,11 +117,22 @@ final class Peeking {
   }
 
   private static Result describe(Exchange exchange, Queue queue, Part part, Message message) {
-    var view = MessageView.complete(exchange);
+    var frame = new Decoder(new Reply.Messages(List.of(message)).toBytes());
+    var all = new WantedAttributes(exchange.context().workspace().arrays).all();
     return out -> {
-      out.text("MessageId", view.id(part, message));
+      exchange
+          .context()
+          .ids()
+          .write(out, "MessageId", part.subject(), message.serial(), message.origin());
       out.text("State", name(message.state()));
-      view.write(out, queue, part, message);
+      var cursor = new MessagesFrame.Reader().open(frame);
+      if (cursor.next())
+        exchange
+            .context()
+            .workspace()
+            .messageWriter
+            .writeContent(
+                out, exchange, queue.settings().rules().fifo(), part.subject(), cursor, all);
     };
   }
 

@@ -23,19 +23,24 @@ final class Routes {
   /** For a queue of the caller's, or one whose policy grants the caller this permission. */
   static <T> CompletableFuture<T> shared(
       Exchange exchange, QueueName name, Permission needed, OnRoute<T> step) {
-    if (name.account() == exchange.account()) return run(exchange, name, step, 1);
-    return run(
-        exchange,
-        name,
-        queue -> {
-          var granted = Policy.permissions(queue.settings(), exchange.account());
-          if (granted.isEmpty()) throw QueueName.notFound();
-          if (!granted.contains(needed))
-            throw SqsError.ACCESS_DENIED.because(
-                "The queue's policy does not allow " + needed.action() + ".");
-          return step.run(queue);
-        },
-        1);
+    return run(exchange, name, granted(exchange, needed, step), 1);
+  }
+
+  /** The same, for a step that has failed under its first route. */
+  static <T> CompletableFuture<T> resume(
+      Exchange exchange, QueueName name, Permission needed, OnRoute<T> step, Throwable failure) {
+    return retry(exchange, name, granted(exchange, needed, step), 1, failure);
+  }
+
+  /**
+   * Throws unless the queue's policy grants that permission to the caller, who is not its owner.
+   */
+  static void checkGrant(Exchange exchange, Queue queue, Permission needed) {
+    var granted = Policy.permissions(queue.settings(), exchange.account());
+    if (granted.isEmpty()) throw QueueName.notFound();
+    if (!granted.contains(needed))
+      throw SqsError.ACCESS_DENIED.because(
+          "The queue's policy does not allow " + needed.action() + ".");
   }
 
   /** For a queue of the caller's. */
@@ -63,7 +68,6 @@ final class Routes {
       Exchange exchange, QueueName name, OnRoute<T> step, int tries) {
     exchange.checkPrefix(name);
     var known = exchange.knownQueue(name);
-    // Nearly always it is known at once, and a stage costs as much as the look-up.
     var outcome =
         known != null
             ? runOnce(exchange, known, step)
@@ -71,12 +75,22 @@ final class Routes {
                 .directory()
                 .queue(name.account(), name.name())
                 .thenCompose(queue -> runOnce(exchange, queue, step));
-    return outcome.exceptionallyCompose(failure -> {
-      exchange.attempts().stepFailed(failure);
-      return Refusals.is(failure, Refusal.STALE_ROUTE) && tries < MAX_TRIES
-          ? run(exchange, name, step, tries + 1)
-          : failedFuture(failure);
-    });
+    return outcome.exceptionallyCompose(failure -> retry(exchange, name, step, tries, failure));
+  }
+
+  private static <T> CompletableFuture<T> retry(
+      Exchange exchange, QueueName name, OnRoute<T> step, int tries, Throwable failure) {
+    exchange.attempts().stepFailed(failure);
+    return Refusals.is(failure, Refusal.STALE_ROUTE) && tries < MAX_TRIES
+        ? run(exchange, name, step, tries + 1)
+        : failedFuture(failure);
+  }
+
+  private static <T> OnRoute<T> granted(Exchange exchange, Permission needed, OnRoute<T> step) {
+    return queue -> {
+      if (queue.account() != exchange.account()) checkGrant(exchange, queue, needed);
+      return step.run(queue);
+    };
   }
 
   private static <T> CompletableFuture<T> runOnce(Exchange exchange, Queue queue, OnRoute<T> step) {

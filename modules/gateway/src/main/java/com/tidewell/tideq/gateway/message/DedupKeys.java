@@ -1,18 +1,18 @@
 package com.tidewell.tideq.gateway.message;
 
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.auth.Crypto;
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
-import javax.crypto.Mac;
+import com.tidewell.tideq.gateway.auth.Hmac;
+import com.tidewell.tideq.gateway.http.Words;
+import com.tidewell.tideq.gateway.wire.Slice;
 
 /**
  * The keyed hashes by which shards recognise a repeated call. Each covers its purpose and the
@@ -31,15 +31,15 @@ public final class DedupKeys {
     CHANGE
   }
 
-  private final Mac mac;
-  private final Encoder fields = new Encoder(256);
-  private final String idPrefix = HexFormat.of().formatHex(Credentials.randomBytes(16));
+  private final Hmac mac;
+  private final Encoder fields = new Encoder(512);
+  private final byte[] loopId = Credentials.randomBytes(16);
 
   /** Starts at random, as an attempt's tag holds this alone. */
   private long requests = Longs.fromByteArray(Credentials.randomBytes(Long.BYTES));
 
   public DedupKeys(Bytes clusterSecret) {
-    mac = Crypto.hmac(Crypto.derive(clusterSecret, "dedup keys"));
+    mac = new Hmac(Crypto.derive(clusterSecret, "dedup keys"));
   }
 
   /** See {@link Invocation#request}. */
@@ -50,28 +50,41 @@ public final class DedupKeys {
   /**
    * For a send with a dedup ID, given or made from its content.
    *
-   * @param scope the group within which the ID counts, or empty for the whole queue
+   * @param perGroup whether the ID counts only within the message's group
    */
-  public DedupKey namedSend(Queue queue, String scope, String dedupId) {
-    start(Purpose.NAMED_SEND, queue).text(scope).text(dedupId);
-    return key(AttemptTag.ANY);
+  public void namedSend(long subject, Payload message, boolean perGroup, SendKey into) {
+    start(Purpose.NAMED_SEND).number(subject);
+    if (perGroup) fields.value(message.groupId);
+    else fields.number(0);
+    fields.value(message.dedupId);
+    finish(AttemptTag.ANY, into);
   }
 
   /**
    * For any other send. An invocation ID may hold only 48 random bits, and a false match would lose
    * a message, so everything else that a retry repeats goes in too.
    */
-  public DedupKey unnamedSend(
-      Queue queue, Invocation invocation, String entryId, Encodable contentDigests) {
-    boolean hasId = !invocation.id().isEmpty();
-    start(Purpose.UNNAMED_SEND, queue, invocation, hasId).text(entryId).value(contentDigests);
-    return key(hasId ? invocation.tag() : AttemptTag.ANY);
+  public void unnamedSend(
+      long subject,
+      Invocation invocation,
+      Slice entryId,
+      Payload message,
+      Md5 attributesMd5,
+      int delaySeconds,
+      SendKey into) {
+    boolean hasId = invocation.hasId();
+    start(Purpose.UNNAMED_SEND, subject, invocation, hasId).value(entryId).value(message.bodyMd5);
+    attributesMd5.encodeAsText(fields);
+    fields.value(message.groupId).signed(delaySeconds);
+    finish(hasId ? invocation.tag() : AttemptTag.ANY, into);
   }
 
   /** An account's purges with no ID all have one hash, and so lock each other out. */
   public DedupKey purge(Queue queue, Invocation invocation) {
-    start(Purpose.PURGE, queue, invocation, true);
-    return key(invocation.tag());
+    start(Purpose.PURGE, queue.parts().getFirst().subject(), invocation, true);
+    var key = new SendKey();
+    finish(invocation.tag(), key);
+    return key.toRecord();
   }
 
   /**
@@ -80,53 +93,63 @@ public final class DedupKeys {
    * @param what the action, and whatever else tells it from others with no ID
    */
   public CallStamp change(Invocation invocation, String... what) {
-    fields.clear();
-    fields.choice(Purpose.CHANGE).number(invocation.account()).text(invocation.id());
+    invocation.encodeId(start(Purpose.CHANGE).number(invocation.account()));
     for (String each : what) fields.text(each);
     return new CallStamp(notZero(), invocation.tag(), invocation.signedSeconds());
   }
 
-  public long namedReceive(Queue queue, long account, String attemptId) {
-    start(Purpose.NAMED_RECEIVE, queue).number(account).text(attemptId);
+  public long namedReceive(long subject, long account, Slice attemptId) {
+    start(Purpose.NAMED_RECEIVE).number(subject).number(account).value(attemptId);
     return notZero();
   }
 
   /** A false match would give one message to two workers, so the ID must be unique to count. */
-  public long unnamedReceive(Queue queue, Invocation invocation) {
-    start(Purpose.UNNAMED_RECEIVE, queue, invocation, invocation.unique());
+  public long unnamedReceive(long subject, Invocation invocation) {
+    start(Purpose.UNNAMED_RECEIVE, subject, invocation, invocation.unique());
     return notZero();
   }
 
   public long moveTask(Queue queue, Invocation invocation) {
-    start(Purpose.MOVE_TASK, queue, invocation, invocation.unique());
+    start(Purpose.MOVE_TASK, queue.parts().getFirst().subject(), invocation, invocation.unique());
     return notZero();
   }
 
   /** The same in every queue, since a message keeps its group when it is moved. */
-  public long group(String groupId) {
-    fields.clear();
-    fields.choice(Purpose.GROUP).text(groupId);
+  public long group(Slice groupId) {
+    start(Purpose.GROUP).value(groupId);
     return notZero();
   }
 
-  private Encoder start(Purpose purpose, Queue queue) {
+  @CanIgnoreReturnValue
+  private Encoder start(Purpose purpose) {
     fields.clear();
-    return fields.choice(purpose).number(queue.parts().getFirst().subject());
+    return fields.choice(purpose);
   }
 
   /** Without the client's ID, the hash covers only the cluster's own repeats of this request. */
-  private Encoder start(Purpose purpose, Queue queue, Invocation invocation, boolean byId) {
-    String id = byId ? invocation.id() : idPrefix + invocation.request();
-    return start(purpose, queue).number(invocation.account()).text(id);
+  @CanIgnoreReturnValue
+  private Encoder start(Purpose purpose, long subject, Invocation invocation, boolean byId) {
+    start(purpose).number(subject).number(invocation.account());
+    if (byId) invocation.encodeId(fields);
+    else
+      fields
+          .number(loopId.length + Long.BYTES)
+          .raw(loopId, 0, loopId.length)
+          .fixed64(invocation.request());
+    return fields;
   }
 
-  private DedupKey key(long attempt) {
-    var hash = ByteBuffer.wrap(Crypto.sign(mac, fields.toBytes()));
-    return new DedupKey(hash.getLong(), hash.getLong(), attempt);
+  private void finish(long attempt, SendKey into) {
+    byte[] hash = mac.sign(fields.array(), 0, fields.size());
+    into.set(word(hash, 0), word(hash, Long.BYTES), attempt);
   }
 
   private long notZero() {
-    long hash = key(AttemptTag.ANY).high();
+    long hash = word(mac.sign(fields.array(), 0, fields.size()), 0);
     return hash == 0 ? 1 : hash;
+  }
+
+  private static long word(byte[] hash, int at) {
+    return Long.reverseBytes(Words.get(hash, at));
   }
 }

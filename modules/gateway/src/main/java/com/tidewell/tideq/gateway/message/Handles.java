@@ -1,15 +1,12 @@
 package com.tidewell.tideq.gateway.message;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.auth.Crypto;
-import java.security.MessageDigest;
-import java.util.Base64;
-import javax.crypto.Mac;
+import com.tidewell.tideq.gateway.auth.Hmac;
+import com.tidewell.tideq.gateway.wire.Slice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class Handles {
   private static final int MAC_BYTES = 12;
   private static final int MAX_LENGTH = 256;
-  private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
   /** Stored by ordinal, so new kinds go at the end. */
   public enum Kind {
@@ -29,38 +25,57 @@ public final class Handles {
     MOVE_TASK
   }
 
-  private final Mac mac;
+  private static final Kind[] KINDS = Kind.values();
+
+  private final Hmac mac;
+  private final Encoder content = new Encoder(MAX_LENGTH);
+  private final Decoder fields = new Decoder();
 
   public Handles(Bytes clusterSecret) {
-    mac = Crypto.hmac(Crypto.derive(clusterSecret, "handles"));
+    mac = new Hmac(Crypto.derive(clusterSecret, "handles"));
   }
 
-  public String seal(Kind kind, Encodable fields) {
-    return withMac(new Encoder(64).choice(kind).value(fields).toBytes());
+  public void writeReceipt(Encoder out, long subject, long sequence, long claim) {
+    begin(Kind.RECEIPT).number(subject).number(sequence).number(claim);
+    finish(out);
   }
 
-  /** The fields, or null unless this cluster sealed exactly this text as that kind. */
+  public String seal(Kind kind, Encodable values) {
+    begin(kind).value(values);
+    var text = new Encoder(MAX_LENGTH);
+    finish(text);
+    return text.toBytes().asUtf8();
+  }
+
+  /**
+   * The fields, or null unless this cluster sealed exactly this text as that kind. They last until
+   * the next handle is sealed or opened.
+   */
+  public @Nullable Decoder open(Kind kind, Slice handle) {
+    content.clear();
+    if (handle.length() > MAX_LENGTH || !UrlBase64.decode(handle, content)) return null;
+    int length = content.size() - MAC_BYTES;
+    if (length <= 0) return null;
+    byte[] expected = mac.sign(content.array(), 0, length);
+    int differences = 0; // Its time must not tell how much of a guess was right.
+    for (int i = 0; i < MAC_BYTES; i++) differences |= expected[i] ^ content.array()[length + i];
+    if (differences != 0) return null;
+    return fields.borrow(content.array(), 0, length).choice(KINDS) == kind ? fields : null;
+  }
+
+  /** The same, with fields that last. */
   public @Nullable Decoder open(Kind kind, String handle) {
-    if (handle.length() > MAX_LENGTH) return null;
-    byte[] bytes;
-    try {
-      bytes = Base64.getUrlDecoder().decode(handle);
-    } catch (IllegalArgumentException _) {
-      return null;
-    }
-    if (bytes.length <= MAC_BYTES) return null;
-    var content = Bytes.wrap(bytes, 0, bytes.length - MAC_BYTES);
-    // Texts are compared, not MACs, as base64 has several spellings for the same bytes.
-    if (!MessageDigest.isEqual(withMac(content).getBytes(ISO_8859_1), handle.getBytes(ISO_8859_1)))
-      return null;
-    var fields = new Decoder(content);
-    return fields.choice(Kind.values()) == kind ? fields : null;
+    var opened = open(kind, Slice.utf8(handle));
+    return opened == null ? null : new Decoder(opened.rest());
   }
 
-  private String withMac(Bytes content) {
-    byte[] sealed = new byte[content.length() + MAC_BYTES];
-    content.asBuffer().get(sealed, 0, content.length());
-    System.arraycopy(Crypto.sign(mac, content), 0, sealed, content.length(), MAC_BYTES);
-    return BASE64.encodeToString(sealed);
+  private Encoder begin(Kind kind) {
+    content.clear();
+    return content.choice(kind);
+  }
+
+  private void finish(Encoder out) {
+    content.raw(mac.sign(content.array(), 0, content.size()), 0, MAC_BYTES);
+    UrlBase64.encode(content, out);
   }
 }

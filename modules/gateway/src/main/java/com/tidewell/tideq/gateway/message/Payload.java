@@ -1,73 +1,90 @@
 package com.tidewell.tideq.gateway.message;
 
 import static com.tidewell.tideq.api.Payloads.COMPRESSED;
-import static com.tidewell.tideq.api.Payloads.MD5_BYTES;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
-import java.util.HexFormat;
-import java.util.List;
+import com.tidewell.tideq.gateway.wire.Slice;
 
 /**
- * All that is stored of a message. Text that the sender did not give is empty.
- *
- * @param bodyMd5 worked out once, at the send, and returned with every receive
- * @param sender the account that sent it
+ * A reusable view of all that is stored of a message, over a request's bytes or a reply's. What the
+ * sender did not give is empty.
  */
-public record Payload(
-    Bytes bodyMd5,
-    long sentWallMillis,
-    long sender,
-    String groupId,
-    String dedupId,
-    String traceHeader,
-    List<Attribute> attributes,
-    Bytes body) {
+public final class Payload implements Encodable {
   /** The first byte says which form the body has. */
   private static final int PLAIN = 1;
 
-  /** Enough for the fixed fields and the encoder's own reserve, so that the body is copied once. */
-  private static final int FIXED_BYTES = 64;
+  private static final int FIELDS_PER_ATTRIBUTE = 3;
 
-  public Bytes encode() {
-    var block = Compression.shrink(body);
-    var stored = block == null ? body : block;
-    int expected =
-        FIXED_BYTES + groupId.length() + dedupId.length() + traceHeader.length() + stored.length();
-    for (var attribute : attributes) expected += attribute.sizeBytes() + 8;
-    var out = new Encoder(expected).u8(block == null ? PLAIN : COMPRESSED);
-    out.raw(bodyMd5).number(sentWallMillis).number(sender);
-    out.text(groupId).text(dedupId).text(traceHeader).list(attributes);
-    if (block != null) out.number(body.length());
-    return out.raw(stored).toBytes();
+  /** Enough for the fixed fields and LZ4's worst case on a small body. */
+  private static final int FIXED_BYTES = 128;
+
+  /** Worked out once, at the send, and returned with every receive. */
+  public final Md5 bodyMd5 = new Md5();
+
+  public final Slice groupId = new Slice();
+  public final Slice dedupId = new Slice();
+  public final Slice traceHeader = new Slice();
+
+  /** In the form that {@link Attributes} reads. */
+  public final Slice attributes = new Slice();
+
+  public final Slice body = new Slice();
+  public long sentWallMillis;
+
+  /** The account that sent it. */
+  public long sender;
+
+  /** About what {@link #encode} needs while it works. */
+  public int roomBytes() {
+    int texts = groupId.length() + dedupId.length() + traceHeader.length();
+    return FIXED_BYTES + texts + attributes.length() + body.length() + body.length() / 255;
   }
 
-  /** The body lasts only until this thread encodes or decodes another payload. */
-  public static Payload decode(Bytes stored) {
-    var in = new Decoder(stored);
+  /** The body is compressed straight into the output. */
+  @Override
+  public void encode(Encoder out) {
+    int format = out.size();
+    out.u8(PLAIN).value(bodyMd5).number(sentWallMillis).number(sender);
+    out.value(groupId).value(dedupId).value(traceHeader);
+    if (attributes.isEmpty()) out.number(0);
+    else out.raw(attributes.array(), attributes.start(), attributes.length());
+    if (Compression.shrink(body, out)) out.array()[format] = COMPRESSED;
+    else out.raw(body.array(), body.start(), body.length());
+  }
+
+  /** Points at all that is left of the input. A compressed body is expanded into the room. */
+  public void read(Decoder in, Encoder room) {
     int format = in.u8();
     if (format != PLAIN && format != COMPRESSED)
       throw new MalformedException("unknown payload format " + format);
-    return new Payload(
-        in.raw(MD5_BYTES),
-        in.number(),
-        in.number(),
-        in.text(),
-        in.text(),
-        in.text(),
-        in.list(Attribute::decode),
-        format == PLAIN ? in.rest() : expandedBody(in));
+    bodyMd5.read(in);
+    sentWallMillis = in.number();
+    sender = in.number();
+    groupId.read(in);
+    dedupId.read(in);
+    traceHeader.read(in);
+    int start = in.position();
+    long fields = (long) FIELDS_PER_ATTRIBUTE * in.smallNumber();
+    for (long i = 0; i < fields; i++) in.skip(in.smallNumber());
+    attributes.set(in.array(), start, fields == 0 ? 0 : in.position() - start);
+    if (format == PLAIN) {
+      int length = in.remaining();
+      body.set(in.array(), in.take(length), length);
+    } else {
+      Compression.expand(in, room);
+      body.set(room);
+    }
   }
 
-  private static Bytes expandedBody(Decoder in) {
-    long bodyBytes = in.number();
-    return Compression.expand(in.rest(), bodyBytes);
-  }
-
-  public static String hex(Bytes digest) {
-    return HexFormat.of()
-        .formatHex(digest.array(), digest.offset(), digest.offset() + digest.length());
+  /** Lets go of the bytes that it views. */
+  public void clear() {
+    groupId.clear();
+    dedupId.clear();
+    traceHeader.clear();
+    attributes.clear();
+    body.clear();
   }
 }

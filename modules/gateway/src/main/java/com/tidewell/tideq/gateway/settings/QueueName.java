@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.settings;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.regex.Pattern;
@@ -13,7 +14,7 @@ public record QueueName(long account, String name) {
   public static final int MAX_LENGTH = 80;
 
   private static final String FIFO_SUFFIX = ".fifo";
-  private static final int ACCOUNT_DIGITS = 12;
+  public static final int ACCOUNT_DIGITS = 12;
   private static final Pattern ARN = Pattern.compile("arn:aws[a-z-]*:sqs:[^:]*:(\\d{12}):([^:]+)");
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher WORD =
@@ -28,14 +29,31 @@ public record QueueName(long account, String name) {
   }
 
   /** Takes a URL, whose host is ignored, or a path, or the bare name of a queue of the caller. */
-  public static QueueName fromUrl(String url, long caller) {
-    int end = url.endsWith("/") ? url.length() - 1 : url.length();
-    int slash = url.lastIndexOf('/', end - 1);
-    if (slash < 0) return existing(caller, url.substring(0, end));
-    long account = parseAccount(url.substring(url.lastIndexOf('/', slash - 1) + 1, slash));
+  public static QueueName fromUrl(Slice url, long caller) {
+    var name = new Slice();
+    long account = split(url, caller, name);
     if (account < 0)
       throw SqsError.INVALID_ADDRESS.because("A queue's URL must end with /ACCOUNT/NAME.");
-    return existing(account, url.substring(slash + 1, end));
+    return existing(account, name.toString());
+  }
+
+  /**
+   * Finds the name in such a URL, and returns the account, which is negative if it is malformed.
+   */
+  public static long split(Slice url, long caller, Slice name) {
+    int end = url.hasAt(url.length() - 1, "/") ? url.length() - 1 : url.length();
+    int slash = url.lastIndexOf('/', end);
+    name.set(url.array(), url.start() + slash + 1, end - slash - 1);
+    if (slash < 0) return caller;
+    int start = slash - ACCOUNT_DIGITS;
+    if (start < 0 || (start > 0 && url.at(start - 1) != '/')) return -1;
+    long account = 0;
+    for (int i = start; i < slash; i++) {
+      int digit = url.at(i) - '0';
+      if (digit < 0 || digit > 9) return -1;
+      account = 10 * account + digit;
+    }
+    return account;
   }
 
   /** Null if it is not the ARN of a queue. The region is ignored: a cluster answers for any. */
@@ -71,6 +89,13 @@ public record QueueName(long account, String name) {
   /** The rule for queue names, which batch entry IDs and permission labels share. */
   public static boolean isWord(String text) {
     return !text.isEmpty() && text.length() <= MAX_LENGTH && WORD.matchesAllOf(text);
+  }
+
+  public static boolean isWord(Slice text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (!WORD.matches((char) text.at(i))) return false;
+    }
+    return !text.isEmpty() && text.length() <= MAX_LENGTH;
   }
 
   /** Negative unless the text is twelve digits. */

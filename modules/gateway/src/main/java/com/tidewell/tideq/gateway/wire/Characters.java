@@ -1,9 +1,8 @@
 package com.tidewell.tideq.gateway.wire;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.http.Words;
 
-/** The characters that SQS allows in text, which are those of XML 1.0. */
+/** The characters that SQS allows in text, which are those of XML 1.0, and their UTF-8. */
 public final class Characters {
   /** By length: a smaller code point has a shorter encoding, so this one is illegal. */
   private static final int[] SMALLEST = {0, 0, 0x80, 0x800, 0x10000};
@@ -16,36 +15,49 @@ public final class Characters {
   }
 
   /** Whether the bytes are well-formed UTF-8 for allowed characters. */
-  public static boolean areAllowed(Bytes text) {
-    byte[] array = text.array();
-    int end = text.offset() + text.length();
-    int at = text.offset();
+  public static boolean areAllowed(byte[] array, int at, int end) {
     while (at < end) {
-      int length =
-          at + 8 <= end && isPrintableAscii(Words.get(array, at))
-              ? 8
-              : allowedLength(array, at, end);
-      if (length == 0) return false;
-      at += length;
+      if (array[at] >= ' ' && at + Long.BYTES <= end) {
+        at += Words.firstMarked(markUnusual(Words.get(array, at)));
+      } else {
+        int c = codePointAt(array, at, end);
+        if (!isAllowed(c)) return false;
+        at += utf8Length(c);
+      }
     }
     return true;
   }
 
-  private static boolean isPrintableAscii(long word) {
-    return (Words.markNonAscii(word) | Words.markBelow(word, ' ')) == 0;
+  static boolean areWellFormed(byte[] array, int at, int end) {
+    while (at < end) {
+      int c = codePointAt(array, at, end);
+      if (c < 0) return false;
+      at += utf8Length(c);
+    }
+    return true;
   }
 
-  /** The length of the character that starts here, or 0 if it is malformed or not allowed. */
-  private static int allowedLength(byte[] array, int at, int end) {
+  /** The character that starts here, or -1 if it is malformed. */
+  public static int codePointAt(byte[] array, int at, int end) {
     int first = array[at];
-    if (first >= 0) return isAllowed(first) ? 1 : 0;
+    if (first >= 0) return first;
     int length = Integer.numberOfLeadingZeros(~first << 24);
-    if (length < 2 || length > 4 || at + length > end) return 0;
+    if (length < 2 || length > 4 || at + length > end) return -1;
     int c = first & (0x7F >> length);
     for (int i = 1; i < length; i++) {
-      if ((array[at + i] & 0xC0) != 0x80) return 0;
+      if ((array[at + i] & 0xC0) != 0x80) return -1;
       c = c << 6 | (array[at + i] & 0x3F);
     }
-    return c >= SMALLEST[length] && isAllowed(c) ? length : 0;
+    boolean surrogate = c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE;
+    return c < SMALLEST[length] || c > Character.MAX_CODE_POINT || surrogate ? -1 : c;
+  }
+
+  public static int utf8Length(int c) {
+    return c < 0x80 ? 1 : c < 0x800 ? 2 : c < 0x10000 ? 3 : 4;
+  }
+
+  /** Marks all but printable ASCII, which is allowed without a closer look. */
+  static long markUnusual(long word) {
+    return Words.markNonAscii(word) | Words.markBelow(word, ' ');
   }
 }

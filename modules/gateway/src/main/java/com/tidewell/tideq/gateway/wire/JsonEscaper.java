@@ -1,44 +1,51 @@
 package com.tidewell.tideq.gateway.wire;
 
-import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Words;
 import java.util.Arrays;
-import tools.jackson.core.JsonGenerator;
 
 /**
  * Writes UTF-8 as a JSON string. A body that is itself JSON has a quote every few bytes, at places
  * that no branch predictor can guess, so no branch depends on those.
  */
 final class JsonEscaper {
-  private static final Scratch ESCAPED = new Scratch();
+  /** Room for the worst case is taken for this much at a time, which keeps the buffer tight. */
+  private static final int STRIDE_BYTES = 256;
+
+  private static final int LONGEST_ESCAPE = 6;
 
   /** In a word of four pairs of bytes, the second of each pair, and a backslash as the first. */
   private static final long SECONDS = 0xFF00FF00FF00FF00L;
 
   private static final long BACKSLASHES = 0x005C005C005C005CL;
 
-  /** For each byte, the one or two that stand for it, and above them how many they are. */
-  private static final int[] ESCAPES = new int[256];
+  /** For each byte, those that stand for it, and in the highest byte how many they are. */
+  private static final long[] ESCAPES = new long[256];
 
   static {
-    Arrays.setAll(
-        ESCAPES,
-        b -> {
-          int index = "\"\\\n\r\t".indexOf(b);
-          return index < 0 ? b | 1 << 16 : '\\' | "\"\\nrt".charAt(index) << 8 | 2 << 16;
-        });
+    Arrays.setAll(ESCAPES, JsonEscaper::escapeOf);
   }
 
   private JsonEscaper() {}
 
-  /** The text must hold only {@linkplain Characters allowed characters}. */
-  static void write(JsonGenerator json, Bytes text) {
+  static void write(Encoder answer, Slice text) {
     byte[] array = text.array();
-    int end = text.offset() + text.length();
-    int from = JsonStrings.skipPlainWords(array, text.offset(), end);
-    int to = from - text.offset();
-    byte[] out = ESCAPED.atLeast(to + 2 * (end - from) + Long.BYTES);
-    System.arraycopy(array, text.offset(), out, 0, to);
+    int from = text.start();
+    int end = text.end();
+    // Enough for a body that is JSON, so that the buffer grows once.
+    answer.reserve(text.length() * 5 / 4 + LONGEST_ESCAPE * Math.min(text.length(), STRIDE_BYTES));
+    while (from + Long.BYTES <= end && JsonUnescaper.markSpecial(Words.get(array, from)) == 0)
+      from += Long.BYTES;
+    answer.raw(array, text.start(), from - text.start());
+    while (from < end) {
+      int stop = Math.min(from + STRIDE_BYTES, end);
+      int to = answer.extend(LONGEST_ESCAPE * (stop - from) + Long.BYTES);
+      answer.truncate(put(answer.array(), to, array, from, stop));
+      from = stop;
+    }
+  }
+
+  private static int put(byte[] out, int to, byte[] array, int from, int end) {
     for (; from + Long.BYTES <= end; from += Long.BYTES) {
       long word = Words.get(array, from);
       if (Words.markBelow(word, ' ') == 0) {
@@ -49,7 +56,7 @@ final class JsonEscaper {
         to = putEach(out, to, array, from, from + Long.BYTES);
       }
     }
-    json.writeRawUTF8String(out, 0, putEach(out, to, array, from, end));
+    return putEach(out, to, array, from, end);
   }
 
   /** Puts a backslash before each of a word's low four bytes, and keeps it if that is marked. */
@@ -62,10 +69,21 @@ final class JsonEscaper {
 
   private static int putEach(byte[] out, int to, byte[] array, int from, int end) {
     for (; from < end; from++) {
-      int escape = ESCAPES[array[from] & 0xFF];
+      long escape = ESCAPES[array[from] & 0xFF];
       Words.set(out, to, escape);
-      to += escape >>> 16;
+      to += (int) (escape >>> 56);
     }
     return to;
+  }
+
+  private static long escapeOf(int b) {
+    int index = "\"\\\n\r\t".indexOf(b);
+    String text =
+        index >= 0
+            ? "\\" + "\"\\nrt".charAt(index)
+            : b < ' ' ? "\\u%04X".formatted(b) : Character.toString(b);
+    long escape = (long) text.length() << 56;
+    for (int i = 0; i < text.length(); i++) escape |= (long) text.charAt(i) << (Byte.SIZE * i);
+    return escape;
   }
 }

@@ -1,89 +1,126 @@
 package com.tidewell.tideq.gateway.wire;
 
-import com.tidewell.tideq.base.Bytes;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
-import java.io.OutputStream;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 import java.util.List;
-import java.util.Map;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
 
-/** Writes an answer in JSON 1.0. */
-final class JsonOutput implements Output {
-  private final JsonGenerator json;
-
-  private JsonOutput(JsonGenerator json) {
-    this.json = json;
-  }
-
-  static void write(ByteBuf buffer, Result result) {
-    OutputStream stream = new ByteBufOutputStream(buffer);
-    try (var json = JsonReader.FACTORY.createGenerator(ObjectWriteContext.empty(), stream)) {
-      new JsonOutput(json).object(result);
-    }
+/** Writes answers in JSON 1.0. The last byte written is all the state that it needs. */
+final class JsonOutput extends Output {
+  @Override
+  void answer(String action, Result result, Encodable requestId) {
+    out.u8('{');
+    result.write(this);
+    out.u8('}');
   }
 
   @Override
-  public void text(String name, String value) {
-    json.writeStringProperty(name, value);
+  void error(SqsException failure, String requestId) {
+    out.u8('{');
+    text("__type", failure.error().type());
+    text("message", failure.getMessage());
+    out.u8('}');
   }
 
   @Override
-  public void text(String name, Bytes utf8) {
-    JsonEscaper.write(json.writeName(name), utf8);
+  public Encoder beginText(String name) {
+    return member(name).u8('"');
+  }
+
+  @Override
+  public void endText(String name) {
+    out.u8('"');
   }
 
   @Override
   public void number(String name, long value) {
-    json.writeNumberProperty(name, value);
+    Digits.decimal(member(name), value);
   }
 
   @Override
   public void bool(String name, boolean value) {
-    json.writeBooleanProperty(name, value);
+    Digits.ascii(member(name), Boolean.toString(value));
   }
 
   @Override
-  public void structure(String name, Result members) {
-    json.writeName(name);
-    object(members);
+  public void beginStructure(String name) {
+    member(name).u8('{');
   }
 
   @Override
-  public void structures(String name, String element, List<? extends Result> items) {
-    json.writeName(name).writeStartArray();
-    items.forEach(this::object);
-    json.writeEndArray();
+  public void endStructure(String name) {
+    out.u8('}');
+  }
+
+  @Override
+  public void beginList(String name) {
+    member(name).u8('[');
+  }
+
+  @Override
+  public void beginItem(String element) {
+    separated().u8('{');
+  }
+
+  @Override
+  public void endList() {
+    out.u8(']');
+  }
+
+  @Override
+  public void beginMap(MapShape shape) {
+    beginStructure(shape.member());
+  }
+
+  @Override
+  public void beginEntry(MapShape shape, Slice key) {
+    quoted(key);
+    out.u8(':');
+  }
+
+  @Override
+  public void endEntry(MapShape shape) {}
+
+  @Override
+  public void endMap() {
+    out.u8('}');
   }
 
   @Override
   public void texts(String name, String element, List<String> items) {
-    json.writeName(name).writeStartArray();
-    items.forEach(json::writeString);
-    json.writeEndArray();
+    beginList(name);
+    for (String item : items) quoted(Slice.utf8(item));
+    endList();
   }
 
   @Override
   public void numbers(String name, String element, List<Integer> items) {
-    json.writeName(name).writeStartArray();
-    for (int item : items) json.writeNumber(item);
-    json.writeEndArray();
+    beginList(name);
+    for (int item : items) Digits.decimal(separated(), item);
+    endList();
   }
 
   @Override
-  public void textMap(MapShape shape, Map<String, String> entries) {
-    if (!entries.isEmpty()) structure(shape.member(), out -> entries.forEach(out::text));
+  void escape(Slice utf8) {
+    JsonEscaper.write(out, utf8);
   }
 
-  @Override
-  public void structureMap(MapShape shape, Map<String, ? extends Result> entries) {
-    if (!entries.isEmpty()) structure(shape.member(), out -> entries.forEach(out::structure));
+  private void quoted(Slice utf8) {
+    separated().u8('"');
+    escape(utf8);
+    out.u8('"');
   }
 
-  private void object(Result members) {
-    json.writeStartObject();
-    members.write(this);
-    json.writeEndObject();
+  /** A map's value has its key for a name already. */
+  private Encoder member(String name) {
+    return last() == ':' ? out : Digits.ascii(separated().u8('"'), name).u8('"').u8(':');
+  }
+
+  private Encoder separated() {
+    byte last = last();
+    return last == '{' || last == '[' ? out : out.u8(',');
+  }
+
+  private byte last() {
+    return out.array()[out.size() - 1];
   }
 }

@@ -1,107 +1,143 @@
 package com.tidewell.tideq.gateway.wire;
 
-import com.tidewell.tideq.base.Bytes;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
+import static com.tidewell.tideq.gateway.wire.Tape.NONE;
 
-/**
- * Parses a JSON body. Jackson reads its structure and {@link JsonStrings} its strings, so a
- * message's body is never turned into characters.
- */
+/** Parses one JSON body after another onto a tape, by the grammar of RFC 8259 and no more. */
 final class JsonReader {
-  static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-          .recyclerPool(JsonRecyclerPools.threadLocalPool())
-          .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(2_048).build())
-          .build();
+  private static final int MAX_NAME_BYTES = 2_048;
+  private static final int MAX_DIGITS = 1_000;
+  private static final int END = -1;
 
-  private final JsonParser parser;
-
-  private final JsonStrings strings;
+  private final Tape tape;
+  private final JsonUnescaper strings;
+  private int at;
+  private int end;
   private int count;
 
-  private JsonReader(JsonParser parser, JsonStrings strings) {
-    this.parser = parser;
-    this.strings = strings;
+  JsonReader(Tape tape) {
+    this.tape = tape;
+    strings = new JsonUnescaper(tape);
   }
 
-  /** Overwrites the body. */
-  static Params read(Bytes body) {
-    if (body.length() == 0) return new Params(Map.of());
-    var strings = new JsonStrings(body);
-    var skeleton = strings.skeleton();
-    try (var parser =
-        FACTORY.createParser(
-            ObjectReadContext.empty(), skeleton.array(), skeleton.offset(), skeleton.length())) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) throw malformed();
-      var params = new JsonReader(parser, strings).object(0);
-      if (parser.currentToken() != null) throw malformed();
-      return params;
-    } catch (JacksonException _) {
-      throw malformed();
-    }
-  }
-
-  /** Like the methods that it calls, it starts on a value's first token and moves past its last. */
-  private @Nullable Object value(int depth) {
-    if (++count > Params.MAX_VALUES || depth > Params.MAX_DEPTH) throw Params.tooComplex();
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> object(depth);
-      case START_ARRAY -> array(depth);
-      case VALUE_STRING -> string();
-      default -> literal();
-    };
-  }
-
-  private Params object(int depth) {
-    var members = new HashMap<String, Object>();
-    parser.nextToken();
-    while (parser.currentToken() != JsonToken.END_OBJECT) {
-      String name = parser.currentName();
-      parser.nextToken();
-      var value = value(depth + 1);
-      if (value != null) members.put(name, value);
-    }
-    parser.nextToken();
-    return new Params(members);
-  }
-
-  private List<Object> array(int depth) {
-    var items = new ArrayList<>();
-    parser.nextToken();
-    while (parser.currentToken() != JsonToken.END_ARRAY) {
-      var value = value(depth + 1);
-      if (value != null) items.add(value);
-    }
-    parser.nextToken();
-    return items;
-  }
-
-  private Bytes string() {
-    parser.nextToken();
-    return strings.nextValue();
-  }
-
-  private @Nullable Bytes literal() {
-    var text =
-        parser.currentToken() == JsonToken.VALUE_NULL ? null : Bytes.utf8(parser.getString());
-    parser.nextToken();
-    return text;
+  /** Overwrites the body. An empty one counts as an empty object. */
+  void read(Slice body) {
+    tape.reset(body.array());
+    if (body.isEmpty()) return;
+    at = body.start();
+    end = body.end();
+    count = 0;
+    expect('{');
+    members(Tape.ROOT, 0);
+    if (token() != END) throw malformed();
   }
 
   static SqsException malformed() {
     return SqsError.MALFORMED_REQUEST.because("The request's body is not a valid JSON object.");
+  }
+
+  private void members(int object, int depth) {
+    if (skipToken('}')) return;
+    do {
+      expect('"');
+      int start = at;
+      at = strings.read(start, end);
+      int length = strings.textEnd() - start;
+      boolean wellFormed =
+          strings.isSurelyAllowed()
+              || Characters.areWellFormed(tape.bytes(), start, start + length);
+      if (length > MAX_NAME_BYTES || !wellFormed) throw malformed();
+      expect(':');
+      int member = tape.add(start, length);
+      if (value(member, depth + 1)) tape.addFirst(object, member);
+    } while (skipToken(','));
+    expect('}');
+  }
+
+  private void items(int list, int depth) {
+    tape.setKind(list, Tape.LIST);
+    if (skipToken(']')) return;
+    int last = NONE;
+    do {
+      int item = tape.add(0, 0);
+      if (value(item, depth + 1)) {
+        tape.addLast(list, last, item);
+        last = item;
+      }
+    } while (skipToken(','));
+    expect(']');
+  }
+
+  /** Returns false for a null, which counts as absent. Numbers and booleans become text. */
+  private boolean value(int node, int depth) {
+    if (++count > Params.MAX_VALUES || depth > Params.MAX_DEPTH) throw Params.tooComplex();
+    int first = token();
+    int start = at;
+    if (skip('"')) {
+      at = strings.read(at, end);
+      tape.setText(node, start + 1, strings.textEnd() - start - 1, strings.isSurelyAllowed());
+    } else if (skip('{')) {
+      members(node, depth);
+    } else if (skip('[')) {
+      items(node, depth);
+    } else {
+      switch (first) {
+        case 'n' -> word("null");
+        case 't' -> word("true");
+        case 'f' -> word("false");
+        default -> number();
+      }
+      tape.setText(node, start, at - start, true);
+    }
+    return first != 'n';
+  }
+
+  private void word(String word) {
+    if (word.length() > end - at || !Slice.holds(tape.bytes(), at, word)) throw malformed();
+    at += word.length();
+  }
+
+  private void number() {
+    var _ = skip('-');
+    int digits = skip('0') ? 1 : digits();
+    if (skip('.')) digits += digits();
+    if (skip('e') || skip('E')) {
+      var _ = skip('+') || skip('-');
+      digits += digits();
+    }
+    if (digits > MAX_DIGITS) throw malformed();
+  }
+
+  private int digits() {
+    int start = at;
+    while (peek() >= '0' && peek() <= '9') at++;
+    if (at == start) throw malformed();
+    return at - start;
+  }
+
+  private void expect(char token) {
+    if (!skipToken(token)) throw malformed();
+  }
+
+  private boolean skipToken(char token) {
+    boolean found = token() == token;
+    if (found) at++;
+    return found;
+  }
+
+  private boolean skip(char wanted) {
+    boolean found = peek() == wanted;
+    if (found) at++;
+    return found;
+  }
+
+  /** Moves past blanks, and gives the byte that follows them. */
+  private int token() {
+    int next;
+    while ((next = peek()) == ' ' || next == '\n' || next == '\r' || next == '\t') at++;
+    return next;
+  }
+
+  private int peek() {
+    return at < end ? tape.bytes()[at] & 0xFF : END;
   }
 }

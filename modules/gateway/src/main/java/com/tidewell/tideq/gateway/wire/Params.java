@@ -1,111 +1,203 @@
 package com.tidewell.tideq.gateway.wire;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Ints;
-import com.tidewell.tideq.base.Bytes;
+import static com.tidewell.tideq.gateway.wire.Tape.NONE;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request's parameters, or a structure within them, in the shape of the JSON protocol. Text stays
- * UTF-8 until a {@code String} is asked for. A missing or mistyped value throws {@link
- * SqsException}.
+ * A request's parameters, or a value within them, in the shape of the JSON protocol. It is a
+ * reusable view of the parser's {@link Tape}, and allocates nothing where it is given a view to
+ * fill. A missing or mistyped value throws {@link SqsException}.
  */
 public final class Params {
-  /** Far more than a full batch has. With the depth, it bounds what parsing can allocate. */
+  /** Far more than a full batch has. With the depth, it bounds the tape. */
   static final int MAX_VALUES = 2_000;
 
   static final int MAX_DEPTH = 8;
+
   private static final int MAX_NUMBER_BYTES = 20;
   private static final int MAX_ID_LENGTH = 128;
-  private static final CharMatcher ID_CHARACTER = CharMatcher.inRange('!', '~');
+  private static final Tape NO_VALUES = new Tape();
 
-  /** Each value is {@code Bytes}, {@code Params} or a {@code List} of values. */
-  private final Map<String, Object> values;
+  private Tape tape;
+  private int node;
 
-  Params(Map<String, Object> values) {
-    this.values = values;
+  /** While it walks a collection, the item that comes next. */
+  private int next = NONE;
+
+  /** A cursor, for {@link #list} or {@link #map} to place. */
+  public Params() {
+    this(NO_VALUES, NONE);
   }
 
-  public Set<String> names() {
-    return values.keySet();
+  Params(Tape tape, int node) {
+    this.tape = tape;
+    this.node = node;
+  }
+
+  /** A view that outlasts the parser's next request, though not this request's bytes. */
+  public Params keep() {
+    return new Params(tape.copy(), node);
   }
 
   public boolean has(String name) {
-    return values.containsKey(name);
+    return tape.member(node, name) != NONE;
   }
 
-  /** The value's bytes, which have not been checked for forbidden characters. */
-  public Bytes bytes(String name) {
-    var bytes = bytesOrEmpty(name);
-    if (bytes.length() == 0) throw missing(name);
-    return bytes;
+  /** Empty if it is absent. It has not been checked for forbidden characters. */
+  @CanIgnoreReturnValue
+  public Slice bytesOrEmpty(String name, Slice into) {
+    int member = textMember(name);
+    return member == NONE ? into.clear() : slice(member, into);
   }
 
-  public Bytes bytesOrEmpty(String name) {
-    return as(Bytes.class, name, values.getOrDefault(name, Bytes.EMPTY));
+  public Slice bytesOrEmpty(String name) {
+    return bytesOrEmpty(name, new Slice());
+  }
+
+  /** It has not been checked for forbidden characters. */
+  @CanIgnoreReturnValue
+  public Slice bytes(String name, Slice into) {
+    if (bytesOrEmpty(name, into).isEmpty()) throw missing(name);
+    return into;
+  }
+
+  /** Whether the value is free of forbidden characters. The parser usually knows already. */
+  public boolean isAllowed(String name) {
+    int member = textMember(name);
+    return member == NONE || isAllowed(member);
+  }
+
+  @CanIgnoreReturnValue
+  public Slice textOrEmpty(String name, Slice into) {
+    int member = tape.member(node, name);
+    return member == NONE ? into.clear() : slice(checked(name, member), into);
+  }
+
+  @CanIgnoreReturnValue
+  public Slice text(String name, Slice into) {
+    if (textOrEmpty(name, into).isEmpty()) throw missing(name);
+    return into;
   }
 
   public String text(String name) {
-    return toText(name, bytes(name));
+    return text(name, new Slice()).toString();
   }
 
   public @Nullable String optionalText(String name) {
-    var value = values.get(name);
-    return value == null ? null : toText(name, value);
+    return has(name) ? textOrEmpty(name, new Slice()).toString() : null;
   }
 
   /** A group, dedup or attempt ID. Empty if it is absent. */
-  public String optionalId(String name) {
-    String id = optionalText(name);
-    if (id == null) return "";
-    if (id.isEmpty() || id.length() > MAX_ID_LENGTH || !ID_CHARACTER.matchesAllOf(id)) {
-      throw invalid(name, "It has from 1 to 128 ASCII letters, digits and punctuation marks.");
-    }
-    return id;
+  @CanIgnoreReturnValue
+  public Slice optionalId(String name, Slice into) {
+    int member = tape.member(node, name);
+    if (member == NONE) return into.clear();
+    var id = slice(checked(name, member), into);
+    boolean valid = !id.isEmpty() && id.length() <= MAX_ID_LENGTH;
+    for (int i = 0; valid && i < id.length(); i++) valid = id.at(i) >= '!' && id.at(i) <= '~';
+    if (valid) return id;
+    throw invalid(name, "It has from 1 to 128 ASCII letters, digits and punctuation marks.");
   }
 
   public int integer(String name, int min, int max) {
-    var digits = bytes(name);
-    Integer value = digits.length() > MAX_NUMBER_BYTES ? null : Ints.tryParse(digits.asUtf8());
-    if (value == null || value < min || value > max) {
-      throw invalid(name, "It must be a whole number from " + min + " to " + max + ".");
-    }
-    return value;
+    int member = textMember(name);
+    int length = member == NONE ? 0 : tape.textLength(member);
+    if (length == 0) throw missing(name);
+    int start = tape.textStart(member);
+    long value =
+        length > MAX_NUMBER_BYTES
+            ? Slice.NOT_AN_INT
+            : Slice.parseInt(tape.bytes(), start, start + length);
+    if (value >= min && value <= max) return (int) value;
+    throw invalid(name, "It must be a whole number from " + min + " to " + max + ".");
   }
 
   public int integer(String name, int min, int max, int ifAbsent) {
     return has(name) ? integer(name, min, max) : ifAbsent;
   }
 
-  /** Empty if it is absent, like the other collections. */
-  public Params structure(String name) {
-    var value = values.get(name);
-    return value == null ? new Params(Map.of()) : as(Params.class, name, value);
+  /** Puts the cursor before a list's items. An absent one is empty, like an absent map. */
+  @CanIgnoreReturnValue
+  public Params list(String name, Params cursor) {
+    return open(name, Tape.LIST, cursor);
+  }
+
+  /**
+   * Puts the cursor before a map's entries. A key may come more than once, and then its first entry
+   * is the one that counts.
+   */
+  @CanIgnoreReturnValue
+  public Params map(String name, Params cursor) {
+    return open(name, Tape.STRUCTURE, cursor);
+  }
+
+  /** Moves a cursor to its first item or the next, and returns whether there is one. */
+  public boolean next() {
+    if (next == NONE) return false;
+    node = next;
+    next = tape.next(node);
+    return true;
+  }
+
+  /** Where a cursor is, for {@link #moveTo}. */
+  public int position() {
+    return node;
+  }
+
+  /** Goes back to an item of the same request. */
+  @CanIgnoreReturnValue
+  public Params moveTo(int position) {
+    node = position;
+    return this;
+  }
+
+  /** The key of a cursor's entry. It is well-formed UTF-8, but may hold forbidden characters. */
+  @CanIgnoreReturnValue
+  public Slice key(Slice into) {
+    return into.set(tape.bytes(), tape.nameStart(node), tape.nameLength(node));
+  }
+
+  public boolean isStructure() {
+    return tape.kind(node) == Tape.STRUCTURE;
+  }
+
+  /** A cursor's item, in the collection of that name. */
+  @CanIgnoreReturnValue
+  public Slice asText(String name, Slice into) {
+    return slice(checked(name, node), into);
   }
 
   public List<Params> structures(String name) {
-    return list(name, value -> as(Params.class, name, value));
+    var items = new ArrayList<Params>();
+    for (var item = list(name, new Params()); item.next(); ) {
+      if (!item.isStructure()) throw wrongType(name);
+      items.add(new Params(tape, item.node));
+    }
+    return items;
   }
 
   public List<String> texts(String name) {
-    return list(name, value -> toText(name, value));
+    var items = new ArrayList<String>();
+    for (var item = list(name, new Params()); item.next(); )
+      items.add(item.asText(name, new Slice()).toString());
+    return items;
   }
 
   public SortedMap<String, String> textMap(String name) {
     var map = new TreeMap<String, String>();
-    structure(name)
-        .values
-        .forEach((key, value) -> {
-          if (!key.codePoints().allMatch(Characters::isAllowed)) throw forbiddenCharacter(name);
-          map.put(key, toText(name, value));
-        });
+    for (var entry = map(name, new Params()); entry.next(); ) {
+      var key = entry.key(new Slice());
+      if (!Characters.areAllowed(key.array(), key.start(), key.end()))
+        throw forbiddenCharacter(name);
+      if (!map.containsKey(key.toString()))
+        map.put(key.toString(), entry.asText(name, new Slice()).toString());
+    }
     return map;
   }
 
@@ -119,30 +211,46 @@ public final class Params {
         "The value of the parameter " + name + " is invalid. " + reason);
   }
 
+  public static SqsException wrongType(String name) {
+    return invalid(name, "It has the wrong type.");
+  }
+
   static SqsException tooComplex() {
     return SqsError.MALFORMED_REQUEST.because(
         "The request has too many values, or they are nested too deeply.");
   }
 
-  private <T> List<T> list(String name, Function<Object, T> element) {
-    List<?> items = as(List.class, name, values.getOrDefault(name, List.of()));
-    var converted = new ArrayList<T>(items.size());
-    for (Object item : items) converted.add(element.apply(item));
-    return converted;
+  private Params open(String name, int kind, Params cursor) {
+    int member = tape.member(node, name);
+    if (member != NONE && tape.kind(member) != kind) throw wrongType(name);
+    cursor.tape = tape;
+    cursor.next = member == NONE ? NONE : tape.firstChild(member);
+    return cursor;
   }
 
-  private static String toText(String name, Object value) {
-    var bytes = as(Bytes.class, name, value);
-    if (!Characters.areAllowed(bytes)) throw forbiddenCharacter(name);
-    return bytes.asUtf8();
+  private int textMember(String name) {
+    int member = tape.member(node, name);
+    if (member != NONE && !tape.isText(member)) throw wrongType(name);
+    return member;
+  }
+
+  private int checked(String name, int text) {
+    if (!tape.isText(text)) throw wrongType(name);
+    if (!isAllowed(text)) throw forbiddenCharacter(name);
+    return text;
+  }
+
+  private boolean isAllowed(int text) {
+    int start = tape.textStart(text);
+    return tape.kind(text) == Tape.ALLOWED_TEXT
+        || Characters.areAllowed(tape.bytes(), start, start + tape.textLength(text));
+  }
+
+  private Slice slice(int text, Slice into) {
+    return into.set(tape.bytes(), tape.textStart(text), tape.textLength(text));
   }
 
   private static SqsException forbiddenCharacter(String name) {
     return invalid(name, "It contains a character that is not allowed.");
-  }
-
-  private static <T> T as(Class<T> type, String name, Object value) {
-    if (!type.isInstance(value)) throw invalid(name, "It has the wrong type.");
-    return type.cast(value);
   }
 }

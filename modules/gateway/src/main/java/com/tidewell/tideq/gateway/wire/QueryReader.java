@@ -1,107 +1,176 @@
 package com.tidewell.tideq.gateway.wire;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static com.tidewell.tideq.gateway.wire.Tape.NONE;
 
-import com.google.common.base.Splitter;
-import com.google.common.primitives.Ints;
-import com.tidewell.tideq.base.Bytes;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the Query protocol's flat fields, such as {@code Tag.1.Key}. They are first gathered into
- * a tree by their dots, which is then given the names and shapes of the JSON protocol.
+ * Parses the Query protocol onto a tape. Its fields are first gathered into a {@link FieldTree},
+ * which is then given the names and shapes of the JSON protocol.
  */
 final class QueryReader {
-  private static final int MAX_NAME_BYTES = 256;
+  /**
+   * A list or a map.
+   *
+   * @param member its name in JSON, which is at most one byte longer than its field's
+   * @param key what the keys of a map are called
+   */
+  private record Repeated(String field, String member, @Nullable String key) {}
 
-  private static final Map<String, String> LISTS =
-      Map.of(
-          "AttributeName", "AttributeNames",
-          "MessageAttributeName", "MessageAttributeNames",
-          "MessageSystemAttributeName", "MessageSystemAttributeNames",
-          "TagKey", "TagKeys",
-          "AWSAccountId", "AWSAccountIds",
-          "ActionName", "Actions",
-          "SendMessageBatchRequestEntry", "Entries",
-          "DeleteMessageBatchRequestEntry", "Entries",
-          "ChangeMessageVisibilityBatchRequestEntry", "Entries");
+  private static final Repeated[] REPEATED = repeated();
 
-  private static final class Node {
-    final Map<String, Node> children = new HashMap<>();
-    Bytes value = Bytes.EMPTY;
+  private final Tape tape;
+  private final FieldTree tree;
+  private final Params cursor;
+  private final Slice text = new Slice();
+
+  /** For sorting items: each is a number, and below it a node. */
+  private long[] numbered = new long[16];
+
+  private int end;
+
+  QueryReader(Tape tape) {
+    this.tape = tape;
+    tree = new FieldTree(tape);
+    cursor = new Params(tape, NONE);
   }
-
-  private QueryReader() {}
 
   /** Overwrites the body. */
-  static Params read(String query, Bytes body) {
-    var root = new Node();
-    BiConsumer<Bytes, Bytes> gather = (name, value) -> nodeAt(root, name).value = value;
-    Form.read(Bytes.wrap(query.getBytes(ISO_8859_1)), gather);
-    Form.read(body, gather);
-    return structure(root);
-  }
-
-  private static Node nodeAt(Node root, Bytes name) {
-    if (name.length() > MAX_NAME_BYTES) throw Params.tooComplex();
-    var node = root;
-    int depth = 0;
-    for (String step : Splitter.on('.').split(name.asUtf8())) {
-      if (++depth > Params.MAX_DEPTH) throw Params.tooComplex();
-      node = node.children.computeIfAbsent(step, _ -> new Node());
+  void read(Slice query, Slice body) {
+    if (query.isEmpty()) {
+      tree.reset(body.array());
+      end = body.end();
+    } else {
+      // A tape has one array, and hardly any client uses the query string.
+      end = query.length() + 1 + body.length();
+      tree.reset(Arrays.copyOfRange(query.array(), query.start(), query.start() + end));
+      System.arraycopy(body.array(), body.start(), tape.bytes(), query.length() + 1, body.length());
+      tree.gather(0, query.length());
     }
-    return node;
+    tree.gather(end - body.length(), end);
+    shapeStructure(Tape.ROOT);
   }
 
-  private static Object value(Node node) {
-    return node.children.isEmpty() ? node.value : structure(node);
+  private void shape(int node) {
+    if (tape.firstChild(node) != NONE) shapeStructure(node);
   }
 
-  private static Params structure(Node node) {
-    var members = new HashMap<String, Object>();
-    node.children.forEach((name, child) -> {
-      String list = LISTS.get(name);
-      var map = MapShape.ofElement(name);
-      if (list != null) {
-        members.put(list, items(name, child).stream().map(QueryReader::value).toList());
-      } else if (map != null) {
-        members.put(map.member(), map(map, child));
-      } else if (!isEmptyCollection(name, child)) {
-        members.put(name, value(child));
+  private void shapeStructure(int node) {
+    tape.setKind(node, Tape.STRUCTURE);
+    int last = NONE;
+    for (int child = tape.detachChildren(node), next; child != NONE; child = next) {
+      next = tape.next(child);
+      var repeated = repeatedAs(child);
+      if (repeated == null) {
+        if (isEmptyList(child)) continue;
+        shape(child);
+        tape.addLast(node, last, child);
+        last = child;
+      } else if (shapeCollection(child, repeated)) {
+        // It hides any plain field that has its name in JSON.
+        tape.addFirst(node, child);
+        if (last == NONE) last = child;
       }
-    });
-    return new Params(members);
+    }
+  }
+
+  private @Nullable Repeated repeatedAs(int node) {
+    for (var repeated : REPEATED) {
+      if (tape.isNamed(node, repeated.field)) return repeated;
+    }
+    return null;
   }
 
   /** Some clients write an empty list as its plural name with no value. */
-  private static boolean isEmptyCollection(String name, Node node) {
-    return node.children.isEmpty() && node.value.length() == 0 && LISTS.containsValue(name);
-  }
-
-  private static Params map(MapShape shape, Node node) {
-    var entries = new HashMap<String, Object>();
-    for (var item : items(shape.element(), node)) {
-      var value = item.children.get("Value");
-      entries.put(structure(item).text(shape.key()), value == null ? Bytes.EMPTY : value(value));
+  private boolean isEmptyList(int node) {
+    if (!isEmpty(node)) return false;
+    for (var repeated : REPEATED) {
+      if (repeated.key == null && tape.isNamed(node, repeated.member)) return true;
     }
-    return new Params(entries);
+    return false;
   }
 
-  /** The numbered children, in order. A single item may come without its number. */
-  private static Collection<Node> items(String name, Node node) {
-    if (node.children.isEmpty()) return node.value.length() == 0 ? List.of() : List.of(node);
-    if (node.children.containsKey("Value")) return List.of(node);
-    var items = new TreeMap<Integer, Node>();
-    node.children.forEach((number, item) -> {
-      Integer index = Ints.tryParse(number);
-      if (index == null || items.put(index, item) != null)
-        throw Params.invalid(name, "Its items must be numbered from 1.");
-    });
-    return items.values();
+  /** Returns false if it is to be left out. */
+  private boolean shapeCollection(int node, Repeated repeated) {
+    // The new name may take the delimiter after the old. Only a name with no value has none.
+    int name = tape.nameStart(node);
+    if (name + repeated.field.length() == end) return false;
+    for (int i = 0; i < repeated.member.length(); i++)
+      tape.bytes()[name + i] = (byte) repeated.member.charAt(i);
+    tape.setName(node, name, repeated.member.length());
+    orderItems(node, repeated.field);
+    if (repeated.key != null) {
+      shapeMap(node, repeated.key);
+    } else {
+      tape.setKind(node, Tape.LIST);
+      for (int item = tape.firstChild(node); item != NONE; item = tape.next(item)) shape(item);
+    }
+    return true;
+  }
+
+  private void shapeMap(int node, String key) {
+    tape.setKind(node, Tape.STRUCTURE);
+    for (int item = tape.detachChildren(node), next; item != NONE; item = next) {
+      next = tape.next(item);
+      shapeStructure(item);
+      cursor.moveTo(item).text(key, text);
+      tape.setName(item, text.start(), text.length());
+      text.clear();
+      int value = tape.member(item, "Value");
+      if (value == NONE) tape.setText(item, 0, 0, true);
+      else tape.setValue(item, value);
+      tape.addFirst(node, item);
+    }
+  }
+
+  /** Puts the numbered children in order. A single item may come without its number. */
+  private void orderItems(int node, String field) {
+    if (isEmpty(node)) return;
+    if (tape.firstChild(node) == NONE || tape.member(node, "Value") != NONE) {
+      int only = tape.add(0, 0);
+      tape.setValue(only, node);
+      tape.addLast(node, NONE, only);
+      return;
+    }
+    int count = 0;
+    for (int item = tape.detachChildren(node); item != NONE; item = tape.next(item)) {
+      int name = tape.nameStart(item);
+      long number = Slice.parseInt(tape.bytes(), name, name + tape.nameLength(item));
+      if (number == Slice.NOT_AN_INT) throw misnumbered(field);
+      if (count == numbered.length) numbered = Arrays.copyOf(numbered, 2 * count);
+      numbered[count++] = number << Integer.SIZE | item;
+    }
+    Arrays.sort(numbered, 0, count);
+    for (int i = count - 1; i >= 0; i--) {
+      if (i > 0 && (numbered[i] ^ numbered[i - 1]) >>> Integer.SIZE == 0) throw misnumbered(field);
+      tape.addFirst(node, (int) numbered[i]);
+    }
+  }
+
+  private boolean isEmpty(int node) {
+    return tape.firstChild(node) == NONE && tape.textLength(node) == 0;
+  }
+
+  private static SqsException misnumbered(String field) {
+    return Params.invalid(field, "Its items must be numbered from 1.");
+  }
+
+  private static Repeated[] repeated() {
+    var all = new ArrayList<Repeated>();
+    for (String field :
+        List.of(
+            "AttributeName",
+            "MessageAttributeName",
+            "MessageSystemAttributeName",
+            "TagKey",
+            "AWSAccountId")) all.add(new Repeated(field, field + "s", null));
+    all.add(new Repeated("ActionName", "Actions", null));
+    for (String action : List.of("SendMessage", "DeleteMessage", "ChangeMessageVisibility"))
+      all.add(new Repeated(action + "BatchRequestEntry", "Entries", null));
+    for (var map : MapShape.values()) all.add(new Repeated(map.element(), map.member(), map.key()));
+    return all.toArray(Repeated[]::new);
   }
 }

@@ -6,4 +6,9 @@ public interface Result {
   Result NONE = _ -> {};
 
   void write(Output out);
+
+  /** Whether the action has no result at all, which in XML differs from an empty one. */
+  default boolean isNone() {
+    return equals(NONE);
+  }
 }

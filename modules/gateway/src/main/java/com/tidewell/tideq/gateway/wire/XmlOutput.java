@@ -1,75 +1,98 @@
 package com.tidewell.tideq.gateway.wire;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static com.tidewell.tideq.gateway.wire.Digits.ascii;
 
-import com.tidewell.tideq.base.Bytes;
-import io.netty.buffer.ByteBuf;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.http.Words;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** Writes an answer of the Query protocol. All text has been checked for forbidden characters. */
-final class XmlOutput implements Output {
-  private final ByteBuf buffer;
-
-  private XmlOutput(ByteBuf buffer) {
-    this.buffer = buffer;
-  }
-
-  static void write(ByteBuf buffer, String root, Result members) {
-    var out = new XmlOutput(buffer);
-    out.markup(
-        "<?xml version=\"1.0\"?><"
-            + root
-            + " xmlns=\"http://queue.amazonaws.com/doc/2012-11-05/\">");
-    members.write(out);
-    out.markup("</" + root + ">");
-  }
-
+/** Writes answers of the Query protocol. All text has been checked for forbidden characters. */
+final class XmlOutput extends Output {
   @Override
-  public void text(String name, String value) {
-    text(name, Bytes.utf8(value));
-  }
-
-  @Override
-  public void text(String name, Bytes utf8) {
-    markup("<" + name + ">");
-    byte[] array = utf8.array();
-    int end = utf8.offset() + utf8.length();
-    int plainFrom = utf8.offset();
-    buffer.ensureWritable(utf8.length());
-    for (int at = plainFrom; at < end; at++) {
-      String entity = entity(array[at]);
-      if (entity == null) continue;
-      buffer.writeBytes(array, plainFrom, at - plainFrom);
-      markup(entity);
-      plainFrom = at + 1;
+  void answer(String action, Result result, Encodable requestId) {
+    beginDocument(action);
+    if (!result.isNone()) {
+      tag("<", action, "Result>");
+      result.write(this);
+      tag("</", action, "Result>");
     }
-    buffer.writeBytes(array, plainFrom, end - plainFrom);
-    markup("</" + name + ">");
+    ascii(out, "<ResponseMetadata><RequestId>").value(requestId);
+    tag("</RequestId></ResponseMetadata></", action, "Response>");
+  }
+
+  @Override
+  void error(SqsException failure, String requestId) {
+    beginDocument("Error");
+    beginStructure("Error");
+    text("Type", failure.error().fault());
+    text("Code", failure.error().code());
+    text("Message", failure.getMessage());
+    endStructure("Error");
+    text("RequestId", requestId);
+    endStructure("ErrorResponse");
+  }
+
+  @Override
+  public Encoder beginText(String name) {
+    beginStructure(name);
+    return out;
+  }
+
+  @Override
+  public void endText(String name) {
+    endStructure(name);
   }
 
   @Override
   public void number(String name, long value) {
-    text(name, Long.toString(value));
+    Digits.decimal(beginText(name), value);
+    endText(name);
   }
 
   @Override
   public void bool(String name, boolean value) {
-    text(name, Boolean.toString(value));
+    ascii(beginText(name), Boolean.toString(value));
+    endText(name);
   }
 
   @Override
-  public void structure(String name, Result members) {
-    markup("<" + name + ">");
-    members.write(this);
-    markup("</" + name + ">");
+  public void beginStructure(String name) {
+    ascii(out.u8('<'), name).u8('>');
   }
 
   @Override
-  public void structures(String name, String element, List<? extends Result> items) {
-    for (var item : items) structure(element, item);
+  public void endStructure(String name) {
+    ascii(out.u8('<').u8('/'), name).u8('>');
   }
+
+  @Override
+  public void beginList(String name) {}
+
+  @Override
+  public void beginItem(String element) {
+    beginStructure(element);
+  }
+
+  @Override
+  public void endList() {}
+
+  @Override
+  public void beginMap(MapShape shape) {}
+
+  @Override
+  public void beginEntry(MapShape shape, Slice key) {
+    beginStructure(shape.element());
+    text(shape.key(), key);
+  }
+
+  @Override
+  public void endEntry(MapShape shape) {
+    endStructure(shape.element());
+  }
+
+  @Override
+  public void endMap() {}
 
   @Override
   public void texts(String name, String element, List<String> items) {
@@ -82,35 +105,51 @@ final class XmlOutput implements Output {
   }
 
   @Override
-  public void textMap(MapShape shape, Map<String, String> entries) {
-    entries.forEach((key, value) -> entry(shape, key, out -> out.text("Value", value)));
+  void escape(Slice utf8) {
+    byte[] array = utf8.array();
+    int end = utf8.end();
+    out.reserve(utf8.length());
+    for (int from = utf8.start(); from < end; ) {
+      int special = nextSpecial(array, from, end);
+      out.raw(array, from, special - from);
+      if (special < end) ascii(out, entity(array[special]));
+      from = special + 1;
+    }
   }
 
-  @Override
-  public void structureMap(MapShape shape, Map<String, ? extends Result> entries) {
-    entries.forEach((key, value) -> entry(shape, key, out -> out.structure("Value", value)));
+  private void beginDocument(String subject) {
+    tag(
+        "<?xml version=\"1.0\"?><",
+        subject,
+        "Response xmlns=\"http://queue.amazonaws.com/doc/2012-11-05/\">");
   }
 
-  private void entry(MapShape shape, String key, Result value) {
-    structure(
-        shape.element(),
-        out -> {
-          out.text(shape.key(), key);
-          value.write(out);
-        });
+  private void tag(String before, String name, String after) {
+    ascii(ascii(ascii(out, before), name), after);
   }
 
-  private void markup(String ascii) {
-    buffer.writeCharSequence(ascii, ISO_8859_1);
+  private static int nextSpecial(byte[] array, int at, int end) {
+    for (; at + Long.BYTES <= end; at += Long.BYTES) {
+      long marks = markSpecial(Words.get(array, at));
+      if (marks != 0) return at + Words.firstMarked(marks);
+    }
+    while (at < end && markSpecial(array[at] & 0xFF) == 0) at++;
+    return at;
   }
 
-  private static @Nullable String entity(byte b) {
-    return switch (b) {
+  private static long markSpecial(long word) {
+    return Words.markEqual(word, '<')
+        | Words.markEqual(word, '>')
+        | Words.markEqual(word, '&')
+        | Words.markEqual(word, '\r');
+  }
+
+  private static String entity(byte special) {
+    return switch (special) {
       case '<' -> "&lt;";
       case '>' -> "&gt;";
       case '&' -> "&amp;";
-      case '\r' -> "&#xD;"; // A parser drops a bare carriage return.
-      default -> null;
+      default -> "&#xD;"; // A parser drops a bare carriage return.
     };
   }
 }

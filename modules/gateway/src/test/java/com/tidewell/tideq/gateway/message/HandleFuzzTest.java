@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encoder;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -17,7 +18,7 @@ class HandleFuzzTest {
     String foreign =
         new Handles(Bytes.utf8("another"))
             .seal(Handles.Kind.RECEIPT, out -> out.number(1).number(2).number(3));
-    return Stream.of(foreign, foreign + "==", "A", IDS.of(1, 2)).map(seed -> seed.getBytes(UTF_8));
+    return Stream.of(foreign, foreign + "==", "A", idOf(1, 2)).map(seed -> seed.getBytes(UTF_8));
   }
 
   @MethodSource("seeds")
@@ -27,6 +28,12 @@ class HandleFuzzTest {
     for (var kind : Handles.Kind.values()) assertThat(HANDLES.open(kind, text)).isNull();
     var place = IDS.locate(text);
     if (place != null)
-      assertThat(IDS.of(place.subject(), place.serial())).isEqualToIgnoringCase(text);
+      assertThat(idOf(place.subject(), place.serial())).isEqualToIgnoringCase(text);
+  }
+
+  private static String idOf(long subject, long serial) {
+    var id = new Encoder(0);
+    IDS.write(id, subject, serial);
+    return id.toBytes().asUtf8();
   }
 }

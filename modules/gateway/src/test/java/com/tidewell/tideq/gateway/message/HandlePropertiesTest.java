@@ -3,7 +3,9 @@ package com.tidewell.tideq.gateway.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
-import java.util.List;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.wire.Slice;
+import java.util.Base64;
 import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -39,7 +41,9 @@ class HandlePropertiesTest {
 
   @Property
   void anIdIsAUuidThatLeadsBackToItsMessage(@ForAll long subject, @ForAll long sequence) {
-    String id = ids.of(subject, sequence);
+    var written = new Encoder(0);
+    ids.write(written, subject, sequence);
+    String id = written.toBytes().asUtf8();
     assertThat(UUID.fromString(id)).hasToString(id);
     assertThat(ids.locate(id)).isEqualTo(new MessageIds.Place(subject, sequence));
   }
@@ -47,10 +51,25 @@ class HandlePropertiesTest {
   @Property
   void aPayloadComesBackAsItWasStored(
       @ForAll byte[] body, @ForAll byte[] value, @ForAll long sent) {
-    var attributes = List.of(new Attribute("näme", "Binary.x", Bytes.wrap(value)));
-    var payload =
-        new Payload(
-            Bytes.wrap(new byte[16]), sent, 42, "group", "", "trace", attributes, Bytes.wrap(body));
-    assertThat(Payload.decode(payload.encode())).isEqualTo(payload);
+    var attributes =
+        new Encoder(0).number(1).text("näme").text("Binary.x").bytes(Bytes.wrap(value));
+    var payload = PayloadTest.carrying(Slice.of(body));
+    payload.sentWallMillis = sent;
+    payload.groupId.set(new Encoder(0).raw(Bytes.utf8("group")));
+    payload.traceHeader.set(new Encoder(0).raw(Bytes.utf8("trace")));
+    payload.attributes.set(attributes);
+    PayloadTest.assertComesBack(payload);
+  }
+
+  @Property
+  void base64IsSpeltAsTheJdkSpellsIt(@ForAll byte[] bytes) {
+    var text = new Encoder(0);
+    UrlBase64.encode(new Encoder(0).raw(Bytes.wrap(bytes)), text);
+    var back = new Encoder(0);
+
+    assertThat(text.toBytes().toArray())
+        .isEqualTo(Base64.getUrlEncoder().withoutPadding().encode(bytes));
+    assertThat(UrlBase64.decode(new Slice().set(text), back)).isTrue();
+    assertThat(back.toBytes().toArray()).isEqualTo(bytes);
   }
 }

@@ -1,25 +1,29 @@
 package com.tidewell.tideq.gateway.message;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.gateway.wire.Slice;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PayloadTest {
-  private static final Bytes EVENTS = Bytes.utf8("{\"event\":\"picked up\"},".repeat(200));
+  private static final Slice EVENTS = Slice.utf8("{\"event\":\"picked up\"},".repeat(200));
 
   @Test
   void aRepetitiveBodyIsStoredSmallerAndComesBackWhole() {
-    var payload = carrying(EVENTS.slice(7, 4000));
+    var payload = carrying(new Slice().set(EVENTS.array(), 7, 4000));
 
-    assertThat(payload.encode().length()).isLessThan(400);
-    assertThat(Payload.decode(payload.encode())).isEqualTo(payload);
+    assertThat(payload.toBytes().length()).isLessThan(400);
+    assertComesBack(payload);
   }
 
   @Test
@@ -27,7 +31,7 @@ class PayloadTest {
     var noise = new byte[4096];
     new SplittableRandom(1).nextBytes(noise);
 
-    var stored = carrying(Bytes.wrap(noise)).encode();
+    var stored = carrying(Slice.of(noise)).toBytes();
 
     assertThat(stored.slice(stored.length() - noise.length, noise.length))
         .isEqualTo(Bytes.wrap(noise));
@@ -35,25 +39,53 @@ class PayloadTest {
 
   @Test
   void aCompressedBodyThatIsCutShortIsRefused() {
-    var stored = carrying(EVENTS).encode();
+    var stored = carrying(EVENTS).toBytes();
 
-    assertThatThrownBy(() -> Payload.decode(stored.slice(0, stored.length() - 3)))
+    assertThatThrownBy(() -> decode(stored.slice(0, stored.length() - 3)))
         .isInstanceOf(MalformedException.class);
   }
 
   @Test
   void aShardCanTellHowLargeACompressedPayloadBecomes() {
-    var attributes = List.of(new Attribute("route", "String", Bytes.utf8("north".repeat(100))));
-    var stored =
-        new Payload(
-                Bytes.wrap(new byte[16]), 1L << 40, 42, "group", "id", "trace", attributes, EVENTS)
-            .encode();
+    var payload = carrying(EVENTS);
+    payload.sentWallMillis = 1L << 40;
+    payload.groupId.set(new Encoder(0).raw(Bytes.utf8("group")));
+    payload.attributes.set(
+        new Encoder(0).number(1).text("route").text("String").text("north".repeat(100)));
+    var stored = payload.toBytes();
 
     assertThat(Payloads.allowanceFor(stored) - Allowance.bytesFor(EVENTS.length()))
         .isBetween(500, 600);
   }
 
-  private static Payload carrying(Bytes body) {
-    return new Payload(Bytes.wrap(new byte[16]), 1, 42, "", "", "", List.of(), body);
+  static Payload carrying(Slice body) {
+    var payload = new Payload();
+    payload.bodyMd5.set("sixteen bytes...".getBytes(UTF_8));
+    payload.sentWallMillis = 1;
+    payload.sender = 42;
+    payload.body.set(body.array(), body.start(), body.length());
+    return payload;
+  }
+
+  static void assertComesBack(Payload payload) {
+    assertThat(fields(decode(payload.toBytes()))).isEqualTo(fields(payload));
+  }
+
+  private static Payload decode(Bytes stored) {
+    var payload = new Payload();
+    payload.read(new Decoder(stored), new Encoder(0));
+    return payload;
+  }
+
+  private static List<Object> fields(Payload payload) {
+    return List.of(
+        payload.bodyMd5.toBytes(),
+        payload.sentWallMillis,
+        payload.sender,
+        payload.groupId.toBytes(),
+        payload.dedupId.toBytes(),
+        payload.traceHeader.toBytes(),
+        payload.attributes.toBytes(),
+        payload.body.toBytes());
   }
 }

@@ -6,11 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
-import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.net.URLEncoder;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -76,7 +73,7 @@ class TextPropertiesTest {
     var shifted =
         new Encoder(16).text("padding").raw(Bytes.wrap(json)).toBytes().slice(8, json.length);
 
-    var params = JsonReader.read(shifted);
+    var params = new Parser().readJson(new Slice().set(shifted.array(), 8, json.length));
 
     assertThat(params.optionalText("a")).isEqualTo(first);
     assertThat(params.texts("b")).containsExactly(second, first);
@@ -89,10 +86,12 @@ class TextPropertiesTest {
     try {
       expected = JsonMapper.shared().readTree(json).get("a").asString();
     } catch (JacksonException _) {
-      assertThatThrownBy(() -> JsonReader.read(Bytes.utf8(json))).isInstanceOf(SqsException.class);
+      assertThatThrownBy(() -> new Parser().readJson(Slice.utf8(json)))
+          .isInstanceOf(SqsException.class);
       return;
     }
-    assertThat(JsonReader.read(Bytes.utf8(json)).bytesOrEmpty("a").asUtf8()).isEqualTo(expected);
+    assertThat(new Parser().readJson(Slice.utf8(json)).bytesOrEmpty("a", new Slice()).toString())
+        .isEqualTo(expected);
   }
 
   @Provide
@@ -112,46 +111,52 @@ class TextPropertiesTest {
   @Property
   void formFieldsAreReadAsTheJdkWroteThem(@ForAll("allowedText") String text) {
     String form = "Tag.1.Key=k&Tag.1.Value=" + URLEncoder.encode(text, UTF_8);
-    assertThat(QueryReader.read("", Bytes.utf8(form)).textMap("Tags")).isEqualTo(Map.of("k", text));
+    assertThat(new Parser().readQuery(new Slice(), Slice.utf8(form)).textMap("Tags"))
+        .isEqualTo(Map.of("k", text));
   }
 
   @Property
   void textComesBackFromJsonAndXmlUnchanged(@ForAll("allowedText") String text) throws Exception {
-    Result result = out -> out.text("Body", Bytes.utf8(text));
-    var json = Unpooled.buffer();
-    var xml = Unpooled.buffer();
-    JsonOutput.write(json, result);
-    XmlOutput.write(xml, "Root", result);
+    Result result = out -> out.text("Body", Slice.utf8(text));
+    var json = new Encoder(0);
+    var xml = new Encoder(0);
+    Protocol.JSON.newOutput().writeAnswer(json, "Root", result, _ -> {});
+    Protocol.QUERY.newOutput().writeAnswer(xml, "Root", result, _ -> {});
 
-    assertThat(JsonMapper.shared().readTree(json.toString(UTF_8)).get("Body").asString())
+    assertThat(JsonMapper.shared().readTree(json.toBytes().toArray()).get("Body").asString())
         .isEqualTo(text);
     var document =
         DocumentBuilderFactory.newDefaultInstance()
             .newDocumentBuilder()
-            .parse(new ByteArrayInputStream(xml.toString(UTF_8).getBytes(UTF_8)));
+            .parse(new ByteArrayInputStream(xml.toBytes().toArray()));
     assertThat(document.getDocumentElement().getTextContent()).isEqualTo(text);
   }
 
   @Property(tries = 20_000)
   void bytesAreAllowedExactlyIfTheyDecodeToAllowedCharacters(@ForAll("nearlyText") byte[] bytes) {
-    assertThat(Characters.areAllowed(Bytes.wrap(bytes))).isEqualTo(decodesToAllowed(bytes));
+    assertThat(Characters.areAllowed(bytes, 0, bytes.length))
+        .isEqualTo(ReferenceParsers.isAllowed(bytes));
   }
 
   @Test
   void queryListsAreOrderedByNumberNotAsText() {
-    var params = QueryReader.read("TagKey.10=c", Bytes.utf8("TagKey.2=b&TagKey.1=a"));
+    var params =
+        new Parser().readQuery(Slice.utf8("TagKey.10=c"), Slice.utf8("TagKey.2=b&TagKey.1=a"));
     assertThat(params.texts("TagKeys")).containsExactly("a", "b", "c");
   }
 
-  private static boolean decodesToAllowed(byte[] bytes) {
-    try {
-      return UTF_8
-          .newDecoder()
-          .decode(ByteBuffer.wrap(bytes))
-          .codePoints()
-          .allMatch(Characters::isAllowed);
-    } catch (CharacterCodingException _) {
-      return false;
-    }
+  @Property
+  void anyTextAndNumberCanBeWrittenAsJson(@ForAll String text, @ForAll long number) {
+    var json = new Encoder(0);
+    Result result =
+        out -> {
+          out.text("a", "\1" + text);
+          out.number("b", number);
+        };
+    Protocol.JSON.newOutput().writeAnswer(json, "Root", result, _ -> {});
+
+    var read = JsonMapper.shared().readTree(json.toBytes().toArray());
+    assertThat(read.get("a").asString()).isEqualTo("\1" + text);
+    assertThat(read.get("b").asLong()).isEqualTo(number);
   }
 }

@@ -1,0 +1,248 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.api.CallContext;
+import com.tidewell.tideq.api.Calls;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pooled state machine for one request of the data path. It reads its parameters once, encodes
+ * its own call, is that call's context, and writes its own answer.
+ *
+ * <p>Nearly always the route is known and current, and one call is enough. Otherwise {@link Routes}
+ * runs it again, as it does any action's step.
+ */
+abstract sealed class MessageAction implements CallContext, Encodable, Result
+    permits EntryAction, Receive {
+  final Workspace workspace;
+
+  private final Runnable endWait = this::endWait;
+  private MessageActionType type = MessageActionType.SEND;
+  private @Nullable Exchange exchange;
+  private @Nullable QueueRoute route;
+  private Calls.@Nullable Ticket ticket;
+
+  /** What {@link Routes} waits for, once that has taken over. */
+  private @Nullable CompletableFuture<Result> step;
+
+  private boolean usedFutures;
+
+  MessageAction(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  abstract void read(Params params);
+
+  /** Whether it still views the request's bytes once it has read them. */
+  boolean needsBody() {
+    return true;
+  }
+
+  /** Ends in {@link #call} or {@link #await}, or throws a refusal that rests on the route alone. */
+  abstract void run(QueueRoute route);
+
+  /** How long its call may wait for messages. */
+  int waitMillis() {
+    return 0;
+  }
+
+  /** Takes its call's reply. Returns whether it has its answer, and has not begun to await more. */
+  abstract boolean take(Decoder reply);
+
+  /** Lets go of its request. */
+  abstract void clear();
+
+  abstract void giveBack();
+
+  final void start(Exchange request, MessageActionType requested, Params params) {
+    exchange = request;
+    type = requested;
+    try {
+      Guards.checkRight(request, type.right());
+      var known = request.knownRoute(params);
+      var name = known == null ? request.queueName(params) : null;
+      read(params);
+      if (!needsBody()) request.dropBody();
+      if (known != null && tryRun(known)) return;
+      follow(
+          Routes.shared(
+              request,
+              name != null ? name : QueueName.of(queue()),
+              type.permission,
+              this::runStep));
+    } catch (RuntimeException e) {
+      end(e, false);
+    }
+  }
+
+  final Exchange exchange() {
+    return Invariant.present(exchange, "an action's request");
+  }
+
+  final MessageActionType type() {
+    return type;
+  }
+
+  final QueueRoute route() {
+    return Invariant.present(route, "an action's route");
+  }
+
+  /** Whether the answer is written before {@link #replied} returns. */
+  final boolean isBorrowingSafe() {
+    return step == null;
+  }
+
+  /** Sends what {@link #encode} writes to that part. */
+  final void call(int part) {
+    var request = exchange();
+    var to = route();
+    boolean waits = waitMillis() > 0;
+    var refusal = request.admitCall(to.account(), type.kind == Kind.SEND, waits);
+    if (refusal != null) {
+      stepFailed(refusal);
+      return;
+    }
+    request.noteCall(to.width(), to.shard(part));
+    request.attempts().writesTo(to.queue());
+    var calls = request.context().backend().calls();
+    ticket = calls.call(to.shard(part), to.subject(part), to.version(), this, this);
+    if (type.kind == Kind.RECEIVE) request.onEndOfWait(endWait, waits);
+  }
+
+  /** For a step that takes several calls. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  final void await(CompletableFuture<?> calls) {
+    usedFutures = true;
+    calls.whenComplete((_, failure) -> {
+      if (failure == null) stepSucceeded();
+      else stepFailed(failure);
+    });
+  }
+
+  @Override
+  public final void replied(Decoder reply) {
+    ticket = null;
+    try {
+      if (!take(reply)) return;
+    } catch (RuntimeException e) {
+      stepFailed(e);
+      return;
+    }
+    stepSucceeded();
+  }
+
+  @Override
+  public final void refused(Refusal refusal, boolean inDoubt) {
+    ticket = null;
+    stepFailed(new RefusedException(refusal, inDoubt));
+  }
+
+  @Override
+  public final Queue queue() {
+    return route().queue();
+  }
+
+  @Override
+  public final String keyId() {
+    return exchange().caller().keyId();
+  }
+
+  @Override
+  public final long arrivedMillis() {
+    return exchange().arrivedMillis();
+  }
+
+  @Override
+  public final long pinnedBytes() {
+    return exchange().pinnedBytes();
+  }
+
+  /** Returns false, having done nothing, if the route refuses it: a quorum must confirm that. */
+  private boolean tryRun(QueueRoute known) {
+    route = known;
+    var request = exchange();
+    if (!request.isInScope(known)) return false;
+    try {
+      if (known.account() != request.account())
+        Routes.checkGrant(request, known.queue(), type.permission);
+      run(known);
+      return true;
+    } catch (SqsException _) {
+      return false;
+    }
+  }
+
+  private CompletableFuture<Result> runStep(Queue queue) {
+    var outcome = new CompletableFuture<Result>();
+    step = outcome;
+    route = new QueueRoute(queue);
+    run(route);
+    return outcome;
+  }
+
+  private void stepSucceeded() {
+    if (step == null) end(null, true);
+    else step.complete(this);
+  }
+
+  private void stepFailed(Throwable failure) {
+    if (step != null) {
+      step.completeExceptionally(failure);
+      return;
+    }
+    try {
+      var name = QueueName.of(queue());
+      follow(Routes.resume(exchange(), name, type.permission, this::runStep, failure));
+    } catch (RuntimeException e) {
+      end(e, true);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  private void follow(CompletableFuture<Result> routes) {
+    routes.whenComplete((_, failure) -> end(failure, true));
+  }
+
+  /** The client has gone, or its key has stopped working. */
+  private void endWait() {
+    if (ticket == null) return;
+    ticket.cancel();
+    ticket = null;
+    try {
+      exchange().checkStanding();
+    } catch (SqsException revoked) {
+      stepFailed(revoked);
+      return;
+    }
+    stepFailed(new CancellationException());
+  }
+
+  private void end(@Nullable Throwable failure, boolean begun) {
+    Invariant.check(ticket == null, "an action ends while its call is under way");
+    var request = exchange();
+    // Of several calls, one may outlive another's failure.
+    boolean reusable = failure == null || !usedFutures;
+    if (!reusable) request.forgoReuse();
+    if (failure == null) request.succeed(this);
+    else request.fail(failure, begun);
+    if (!reusable) return;
+    clear();
+    exchange = null;
+    route = null;
+    step = null;
+    usedFutures = false;
+    giveBack();
+  }
+}

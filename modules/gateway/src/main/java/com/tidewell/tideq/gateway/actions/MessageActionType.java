@@ -1,0 +1,56 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.gateway.settings.Permission;
+import com.tidewell.tideq.gateway.wire.Slice;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of the data path, each of which a {@link MessageAction} runs. */
+enum MessageActionType {
+  SEND(Kind.SEND, Permission.SEND, false),
+  RECEIVE(Kind.RECEIVE, Permission.RECEIVE, false),
+  DELETE(Kind.DELETE, Permission.DELETE, false),
+  CHANGE(Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, false),
+  SEND_BATCH(Kind.SEND, Permission.SEND, true),
+  DELETE_BATCH(Kind.DELETE, Permission.DELETE, true),
+  CHANGE_BATCH(Kind.CHANGE_VISIBILITY, Permission.CHANGE_VISIBILITY, true);
+
+  private static final MessageActionType[] ALL = values();
+
+  final Kind kind;
+  final Permission permission;
+  final boolean isBatch;
+  final String action;
+
+  /** What XML calls a batch's successful entries. */
+  final String resultEntry;
+
+  MessageActionType(Kind kind, Permission permission, boolean isBatch) {
+    this.kind = kind;
+    this.permission = permission;
+    this.isBatch = isBatch;
+    action = permission.action() + (isBatch ? "Batch" : "");
+    resultEntry = action + "ResultEntry";
+  }
+
+  /** The one that the text names from that index on. */
+  static @Nullable MessageActionType named(Slice text, int from) {
+    for (var type : ALL) {
+      if (text.length() - from == type.action.length() && text.hasAt(from, type.action))
+        return type;
+    }
+    return null;
+  }
+
+  Scope.Right right() {
+    return kind == Kind.SEND ? Scope.Right.SEND : Scope.Right.RECEIVE;
+  }
+
+  MessageAction take(Workspace workspace) {
+    return switch (kind) {
+      case SEND -> workspace.sends.take();
+      case RECEIVE -> workspace.receives.take();
+      default -> workspace.receiptUses.take();
+    };
+  }
+}

@@ -1,0 +1,124 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static com.tidewell.tideq.gateway.wire.MapShape.ATTRIBUTES;
+import static com.tidewell.tideq.gateway.wire.Output.VALUE;
+
+import com.tidewell.tideq.api.MessagesFrame;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.gateway.message.Attributes;
+import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Digits;
+import com.tidewell.tideq.gateway.wire.Output;
+import com.tidewell.tideq.gateway.wire.Slice;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Shows one stored message after another, straight from its reply's bytes. */
+final class MessageWriter {
+  private final Attributes attributes;
+  private final Encoder expandedBody;
+  private final Payload payload = new Payload();
+  private final Decoder names = new Decoder();
+  private final Slice name = new Slice();
+  private final Predicate<Slice> isWanted = this::isWanted;
+  private @Nullable WantedAttributes wanted;
+  private boolean mapBegun;
+
+  MessageWriter(Attributes attributes, Encoder expandedBody) {
+    this.attributes = attributes;
+    this.expandedBody = expandedBody;
+  }
+
+  /**
+   * Rises within a group, since a FIFO queue has one part. Padded so that it also sorts as text.
+   */
+  static void writeSequenceNumber(Output out, String member, long serial) {
+    writeDigits(out, member, 1_000_000_000_000_000_000L + serial, 1);
+  }
+
+  /** Writes the body of the cursor's message, and those of its attributes that are asked for. */
+  void writeContent(
+      Output out,
+      Exchange exchange,
+      boolean fifo,
+      long subject,
+      MessagesFrame.Reader message,
+      WantedAttributes asked) {
+    payload.read(message.payload(), expandedBody);
+    payload.bodyMd5.write(out, "MD5OfBody");
+    out.text("Body", payload.body);
+    payload.body.clear();
+    expandedBody.release();
+    wanted = asked;
+    if (asked.hasSystem()) writeSystemAttributes(out, exchange, fifo, subject, message);
+    attributes.write(out, payload.attributes, isWanted);
+  }
+
+  private void writeSystemAttributes(
+      Output out, Exchange exchange, boolean fifo, long subject, MessagesFrame.Reader message) {
+    mapBegun = false;
+    var origin = message.origin();
+    long redriven = message.redrivenWallMillis();
+    number(out, SystemAttribute.SENDER, payload.sender, QueueName.ACCOUNT_DIGITS);
+    number(out, SystemAttribute.SENT, redriven != 0 ? redriven : payload.sentWallMillis, 1);
+    number(out, SystemAttribute.RECEIVE_COUNT, message.receiveCount(), 1);
+    if (message.firstReceiveWallMillis() != 0)
+      number(out, SystemAttribute.FIRST_RECEIVE, message.firstReceiveWallMillis(), 1);
+    text(out, SystemAttribute.GROUP, payload.groupId);
+    if (!fifo || origin == null) {
+      text(out, SystemAttribute.DEDUP_ID, payload.dedupId);
+    } else if (beginEntry(out, SystemAttribute.DEDUP_ID)) {
+      exchange.context().ids().write(out, VALUE, subject, message.serial(), origin);
+      out.endEntry(ATTRIBUTES);
+    }
+    text(out, SystemAttribute.TRACE_HEADER, payload.traceHeader);
+    if (fifo && beginEntry(out, SystemAttribute.SEQUENCE_NUMBER)) {
+      writeSequenceNumber(out, VALUE, message.serial());
+      out.endEntry(ATTRIBUTES);
+    }
+    var directory = exchange.context().backend().directory();
+    var source = origin == null ? null : directory.queueOf(origin.source().subject());
+    if (source != null) {
+      var arn = Slice.utf8(QueueName.of(source).arn(exchange.region()));
+      text(out, SystemAttribute.DEAD_LETTER_SOURCE, arn);
+    }
+    if (mapBegun) out.endMap();
+  }
+
+  private void number(Output out, SystemAttribute attribute, long value, int width) {
+    if (!beginEntry(out, attribute)) return;
+    writeDigits(out, VALUE, value, width);
+    out.endEntry(ATTRIBUTES);
+  }
+
+  private void text(Output out, SystemAttribute attribute, Slice value) {
+    if (value.isEmpty() || !beginEntry(out, attribute)) return;
+    out.text(VALUE, value);
+    out.endEntry(ATTRIBUTES);
+  }
+
+  /** Returns false, having written nothing, unless it is wanted. */
+  private boolean beginEntry(Output out, SystemAttribute attribute) {
+    if (!wanted().has(attribute)) return false;
+    if (!mapBegun) out.beginMap(ATTRIBUTES);
+    mapBegun = true;
+    out.beginEntry(ATTRIBUTES, attribute.key);
+    return true;
+  }
+
+  private boolean isWanted(Slice attribute) {
+    return wanted().has(attribute, names, name);
+  }
+
+  private WantedAttributes wanted() {
+    return Invariant.present(wanted, "what is wanted");
+  }
+
+  private static void writeDigits(Output out, String member, long value, int width) {
+    Digits.decimal(out.beginText(member), value, width);
+    out.endText(member);
+  }
+}

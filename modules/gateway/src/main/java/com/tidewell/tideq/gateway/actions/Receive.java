@@ -1,0 +1,203 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.api.ReceiveFrame;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.settings.Limits;
+import com.tidewell.tideq.gateway.wire.Output;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Slice;
+import java.util.concurrent.CompletableFuture;
+
+/** ReceiveMessage. It keeps its wait and its attempt ID if its route turns out stale. */
+final class Receive extends MessageAction {
+  private static final int QUEUES_OWN = -1;
+
+  private final Slice attemptId = new Slice();
+  private final WantedAttributes wanted;
+  private int max;
+  private int visibilitySeconds;
+  private int waitSeconds;
+  private boolean triedBefore;
+
+  /** These are set anew for each route. */
+  private long attempt;
+
+  private boolean replay;
+  private int firstWaitMillis;
+  private long firstWaitEndMillis;
+  private int promisedBytes;
+
+  /** The reply that is to be shown, and the part that gave it. */
+  private final Slice messages = new Slice();
+
+  private long subject;
+
+  Receive(Workspace workspace) {
+    super(workspace);
+    wanted = new WantedAttributes(workspace.arrays);
+  }
+
+  @Override
+  void read(Params params) {
+    max = params.integer("MaxNumberOfMessages", 1, Limits.MAX_BATCH_ENTRIES, 1);
+    visibilitySeconds =
+        params.integer("VisibilityTimeout", 0, Limits.MAX_VISIBILITY_SECONDS, QUEUES_OWN);
+    waitSeconds = params.integer("WaitTimeSeconds", 0, Limits.MAX_WAIT_SECONDS, QUEUES_OWN);
+    params.optionalId("ReceiveRequestAttemptId", attemptId);
+    wanted.read(params, workspace);
+  }
+
+  @Override
+  boolean needsBody() {
+    return !attemptId.isEmpty();
+  }
+
+  @Override
+  void run(QueueRoute route) {
+    var exchange = exchange();
+    var keys = exchange.context().keys();
+    if (!attemptId.isEmpty() && route.isFifo()) {
+      attempt = keys.namedReceive(route.subject(0), exchange.account(), attemptId);
+      replay = true;
+    } else {
+      attempt = keys.unnamedReceive(route.subject(0), exchange.invocation());
+      replay = exchange.invocation().mayReplay() || triedBefore;
+    }
+    triedBefore = true;
+    firstWaitMillis = waitLeftMillis();
+    if (route.width() > 1) {
+      if (replay) {
+        show(wide().askWhereClaimed());
+        return;
+      }
+      firstWaitMillis =
+          WideReceive.firstStayMillis(
+              exchange.context().widePolls(), route.queue(), firstWaitMillis);
+    }
+    firstWaitEndMillis = firstWaitMillis == 0 ? 0 : exchange.elapsedMillis() + firstWaitMillis;
+    promisedBytes = exchange.answerCharge().promisedBytes();
+    call(firstPart());
+  }
+
+  @Override
+  int waitMillis() {
+    return firstWaitMillis;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    ReceiveFrame.write(
+        out, max, hideSeconds(), firstWaitMillis, attempt, replay, promisedBytes, false);
+  }
+
+  @Override
+  boolean take(Decoder reply) {
+    var route = route();
+    if (firstWaitMillis > 0 && !exchange().isInGoodStanding()) {
+      var part = route.queue().parts().get(firstPart());
+      exchange().refuseClaimed(route.queue(), part, (Reply.Messages) Reply.decode(reply));
+    }
+    var found = workspace.messages.open(reply);
+    if (found.neededBytes() > 0 || (found.count() == 0 && route.width() > 1)) {
+      show(askFurther(found.neededBytes()));
+      return false;
+    }
+    subject = route.subject(firstPart());
+    if (isBorrowingSafe()) messages.set(reply.array(), reply.position(), reply.remaining());
+    else keep(reply.rest());
+    return true;
+  }
+
+  @Override
+  public void write(Output out) {
+    var frame = workspace.decoder.borrow(messages.array(), messages.start(), messages.length());
+    var message = workspace.messages.open(frame);
+    if (message.count() == 0) return;
+    var context = exchange().context();
+    out.beginList("Messages");
+    while (message.next()) {
+      out.beginItem("Message");
+      context.ids().write(out, "MessageId", subject, message.serial(), message.origin());
+      var handle = out.beginText("ReceiptHandle");
+      context.handles().writeReceipt(handle, subject, message.sequence(), message.claim());
+      out.endText("ReceiptHandle");
+      workspace.messageWriter.writeContent(
+          out, exchange(), route().isFifo(), subject, message, wanted);
+      out.endStructure("Message");
+    }
+    out.endList();
+  }
+
+  @Override
+  void clear() {
+    attemptId.clear();
+    messages.clear();
+    wanted.clear();
+    triedBefore = false;
+  }
+
+  @Override
+  void giveBack() {
+    workspace.receives.giveBack(this);
+  }
+
+  int waitLeftMillis() {
+    int seconds = waitSeconds == QUEUES_OWN ? route().waitSeconds() : waitSeconds;
+    return seconds == 0 ? 0 : (int) Math.max(0, 1000L * seconds - exchange().elapsedMillis());
+  }
+
+  Call.Receive toRecord(int waitMillis) {
+    return new Call.Receive(max, hideSeconds(), waitMillis, attempt, replay);
+  }
+
+  /** The attempt picks the part that is asked first, so that none of them starves. */
+  private int firstPart() {
+    return route().width() == 1 ? 0 : Math.floorMod(attempt, route().width());
+  }
+
+  private int hideSeconds() {
+    return visibilitySeconds == QUEUES_OWN ? route().visibilitySeconds() : visibilitySeconds;
+  }
+
+  /** The first part's messages need more room, or it has none and there are other parts. */
+  private CompletableFuture<WideReceive.Found> askFurther(int neededBytes) {
+    var queue = route().queue();
+    var part = queue.parts().get(firstPart());
+    var first =
+        neededBytes == 0
+            ? completedFuture(Reply.Messages.needing(0))
+            : Fetching.resume(
+                exchange(),
+                queue,
+                part,
+                toRecord(firstWaitMillis),
+                firstWaitEndMillis,
+                neededBytes);
+    return route().width() == 1
+        ? first.thenApply(reply -> new WideReceive.Found(part, reply))
+        : first.thenCompose(reply -> wide().afterFirst(0, firstWaitMillis, reply));
+  }
+
+  private WideReceive wide() {
+    return new WideReceive(exchange(), this, route().queue(), attempt);
+  }
+
+  private void show(CompletableFuture<WideReceive.Found> search) {
+    await(
+        search.thenAccept(found -> {
+          subject = found.part().subject();
+          keep(found.reply().toBytes());
+        }));
+  }
+
+  private void keep(Bytes reply) {
+    messages.set(reply.array(), reply.offset(), reply.length());
+  }
+}

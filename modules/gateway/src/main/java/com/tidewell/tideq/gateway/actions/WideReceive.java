@@ -1,0 +1,90 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.api.WidePolls;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The search of a wide queue's parts, for a receive that its first call does not settle. */
+record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt) {
+  /** A long poll stays this long at a part of a wide queue, before it waits for a turn. */
+  private static final int STAY_MILLIS = 5;
+
+  /**
+   * A message costs one call if it meets a poll at its part, and three or more by a turn. So a new
+   * poll stays longer for each that is waiting for a turn: those cover the other parts meanwhile.
+   */
+  private static final int STAY_MILLIS_PER_WAITING = 20;
+
+  private static final int LONGEST_STAY_MILLIS = 500;
+
+  /** The last reply, and the part that gave it. */
+  record Found(Part part, Reply.Messages reply) {}
+
+  static int firstStayMillis(WidePolls polls, Queue queue, int waitLeftMillis) {
+    if (waitLeftMillis == 0) return 0;
+    int covered = STAY_MILLIS_PER_WAITING * polls.waiting(queue);
+    return Math.min(Math.min(STAY_MILLIS + covered, LONGEST_STAY_MILLIS), waitLeftMillis);
+  }
+
+  /** Another part may have messages by now, and then the earlier claim would stay hidden. */
+  CompletableFuture<Found> askWhereClaimed() {
+    int width = queue.parts().size();
+    return WideCalls.onEveryPart(exchange, queue, new Call.FindClaim(attempt))
+        .thenCompose(found -> {
+          int first =
+              IntStream.range(0, width)
+                  .filter(asked -> found.get(Math.floorMod(attempt + asked, width)).has(0))
+                  .findFirst()
+                  .orElse(0);
+          int stayMillis =
+              firstStayMillis(exchange.context().widePolls(), queue, receive.waitLeftMillis());
+          return ask(partAt(first), stayMillis)
+              .thenCompose(reply -> afterFirst(first, stayMillis, reply));
+        });
+  }
+
+  /** Goes on from the first part's reply. That part is counted from the attempt's own. */
+  CompletableFuture<Found> afterFirst(int first, int stayMillis, Reply.Messages reply) {
+    return stayMillis == 0 ? answerOrAskNext(first, 0, reply) : answerOrWait(partAt(first), reply);
+  }
+
+  private CompletableFuture<Found> answerOrWait(Part asked, Reply.Messages reply) {
+    if (!reply.messages().isEmpty()) return completedFuture(new Found(asked, reply));
+    if (receive.waitLeftMillis() == 0) return askInTurn(0, 0);
+    return exchange
+        .awaitTurn(queue, receive.waitLeftMillis())
+        .thenCompose(turn -> turn.isEmpty() ? askInTurn(0, 0) : take(turn.get()));
+  }
+
+  private CompletableFuture<Found> take(WidePolls.Turn turn) {
+    return ask(turn.part(), STAY_MILLIS)
+        .whenComplete((reply, _) -> turn.end(reply != null && reply.messages().isEmpty()))
+        .thenCompose(reply -> answerOrWait(turn.part(), reply));
+  }
+
+  private CompletableFuture<Found> askInTurn(int first, int asked) {
+    return ask(partAt(first + asked), 0).thenCompose(reply -> answerOrAskNext(first, asked, reply));
+  }
+
+  /** A receive is empty only after every part was. */
+  private CompletableFuture<Found> answerOrAskNext(int first, int asked, Reply.Messages reply) {
+    return reply.messages().isEmpty() && asked + 1 < queue.parts().size()
+        ? askInTurn(first, asked + 1)
+        : completedFuture(new Found(partAt(first + asked), reply));
+  }
+
+  private CompletableFuture<Reply.Messages> ask(Part part, int waitMillis) {
+    return exchange.call(queue, part, receive.toRecord(waitMillis));
+  }
+
+  private Part partAt(int offset) {
+    return queue.parts().get(Math.floorMod(attempt + offset, queue.parts().size()));
+  }
+}

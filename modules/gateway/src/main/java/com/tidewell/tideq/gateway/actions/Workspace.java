@@ -1,0 +1,59 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.api.MessagesFrame;
+import com.tidewell.tideq.api.ReceiptsFrame;
+import com.tidewell.tideq.api.SendFrame;
+import com.tidewell.tideq.base.ArrayPool;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Pool;
+import com.tidewell.tideq.gateway.auth.Digest;
+import com.tidewell.tideq.gateway.message.AttributeReader;
+import com.tidewell.tideq.gateway.message.Attributes;
+import com.tidewell.tideq.gateway.message.Invocation;
+import com.tidewell.tideq.gateway.wire.Output;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Parser;
+import com.tidewell.tideq.gateway.wire.Protocol;
+import com.tidewell.tideq.gateway.wire.Slice;
+
+/**
+ * One loop's pools, and the tools that its calls use in turn, which therefore stay in the
+ * processor's cache. What a tool holds lasts only until the next call to the cluster or the next
+ * answer, since either may start another request.
+ */
+public final class Workspace {
+  private static final int SPARE_ACTIONS = 512;
+  private static final int SPARE_BYTES = 512 << 10;
+
+  final ArrayPool arrays = new ArrayPool(SPARE_BYTES);
+  final Pool<Send> sends = new Pool<>(SPARE_ACTIONS, () -> new Send(this));
+  final Pool<Receive> receives = new Pool<>(SPARE_ACTIONS, () -> new Receive(this));
+  final Pool<UseReceipts> receiptUses = new Pool<>(SPARE_ACTIONS, () -> new UseReceipts(this));
+
+  final Parser parser = new Parser();
+  final Params item = new Params();
+  final Slice text = new Slice();
+  final Slice otherText = new Slice();
+  final Decoder decoder = new Decoder();
+  final Invocation invocation = new Invocation();
+  final Digest md5 = Digest.md5();
+  final Digest sha256 = Digest.sha256();
+  final AttributeReader attributeReader = new AttributeReader();
+  final Attributes attributes = new Attributes();
+  final Encoder systemAttributes = new Encoder(arrays);
+
+  final SendFrame.Writer sendWriter = new SendFrame.Writer();
+  final ReceiptsFrame.Writer receiptsWriter = new ReceiptsFrame.Writer();
+  final MessagesFrame.Reader messages = new MessagesFrame.Reader();
+  final MessageWriter messageWriter = new MessageWriter(attributes, new Encoder(arrays));
+
+  private final Output json = Protocol.JSON.newOutput();
+  private final Output xml = Protocol.QUERY.newOutput();
+
+  Workspace() {}
+
+  Output output(Protocol protocol) {
+    return protocol == Protocol.JSON ? json : xml;
+  }
+}
