@@ -95,6 +95,7 @@ public final class NodeProcess {
             node,
             config.shards(),
             storage,
+            loopGroup,
             new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()));
     gateway =
         new Gateway(

@@ -15,6 +15,7 @@ import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.tenancy.Admins;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.transport.LoopGroup;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
@@ -58,7 +59,7 @@ public final class Monitor implements Pages {
           new ArrayBlockingQueue<>(MAX_WAITING_SCRAPES),
           Thread.ofPlatform().name("metrics").daemon().factory());
 
-  public Monitor(Node node, int shardCount, NodeStorage storage, Admins admins) {
+  public Monitor(Node node, int shardCount, NodeStorage storage, LoopGroup loops, Admins admins) {
     this.node = node;
     this.admins = admins;
     shards = Suppliers.memoizeWithExpiration(() -> ShardReading.takeAll(node), FRESH);
@@ -69,6 +70,7 @@ public final class Monitor implements Pages {
                 node.backend(0).admin(),
                 shardCount,
                 storage,
+                loops,
                 node.dedupBudget(),
                 node.queueMemory(),
                 node::catalogUsage,

@@ -12,6 +12,7 @@ import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageStats;
 import com.tidewell.tideq.stream.DedupBudget;
+import com.tidewell.tideq.transport.LoopGroup;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
@@ -33,6 +34,7 @@ final class NodeMetrics {
   private final Admin admin;
   private final int shardCount;
   private final NodeStorage storage;
+  private final LoopGroup loops;
   private final DedupBudget dedup;
   private final QueueMemory queueMemory;
   private final Supplier<Catalog.Usage> catalogUsage;
@@ -43,6 +45,7 @@ final class NodeMetrics {
       Admin admin,
       int shardCount,
       NodeStorage storage,
+      LoopGroup loops,
       DedupBudget dedup,
       QueueMemory queueMemory,
       Supplier<Catalog.Usage> catalogUsage,
@@ -53,6 +56,7 @@ final class NodeMetrics {
     this.admin = admin;
     this.shardCount = shardCount;
     this.storage = storage;
+    this.loops = loops;
     this.traffic = traffic;
     JvmMemoryMetrics.builder().register(jvm);
     JvmGarbageCollectorMetrics.builder().register(jvm);
@@ -64,6 +68,8 @@ final class NodeMetrics {
     out.gauge(
         "tideq_ready", "1 if the node has caught up and is not cut off.", admin.isReady() ? 1 : 0);
     out.gauge("tideq_shards", "How many the cluster has.", shardCount);
+    out.gauge("tideq_threads_active", "Threads that run loops now.", loops.activeThreads());
+    out.gauge("tideq_threads_limit", "The most that can.", loops.loops().size());
     latencies(out);
     errors(out);
     groups(out, shards, catalog);
