@@ -98,7 +98,7 @@ public final class Node {
     long spareBytes = spec.memory().bytes(Share.SPARES) / SPARE_CALLS_DIVISOR / loops.size();
     var inLobbies = new AtomicLong();
     var dedupBudget = new DedupBudget(spec.memory().dedupBytes(), index::accountOf);
-    var sizes = ShardSizes.of(spec, dedupBudget, index);
+    var sizes = ShardSizes.of(spec, dedupBudget, index, loops.size());
 
     var holdings = new Holdings(home, catalog, index, storage);
     var hosts = new ArrayList<LaneHost>();

@@ -25,7 +25,7 @@ final class Delivery implements Encodable {
   /** How long a message that cannot be read is left out, so that it holds up no others. */
   private static final long ASIDE_MILLIS = 1000;
 
-  private final Shard shard;
+  private final Workspace work;
   private final Encoder bodies;
   private @Nullable Receive receive;
   private @Nullable QueueView view;
@@ -45,8 +45,8 @@ final class Delivery implements Encodable {
   private Proposal.@Nullable Failure failure;
   private int delivered;
 
-  Delivery(Shard shard, ArrayPool arrays) {
-    this.shard = shard;
+  Delivery(Workspace work, ArrayPool arrays) {
+    this.work = work;
     bodies = new Encoder(arrays);
   }
 
@@ -62,7 +62,7 @@ final class Delivery implements Encodable {
     storedBytes = 0;
     replay = false;
     failure = null;
-    shard.workspace().ahead.clear();
+    work.ahead.clear();
     return this;
   }
 
@@ -75,12 +75,12 @@ final class Delivery implements Encodable {
     boolean fits = !receive().takesFewer() || storedBytes + moreBytes <= receive().allowanceBytes();
     return bodyBytes < REPLY_BYTES
         && (fits || size == 0)
-        && view().mayFollow(candidate.sequence(), candidate.tag(), shard.workspace().ahead);
+        && view().mayFollow(candidate.sequence(), candidate.tag(), work.ahead);
   }
 
   void add(Claim claim) {
     view().reserve(claim.sequence());
-    shard.workspace().ahead.add(claim.sequence());
+    work.ahead.add(claim.sequence());
     claim.join(this);
     if (last == null) first = claim;
     else last.next = claim;
@@ -97,6 +97,7 @@ final class Delivery implements Encodable {
   }
 
   void setAside(long sequence) {
+    var shard = shard();
     var reservedIn = view();
     reservedIn.reserve(sequence);
     shard.stores().loop().schedule(ASIDE_MILLIS, () -> shard.unreserve(reservedIn, sequence));
@@ -105,12 +106,12 @@ final class Delivery implements Encodable {
   void claim() {
     if (storedBytes > receive().allowanceBytes()) {
       askForRoom(storedBytes);
-    } else if (!shard.bodyBytes().hasRoom(view().subject(), heldBytes())) {
+    } else if (!shard().bodyBytes().hasRoom(view().subject(), heldBytes())) {
       unreserve();
       receive().refuse(Refusal.OVERLOADED);
       end();
     } else {
-      shard.bodyBytes().take(view().subject(), heldBytes());
+      shard().bodyBytes().take(view().subject(), heldBytes());
       bodies.reserve(bodyBytes);
       awaited = 1;
       for (var claim = first; claim != null; claim = claim.next) readBody(claim);
@@ -125,7 +126,7 @@ final class Delivery implements Encodable {
 
   void writeEnded() {
     if (--awaited > 0) return;
-    shard.bodyBytes().giveBack(view().subject(), heldBytes());
+    shard().bodyBytes().giveBack(view().subject(), heldBytes());
     unreserve();
     delivered = dropThoseOutOfOrder();
     if (delivered > 0) receive().reply(this);
@@ -137,18 +138,17 @@ final class Delivery implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    var stream = shard.stores().stream();
+    var stream = shard().stores().stream();
     MessagesFrame.begin(out, delivered, 0);
     for (var claim = first; claim != null; claim = claim.next) {
       if (!claim.included) continue;
       long serial = stream.serial(view().subject(), claim.sequence());
-      claim.encode(out, serial, claim.payload(bodies, shard.workspace().payload));
+      claim.encode(out, serial, claim.payload(bodies, work.payload));
     }
   }
 
   /** Gives back its claims, its memory and itself. */
   void end() {
-    var work = shard.workspace();
     while (first != null) {
       var claim = first;
       first = claim.next;
@@ -168,7 +168,7 @@ final class Delivery implements Encodable {
   }
 
   private void readBody(Claim claim) {
-    var stream = shard.stores().stream();
+    var stream = shard().stores().stream();
     int start = bodies.size();
     if (stream.readCached(view().subject(), claim.sequence(), bodies)) {
       claim.foundBody(bodies, start);
@@ -204,7 +204,7 @@ final class Delivery implements Encodable {
    * A message that drops out takes the rest of its FIFO group with it. Returns how many are left.
    */
   private int dropThoseOutOfOrder() {
-    var ahead = shard.workspace().ahead;
+    var ahead = work.ahead;
     ahead.clear();
     for (var claim = first; claim != null; claim = claim.next) {
       claim.included =
@@ -222,7 +222,7 @@ final class Delivery implements Encodable {
     int neededBytes = 0;
     for (var claim = first; claim != null; claim = claim.next) {
       if (!claim.included) continue;
-      int moreBytes = Payloads.allowanceFor(claim.payload(bodies, shard.workspace().payload));
+      int moreBytes = Payloads.allowanceFor(claim.payload(bodies, work.payload));
       if (takesFewer && neededBytes > 0 && neededBytes + moreBytes > allowedBytes) {
         dropFrom(claim);
         break;
@@ -232,7 +232,7 @@ final class Delivery implements Encodable {
     if (neededBytes <= allowedBytes) {
       write();
     } else {
-      shard.bodyBytes().giveBack(view().subject(), heldBytes());
+      shard().bodyBytes().giveBack(view().subject(), heldBytes());
       askForRoom(neededBytes);
     }
   }
@@ -242,7 +242,7 @@ final class Delivery implements Encodable {
   }
 
   private void write() {
-    var stores = shard.stores();
+    var stores = shard().stores();
     var call = receive();
     long nowMillis = stores.stateMillis();
     long untilMillis = nowMillis + call.visibilitySeconds() * 1000L;
@@ -259,7 +259,7 @@ final class Delivery implements Encodable {
   }
 
   private void askForRoom(int neededBytes) {
-    if (receive().waits() && !replay) shard.offers().hold(receive().attempt(), unreserveLater());
+    if (receive().waits() && !replay) shard().offers().hold(receive().attempt(), unreserveLater());
     else unreserve();
     receive().reply(Reply.Messages.needing(neededBytes));
     end();
@@ -267,15 +267,20 @@ final class Delivery implements Encodable {
 
   private void unreserve() {
     for (var claim = first; claim != null; claim = claim.next)
-      shard.unreserve(view(), claim.sequence());
+      shard().unreserve(view(), claim.sequence());
   }
 
   /** It outlives this delivery. */
   private Runnable unreserveLater() {
+    var shard = shard();
     var reservedIn = view();
     var sequences = new LongArrayList(size);
     for (var claim = first; claim != null; claim = claim.next) sequences.add(claim.sequence());
     return () -> sequences.forEach(sequence -> shard.unreserve(reservedIn, sequence));
+  }
+
+  private Shard shard() {
+    return receive().shard();
   }
 
   private Receive receive() {

@@ -6,17 +6,11 @@ package com.tidewell.tideq.queue;
  * @param receives open at once, waiting ones included
  * @param otherCalls open at once on the node
  * @param bodyBytes held on the node for moves, and for replies whose claims have not committed
- * @param spareBytes what its pools may keep
  * @param loadSteps how many records or tags one turn reads to load views
  * @param memory shared with the node's other engines
  */
 public record EngineLimits(
-    int receives,
-    SharedQuota otherCalls,
-    BodyMemory bodyBytes,
-    long spareBytes,
-    int loadSteps,
-    QueueMemory memory) {
+    int receives, SharedQuota otherCalls, BodyMemory bodyBytes, int loadSteps, QueueMemory memory) {
   /** About what the engine and its host keep for a receive that waits, with room to spare. */
   public static final int WAITING_RECEIVE_BYTES = 1024;
 
@@ -26,7 +20,6 @@ public record EngineLimits(
         receives,
         new SharedQuota(otherCalls, 1),
         new BodyMemory(bodyBytes * 3 / 2, bodyBytes / 2, 1),
-        bodyBytes / 16,
         loadSteps,
         memory);
   }

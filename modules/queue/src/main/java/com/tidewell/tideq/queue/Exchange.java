@@ -10,8 +10,7 @@ final class Exchange extends Operation {
   private final Consumer<Exchange> firstStep;
   private Consumer<QueueView> nextStep = _ -> {};
 
-  Exchange(Shard shard, Quota quota, Consumer<Exchange> firstStep) {
-    super(shard, quota);
+  Exchange(Consumer<Exchange> firstStep) {
     this.firstStep = firstStep;
   }
 
@@ -33,11 +32,11 @@ final class Exchange extends Operation {
   }
 
   @Override
-  void recycle() {}
+  void recycle(Workspace work) {}
 
   /** Does nothing once the call has ended. */
   void answer(Reply reply) {
-    if (isOpen()) reply(SerialNumbers.addTo(reply, shard.stores().stream(), subject()));
+    if (isOpen()) reply(SerialNumbers.addTo(reply, shard().stores().stream(), subject()));
   }
 
   /** The next step after a write to the stream, which takes the sequence number that it gave. */

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt at a call and its one reply, with the checks that stand between them.
  *
- * <p>An operation is used again for another call once nothing holds it. Its open call is one hold,
- * and so is each callback that is still to come, until that has returned.
+ * <p>An operation is used again for another call on its loop once nothing holds it. Its open call
+ * is one hold, and so is each callback that is still to come, until that has returned.
  */
 abstract class Operation implements Engine.Pending, Consumer<Boolean> {
   private static final byte CONSISTENCY_TRIES = 4;
 
-  final Shard shard;
-  private final Quota quota;
+  private @Nullable Shard shard;
+  private @Nullable Quota quota;
   private @Nullable Responder responder;
   private long subject;
   private long version;
@@ -33,11 +33,6 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
   /** 0 while only the state store is being confirmed. */
   private byte consistencyTriesLeft;
 
-  Operation(Shard shard, Quota quota) {
-    this.shard = shard;
-    this.quota = quota;
-  }
-
   abstract void start();
 
   /** The step after {@link #enter} and {@link #enterWithoutExpiry}. */
@@ -47,25 +42,37 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
   abstract void confirmed(QueueView view);
 
   /** Nothing holds it any more. */
-  abstract void recycle();
+  abstract void recycle(Workspace work);
 
   /** Returns whether the call is still open. If not, the caller must forget this object. */
   final boolean run(
-      long callSubject, long callVersion, long streamDeadline, long stateDeadline, Responder to) {
+      Shard callShard,
+      Quota callQuota,
+      long callSubject,
+      long callVersion,
+      long streamDeadline,
+      long stateDeadline,
+      Responder to) {
     Invariant.check(holds == 0, "an operation is in use for two calls");
+    shard = callShard;
+    quota = callQuota;
     subject = callSubject;
     version = callVersion;
     streamDeadlineMillis = streamDeadline;
     stateDeadlineMillis = stateDeadline;
     responder = to;
     wrote = false;
-    quota.take(1);
+    callQuota.take(1);
     holds = 1;
     hold();
     start();
     boolean open = isOpen();
     release();
     return open;
+  }
+
+  final Shard shard() {
+    return Invariant.present(shard, "the shard of an operation");
   }
 
   final long subject() {
@@ -96,7 +103,10 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
 
   final void release() {
     Invariant.check(holds > 0, "an operation was released twice");
-    if (--holds == 0) recycle();
+    if (--holds > 0) return;
+    var work = shard().workspace();
+    shard = null;
+    recycle(work);
   }
 
   /** Does nothing once the call has ended. */
@@ -127,7 +137,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
   }
 
   final void retry() {
-    reply(new Reply.Retry(shard.stores().state().replica().leader()));
+    reply(new Reply.Retry(shard().stores().state().replica().leader()));
   }
 
   final void fail(Proposal.Failure failure) {
@@ -137,13 +147,18 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
 
   /** Answers for a write to the stream that was not done. */
   final void fail(StreamOutcome outcome) {
-    switch (outcome) {
-      case StreamOutcome.Failed failed -> fail(failed.failure());
-      case StreamOutcome.Refused.LOCKED_OUT -> refuse(Refusal.MAY_BE_RETRY);
-      case StreamOutcome.Refused.WINDOW_FULL -> refuse(Refusal.DEDUP_WINDOW_FULL);
-      case StreamOutcome.Refused.DISK_FULL -> refuse(Refusal.DISK_FULL);
-      default -> refuse(Refusal.STALE_ROUTE);
-    }
+    if (outcome instanceof StreamOutcome.Failed failed) fail(failed.failure());
+    else if (outcome instanceof StreamOutcome.Refused why) refuse(refusalFor(why));
+    else throw Invariant.broken("a write that was done has not failed");
+  }
+
+  private static Refusal refusalFor(StreamOutcome.Refused why) {
+    return switch (why) {
+      case LOCKED_OUT -> Refusal.MAY_BE_RETRY;
+      case WINDOW_FULL -> Refusal.DEDUP_WINDOW_FULL;
+      case DISK_FULL -> Refusal.DISK_FULL;
+      default -> Refusal.STALE_ROUTE;
+    };
   }
 
   /** Of two failed writes, the one to answer by: only BUSY lets a call be refused. */
@@ -178,7 +193,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
 
   /** Whether having no view means that there is no queue. If not, the call is to be repeated. */
   final boolean isLoaded() {
-    if (shard.views().get(subject) != null || !shard.views().isLoading(subject)) return true;
+    if (shard().views().get(subject) != null || !shard().views().isLoading(subject)) return true;
     retry();
     return false;
   }
@@ -188,7 +203,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
    * leader can hear of a claim before it hears that the message's send has committed.
    */
   final void awaitEarlierClaims(Runnable next) {
-    var stores = shard.stores();
+    var stores = shard().stores();
     stores
         .state()
         .replica()
@@ -221,8 +236,8 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
     Invariant.check(barriersLeft == 0, "an operation waits for two confirmations");
     consistencyTriesLeft = (byte) consistencyTries;
     barrierFailed = false;
-    if (consistencyTries > 0) shard.stores().stream().replica().barrier(asBarrierListener());
-    shard.stores().state().replica().barrier(asBarrierListener());
+    if (consistencyTries > 0) shard().stores().stream().replica().barrier(asBarrierListener());
+    shard().stores().state().replica().barrier(asBarrierListener());
   }
 
   private Consumer<Boolean> asBarrierListener() {
@@ -235,7 +250,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
     boolean both = consistencyTriesLeft > 0;
     if (barrierFailed) {
       retry();
-    } else if (both && !shard.stores().areConsistent()) {
+    } else if (both && !shard().stores().areConsistent()) {
       if (consistencyTriesLeft > 1) passBarriers(consistencyTriesLeft - 1);
       else retry();
     } else {
@@ -253,7 +268,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
       checkExpiry(view, expires);
       return;
     }
-    shard
+    shard()
         .stores()
         .state()
         .replica()
@@ -265,8 +280,8 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
   }
 
   private void checkExpiry(QueueView view, boolean expires) {
-    if (expires && shard.retention().isDue(view))
-      shard.retention().enforce(view, ifSure(this::enterWithoutExpiry));
+    if (expires && shard().retention().isDue(view))
+      shard().retention().enforce(view, ifSure(this::enterWithoutExpiry));
     else entered(view);
   }
 
@@ -279,17 +294,17 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
   }
 
   private boolean stillLeads() {
-    if (!shard.leads()) retry();
+    if (!shard().leads()) retry();
     return isOpen();
   }
 
   private @Nullable QueueView servingView() {
-    var view = shard.views().get(subject);
+    var view = shard().views().get(subject);
     return view != null && view.serves(version) ? view : null;
   }
 
   private void close() {
     responder = null;
-    quota.giveBack(1);
+    Invariant.present(quota, "the quota of a call").giveBack(1);
   }
 }

@@ -1,7 +1,6 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
@@ -17,16 +16,21 @@ import org.jspecify.annotations.Nullable;
 public final class QueueEngine implements Engine {
   private final Stores stores;
   private final Shard shard;
-  private final CallHead head = new CallHead();
   private final Arrivals arrivals;
   private final LookUps lookUps;
   private final Inspection inspection;
   private final Management management;
 
   public QueueEngine(
-      int shard, Loop loop, Stream stream, StateStore state, Courier courier, EngineLimits limits) {
+      int shard,
+      Loop loop,
+      Stream stream,
+      StateStore state,
+      Courier courier,
+      EngineLimits limits,
+      Workspace workspace) {
     stores = new Stores(loop, stream, state);
-    this.shard = new Shard(shard, stores, courier, limits);
+    this.shard = new Shard(shard, stores, courier, limits, workspace);
     arrivals = new Arrivals(stores, this.shard.views());
     lookUps = new LookUps(stream);
     inspection = new Inspection(this.shard);
@@ -43,8 +47,8 @@ public final class QueueEngine implements Engine {
       Decoder call,
       Responder responder) {
     var work = shard.workspace();
-    var quota =
-        head.read(call).kind() == CallKind.RECEIVE ? work.openReceives : work.openOtherCalls;
+    var head = work.head.read(call);
+    var quota = head.kind() == CallKind.RECEIVE ? shard.openReceives() : shard.openOtherCalls();
     if (!shard.leads()) {
       responder.reply(new Reply.Retry(stores.state().replica().leader()));
       return null;
@@ -55,15 +59,16 @@ public final class QueueEngine implements Engine {
     }
     Operation operation =
         switch (head.kind()) {
-          case SEND -> work.sends.take().read(head, call);
-          case RECEIVE -> work.receives.take().read(head, call);
-          case DELETE, CHANGE_VISIBILITY -> work.receipts.take().read(head, call);
+          case SEND -> work.sends.take().read(head, call, work);
+          case RECEIVE -> work.receives.take().read(head, call, stores.loop().nowMillis());
+          case DELETE, CHANGE_VISIBILITY -> work.receipts.take().read(head, call, work);
           default -> {
             var rare = Call.decode(head, call);
-            yield new Exchange(shard, quota, exchange -> dispatch(exchange, rare));
+            yield new Exchange(exchange -> dispatch(exchange, rare));
           }
         };
-    return operation.run(subject, version, streamDeadlineMillis, stateDeadlineMillis, responder)
+    return operation.run(
+            shard, quota, subject, version, streamDeadlineMillis, stateDeadlineMillis, responder)
         ? operation
         : null;
   }

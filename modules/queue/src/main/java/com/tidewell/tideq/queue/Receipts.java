@@ -30,12 +30,7 @@ final class Receipts extends Operation implements Encodable {
   private boolean lostRace;
   private Proposal.@Nullable Failure failure;
 
-  Receipts(Shard shard, Quota quota) {
-    super(shard, quota);
-  }
-
-  Receipts read(CallHead head, Decoder call) {
-    var work = shard.workspace();
+  Receipts read(CallHead head, Decoder call, Workspace work) {
     boolean deletes = head.kind() == CallKind.DELETE;
     ReceiptUse last = null;
     for (var reader = work.receiptsReader.open(head); reader.next(call); ) {
@@ -91,8 +86,7 @@ final class Receipts extends Operation implements Encodable {
   }
 
   @Override
-  void recycle() {
-    var work = shard.workspace();
+  void recycle(Workspace work) {
     while (first != null) {
       var use = first;
       first = use.next;
@@ -107,8 +101,8 @@ final class Receipts extends Operation implements Encodable {
     reservedIn = view;
     lostRace = false;
     failure = null;
-    var stores = shard.stores();
-    var record = shard.workspace().record;
+    var stores = shard().stores();
+    var record = shard().workspace().record;
     long nowMillis = stores.stateMillis();
     for (var use = first; use != null; use = use.next) {
       if (use.verdict != null) continue;
@@ -131,11 +125,11 @@ final class Receipts extends Operation implements Encodable {
     hold();
     swapsUnderWay++;
     view.reserve(use.sequence());
-    shard.stores().put(subject(), use.sequence(), next, stateDeadlineMillis(), use);
+    shard().stores().put(subject(), use.sequence(), next, stateDeadlineMillis(), use);
   }
 
   private void swapEnded(ReceiptUse use) {
-    shard.unreserve(Invariant.present(reservedIn, "the view of a swap"), use.sequence());
+    shard().unreserve(Invariant.present(reservedIn, "the view of a swap"), use.sequence());
     if (--swapsUnderWay == 0) endRound();
     release();
   }
@@ -144,7 +138,8 @@ final class Receipts extends Operation implements Encodable {
     undecided--;
     if (use.verdict == Verdict.STALE_RECEIPT
         || use.verdict == Verdict.FORGOTTEN
-        || use.verdict == Verdict.LAPSED) shard.stores().mishaps().refusedReceipts.count(subject());
+        || use.verdict == Verdict.LAPSED)
+      shard().stores().mishaps().refusedReceipts.count(subject());
   }
 
   private void endRound() {

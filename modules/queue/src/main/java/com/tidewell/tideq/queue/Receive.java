@@ -47,11 +47,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   private boolean searching;
   private long lastMoved;
 
-  Receive(Shard shard, Quota quota) {
-    super(shard, quota);
-  }
-
-  Receive read(CallHead head, Decoder call) {
+  Receive read(CallHead head, Decoder call, long nowMillis) {
     visibilitySeconds = ReceiveFrame.visibilitySeconds(call);
     max = head.count();
     allowanceBytes = head.allowanceBytes();
@@ -59,7 +55,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     replay = head.isReplay();
     waits = head.waitMillis() > 0;
     attempt = head.attempt();
-    waitUntilMillis = nowMillis() + head.waitMillis();
+    waitUntilMillis = nowMillis + head.waitMillis();
     searching = false;
     lastMoved = 0;
     return this;
@@ -97,7 +93,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
 
   @Override
   void start() {
-    if (shard.bodyBytes().isSpent()) refuse(Refusal.OVERLOADED);
+    if (shard().bodyBytes().isSpent()) refuse(Refusal.OVERLOADED);
     else if (replay) awaitEarlierClaims(this::enter);
     else enter();
   }
@@ -122,7 +118,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   /** Starts over in a task of its own, with every check. */
   void resumeSoon() {
     hold();
-    shard.stores().loop().execute(this);
+    shard().stores().loop().execute(this);
   }
 
   /** The task of {@link #resumeSoon}. */
@@ -135,7 +131,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   /** Its wait is over. */
   @Override
   public void due() {
-    shard.waitingRooms().leave(this);
+    shard().waitingRooms().leave(this);
     hold();
     run();
   }
@@ -152,14 +148,14 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
 
   @Override
   public void cancel() {
-    shard.waitingRooms().leave(this);
+    shard().waitingRooms().leave(this);
     super.cancel();
   }
 
   @Override
-  void recycle() {
+  void recycle(Workspace work) {
     Invariant.check(room == null, "a receive has ended in its waiting room");
-    shard.workspace().receives.giveBack(this);
+    work.receives.giveBack(this);
   }
 
   /**
@@ -169,8 +165,8 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   boolean tryToClaim(QueueView view) {
     view.catchUpWithTime();
     if (isWatch()) return tryToNotify(view);
-    shard.offers().end(attempt);
-    var delivery = shard.workspace().deliveries.take().begin(this, view);
+    shard().offers().end(attempt);
+    var delivery = shard().workspace().deliveries.take().begin(this, view);
     if (replay) findReplays(view, delivery);
     searching = false;
     if (delivery.size() == 0) pick(view, delivery);
@@ -178,7 +174,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
       delivery.end();
       return false;
     }
-    shard.waitingRooms().leave(this);
+    shard().waitingRooms().leave(this);
     delivery.claim();
     return true;
   }
@@ -186,11 +182,11 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   /** The answer says nothing that a client sees, so it needs no barrier. */
   private boolean tryToNotify(QueueView view) {
     if (roomInFlight(view) <= 0) return false;
-    var picked = shard.workspace().picked;
+    var picked = shard().workspace().picked;
     view.pick(1, picked);
     if (picked.isEmpty()) return false;
     view.offer(picked.getLong(0));
-    shard.waitingRooms().leave(this);
+    shard().waitingRooms().leave(this);
     reply(NO_MESSAGES);
     return true;
   }
@@ -198,7 +194,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   /** One message in flight takes no memory, so a tenant past its share can still empty a queue. */
   private long roomInFlight(QueueView view) {
     int most = view.maxInFlight();
-    return (shard.admission().mayGrow(view) ? most : Math.min(most, 1)) - taken(view);
+    return (shard().admission().mayGrow(view) ? most : Math.min(most, 1)) - taken(view);
   }
 
   private static long taken(QueueView view) {
@@ -207,18 +203,18 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
 
   /** A receive that has moved a dead letter has had an effect, and so is not refused. */
   private boolean isPastShare(QueueView view) {
-    if (lastMoved != 0 || shard.admission().mayGrow(view)) return false;
+    if (lastMoved != 0 || shard().admission().mayGrow(view)) return false;
     boolean heldBack = taken(view) > 0 && view.nextVisible(1) <= view.lastSequence();
-    return heldBack || (waitUntilMillis > nowMillis() && shard.waitingRooms().isOccupied(view));
+    return heldBack || (waitUntilMillis > nowMillis() && shard().waitingRooms().isOccupied(view));
   }
 
   private void findReplays(QueueView view, Delivery delivery) {
-    var work = shard.workspace();
-    long earliestMillis = shard.stores().stateMillis() - REPLAY_WINDOW_MILLIS;
+    var work = shard().workspace();
+    long earliestMillis = shard().stores().stateMillis() - REPLAY_WINDOW_MILLIS;
     view.heldBy(attempt, work.picked);
     for (int i = 0; i < work.picked.size() && delivery.size() < max; i++) {
       var claim = work.claims.take();
-      if (claim.load(shard.stores(), view, work.picked.getLong(i))
+      if (claim.load(shard().stores(), view, work.picked.getLong(i))
           && claim.record.isLeased()
           && claim.record.attempt() == attempt
           && claim.record.claimedMillis() >= earliestMillis
@@ -231,7 +227,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   }
 
   private void pick(QueueView view, Delivery delivery) {
-    var picked = shard.workspace().picked;
+    var picked = shard().workspace().picked;
     for (int round = 0; round < PICKS_PER_TURN; round++) {
       long wanted = Math.min(max, roomInFlight(view));
       if (wanted <= 0) return;
@@ -246,9 +242,9 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   }
 
   private void consider(QueueView view, long sequence, Delivery delivery) {
-    var claims = shard.workspace().claims;
+    var claims = shard().workspace().claims;
     var claim = claims.take();
-    if (!claim.load(shard.stores(), view, sequence)) {
+    if (!claim.load(shard().stores(), view, sequence)) {
       delivery.setAside(sequence);
       claims.giveBack(claim);
       return;
@@ -269,11 +265,12 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
         && record.refusedBy() != deadLetter.target().subject();
   }
 
-  /** The mover keeps the candidate, so it never goes back to its pool. */
+  /** The move outlives this call. It keeps the candidate, which never goes back to its pool. */
   private void move(QueueView view, Candidate candidate, Rules.DeadLetter deadLetter) {
     long sequence = candidate.sequence();
     lastMoved = sequence;
     view.reserve(sequence);
+    var shard = shard();
     shard
         .mover()
         .begin(view, candidate, deadLetter.target(), false, _ -> shard.unreserve(view, sequence));
@@ -290,7 +287,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
       long beatMillis = beatMillis(leftMillis);
       dueMillis += beatMillis - Math.floorMod(dueMillis, beatMillis);
     }
-    shard.waitingRooms().enter(view, this, dueMillis);
+    shard().waitingRooms().enter(view, this, dueMillis);
     return true;
   }
 
@@ -305,6 +302,6 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   }
 
   private long nowMillis() {
-    return shard.stores().loop().nowMillis();
+    return shard().stores().loop().nowMillis();
   }
 }

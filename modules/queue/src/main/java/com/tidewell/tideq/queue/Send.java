@@ -30,13 +30,9 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
   /** Whether the tenant has no memory for delays, so that only a resend can be answered. */
   private boolean onlyLooksUp;
 
-  Send(Shard shard, Quota quota) {
-    super(shard, quota);
-  }
-
-  Send read(CallHead head, Decoder call) {
+  Send read(CallHead head, Decoder call, Workspace work) {
     delays = false;
-    for (var reader = shard.workspace().sendReader.open(head, call); reader.next(); )
+    for (var reader = work.sendReader.open(head, call); reader.next(); )
       delays |= SentTag.delaySeconds(reader.tag()) > 0;
     messages = call;
     count = head.count();
@@ -53,14 +49,14 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
 
   @Override
   void entered(QueueView view) {
-    onlyLooksUp = delays && !shard.admission().mayGrow(view);
+    onlyLooksUp = delays && !shard().admission().mayGrow(view);
     if (count == 0) {
       reply(this);
     } else if (!delays || onlyLooksUp || view.profile().delaysFrom() != 0) {
       append();
     } else {
       long next = view.lastSequence() + 1;
-      shard
+      shard()
           .stores()
           .updateProfile(subject(), profile -> profile.withDelaysFrom(next), ifSure(this::append));
     }
@@ -91,15 +87,15 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
 
   @Override
   public void encode(Encoder out) {
-    var stream = shard.stores().stream();
+    var stream = shard().stores().stream();
     SentFrame.begin(out, count);
     for (int i = 0; i < count; i++) SentFrame.add(out, stream.serial(subject(), sequences[i]));
   }
 
   @Override
-  void recycle() {
+  void recycle(Workspace work) {
     messages = null;
-    if (sequences.length == USUAL_COUNT) shard.workspace().sends.giveBack(this);
+    if (sequences.length == USUAL_COUNT) work.sends.giveBack(this);
   }
 
   /** See {@link LookUps} for how an append can be a look-up. */
@@ -109,7 +105,7 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
     messages = null;
     long fenceVersion = onlyLooksUp ? LookUps.BELOW_EVERY_FENCE : version();
     hold();
-    shard.stores().stream()
+    shard().stores().stream()
         .append(subject(), fenceVersion, count, in, streamDeadlineMillis(), this);
   }
 }

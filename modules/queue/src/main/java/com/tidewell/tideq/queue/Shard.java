@@ -3,6 +3,8 @@ package com.tidewell.tideq.queue;
 /** The parts of one shard's engine, and the wiring by which a committed change reaches them. */
 final class Shard implements Views.Observer {
   private final Stores stores;
+  private final Quota openReceives;
+  private final Quota openOtherCalls;
   private final Views views;
   private final Retention retention;
   private final BodyBudget bodyBytes;
@@ -16,15 +18,17 @@ final class Shard implements Views.Observer {
   private boolean led;
   private boolean closed;
 
-  Shard(int id, Stores stores, Engine.Courier courier, EngineLimits limits) {
+  Shard(int id, Stores stores, Engine.Courier courier, EngineLimits limits, Workspace workspace) {
+    this.workspace = workspace;
+    openReceives = new Quota(limits.receives());
+    openOtherCalls = limits.otherCalls().newPart();
     this.stores = stores;
     bodyBytes = new BodyBudget(stores.loop(), limits.bodyBytes());
     offers = new Offers(stores.loop());
     admission = new Admission(id, stores.loop(), courier, limits.memory());
     views = new Views(stores, this, limits);
     retention = new Retention(stores);
-    waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes);
-    workspace = new Workspace(this, limits);
+    waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
     sweeper = new Sweeper(stores, views, retention);
     mover = new Mover(id, stores, views, courier, limits.bodyBytes().moves);
     redriver = new Redriver(stores, views, mover);
@@ -49,6 +53,14 @@ final class Shard implements Views.Observer {
 
   Stores stores() {
     return stores;
+  }
+
+  Quota openReceives() {
+    return openReceives;
+  }
+
+  Quota openOtherCalls() {
+    return openOtherCalls;
   }
 
   Views views() {

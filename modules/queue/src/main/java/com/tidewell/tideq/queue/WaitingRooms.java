@@ -16,14 +16,12 @@ final class WaitingRooms {
   /** About how long a notified gateway takes to come for its message. Then the next is told. */
   private static final long NOTICE_MILLIS = 5;
 
-  private static final int MAX_SPARE_ROOMS = 256;
-
   /**
    * A queue has one while a receive waits on it. They are in one list: those that claim, the
    * longest waiting first, and behind them the watches in the same order. Its timer is the queue's
    * alarm.
    */
-  final class Room implements TimerHeap.Entry {
+  static final class Room implements TimerHeap.Entry {
     private @Nullable QueueView view;
     private @Nullable Receive first;
     private @Nullable Receive lastClaimer;
@@ -47,7 +45,7 @@ final class WaitingRooms {
 
     @Override
     public void due() {
-      stir(view());
+      Invariant.present(first, "a waiting receive").shard().waitingRooms().stir(view());
     }
 
     private QueueView view() {
@@ -91,11 +89,12 @@ final class WaitingRooms {
   private final Retention retention;
   private final BodyBudget bodyBytes;
   private final TimerHeap timers;
-  private final Pool<Room> spareRooms = new Pool<>(MAX_SPARE_ROOMS, Room::new);
+  private final Pool<Room> spareRooms;
   private final ArrayDeque<QueueView> stirred = new ArrayDeque<>();
   private final Runnable serveStirred = this::serveStirred;
 
-  WaitingRooms(Loop loop, Retention retention, BodyBudget bodyBytes) {
+  WaitingRooms(Loop loop, Retention retention, BodyBudget bodyBytes, Pool<Room> spareRooms) {
+    this.spareRooms = spareRooms;
     this.loop = loop;
     this.retention = retention;
     this.bodyBytes = bodyBytes;

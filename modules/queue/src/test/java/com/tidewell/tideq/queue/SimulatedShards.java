@@ -78,7 +78,8 @@ final class SimulatedShards {
               memories.put(node.id(), memory);
               var limits =
                   new EngineLimits(sizes.receives, 50_000, 32 << 20, sizes.loadSteps, memory);
-              return List.of(build(node, 0, limits), build(node, 1, limits));
+              var work = new Workspace(2 << 20);
+              return List.of(build(node, 0, limits, work), build(node, 1, limits, work));
             });
     simulation = nodes.simulation();
   }
@@ -192,7 +193,7 @@ final class SimulatedShards {
     simulation.afterMillis(ATTEMPT_MILLIS + waitMillis, () -> first.accept(new Reply.Retry(0)));
   }
 
-  private Local build(SimulatedNodes.Node node, int shard, EngineLimits limits) {
+  private Local build(SimulatedNodes.Node node, int shard, EngineLimits limits, Workspace work) {
     var loop = node.loop();
     var stream = new ReplicatedStream(node.host(streamGroup(shard)));
     var state = new ReplicatedStateStore(node.host(stateGroup(shard)));
@@ -208,7 +209,8 @@ final class SimulatedShards {
             shard == 0 && !unreadable.isEmpty() ? losingBodies(stream) : stream,
             state,
             courier,
-            limits));
+            limits,
+            work));
   }
 
   private Stream losingBodies(Stream real) {

@@ -10,6 +10,7 @@ import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardHost;
 import com.tidewell.tideq.cluster.routing.ShardTransport;
 import com.tidewell.tideq.queue.QueueEngine;
+import com.tidewell.tideq.queue.Workspace;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.state.ReplicatedStateStore;
 import com.tidewell.tideq.stream.ReplicatedStream;
@@ -28,6 +29,7 @@ public final class LaneHost {
   private final Catalog catalog;
   private final QueueIndex index;
   private final ShardSizes sizes;
+  private final Workspace workspace;
   private final Holdings holdings;
 
   /** By shard. Other threads may look at what is here. */
@@ -51,6 +53,7 @@ public final class LaneHost {
     this.raft = raft;
     this.catalog = catalog;
     this.sizes = sizes;
+    workspace = new Workspace(sizes.spareBytesPerLoop());
   }
 
   Loop loop() {
@@ -110,7 +113,8 @@ public final class LaneHost {
         new ReplicatedStream(
             streamHost, sizes.stream(), () -> catalog.topology().placement(shard).hosts());
     var state = new ReplicatedStateStore(stateHost, sizes.statePages());
-    var engine = new QueueEngine(shard, loop, stream, state, router.courier(), sizes.engine());
+    var engine =
+        new QueueEngine(shard, loop, stream, state, router.courier(), sizes.engine(), workspace);
     var door =
         new ShardHost(
             shard, transport, engine, state.replica(), catalog.topology(), catalog.revocations());

@@ -12,8 +12,9 @@ import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.stream.DedupBudget;
 import com.tidewell.tideq.stream.StreamSettings;
 
-/** What one shard's replica may keep in memory. */
-public record ShardSizes(StreamSettings stream, int statePages, EngineLimits engine) {
+/** What one shard's replica may keep in memory, and each loop for its engines' spares. */
+public record ShardSizes(
+    StreamSettings stream, int statePages, EngineLimits engine, long spareBytesPerLoop) {
   private static final int STATE_PAGE_BYTES = 1024;
 
   /** About what the engine and its host keep for a call that is open. */
@@ -28,7 +29,7 @@ public record ShardSizes(StreamSettings stream, int statePages, EngineLimits eng
   private static final int SPARES_DIVISOR = 2;
 
   /** Caches are divided evenly among the node's shards. What calls take, a busy one can borrow. */
-  public static ShardSizes of(NodeSpec spec, DedupBudget dedupBudget, QueueIndex index) {
+  public static ShardSizes of(NodeSpec spec, DedupBudget dedupBudget, QueueIndex index, int loops) {
     var node = spec.memory();
     int shards = spec.shardsPerNode();
     var memory = new QueueMemory(node.bytes(Share.QUEUES), index::accountOf);
@@ -39,14 +40,14 @@ public record ShardSizes(StreamSettings stream, int statePages, EngineLimits eng
             Math.clamp(waitingReceives, 10_000, Integer.MAX_VALUE),
             new SharedQuota(forCalls(node, Share.CALLS) / CALL_BYTES, shards),
             new BodyMemory(forCalls(node, Share.BODIES), forCalls(node, Share.MOVES), shards),
-            node.bytes(Share.SPARES) / SPARES_DIVISOR / shards,
             Math.clamp(node.bytes() / MEMORY_BYTES_PER_LOAD_STEP, 1, 8192),
             memory);
     long statePages = node.bytes(Share.STATE_CACHES) / shards / STATE_PAGE_BYTES;
     return new ShardSizes(
         StreamSettings.of(node.bytes(Share.STREAM_CACHES) / shards, dedupBudget),
         Math.clamp(statePages, LEAST_STATE_PAGES, 1 << 16),
-        engine);
+        engine,
+        node.bytes(Share.SPARES) / SPARES_DIVISOR / loops);
   }
 
   /** Only one of a shard's two groups, its stream, fills its buffer with bodies. */
