@@ -181,9 +181,9 @@ final class BodyStore {
 
   private void write(LocationPage page) {
     if (!page.isEmpty()) {
-      rows.put(RowKind.LOCATIONS.key(page.id()), page);
+      rows.put(RowKind.LOCATIONS, page.subject, page.number, page);
     } else if (page.inTable) {
-      table.delete(RowKind.LOCATIONS.key(page.id()));
+      rows.delete(RowKind.LOCATIONS, page.subject, page.number);
     }
     page.inTable = !page.isEmpty();
   }

@@ -28,6 +28,7 @@ final class DedupRows {
   private static final int ROW_ENTRIES = 128;
 
   private final Pages table;
+  private final RowWriter rows;
   private final Encoder openRow = new Encoder(32);
 
   /** The time of each full row's newest entry, oldest row first. */
@@ -41,6 +42,7 @@ final class DedupRows {
   /** Reads the bounds. {@link #load} must follow. */
   DedupRows(Pages table) {
     this.table = table;
+    rows = new RowWriter(table);
     var bounds = table.get(RowKind.DEDUP_BOUNDS.key());
     if (bounds == null) return;
     var in = new Decoder(bounds);
@@ -128,11 +130,11 @@ final class DedupRows {
   }
 
   private void saveOpenRow() {
-    table.put(rowKey(end - 1), Bytes.wrap(openRow.toBytes().toArray()));
+    rows.put(RowKind.DEDUP_ENTRIES, 0, rowOf(end - 1), openRow);
   }
 
   private void dropOldestRow() {
-    table.delete(rowKey(first));
+    rows.delete(RowKind.DEDUP_ENTRIES, 0, rowOf(first));
     first += ROW_ENTRIES;
     changed = true;
   }

@@ -34,7 +34,7 @@ final class MessageIndex {
         new RowCache<>(
             cacheBytes / 2,
             (id, _) -> readSubject(table, id),
-            subject -> rows.put(RowKind.SUBJECT.key(subject.id, 0), subject));
+            subject -> rows.put(RowKind.SUBJECT, subject.id, 0, subject));
     closedPages =
         new RowCache<>(
             cacheBytes * 3 / 8,
@@ -60,7 +60,7 @@ final class MessageIndex {
     if (PageId.slotOf(sequence) == 0) {
       if (!subject.tail.isEmpty()) {
         write(subject.tail);
-        closedPages.add(subject.id, subject.tail.id().number(), subject.tail);
+        closedPages.add(subject.id, subject.tail.number, subject.tail);
       }
       subject.tail = new IndexPage(PageId.of(subject.id, sequence));
     }
@@ -96,7 +96,7 @@ final class MessageIndex {
         clear(subject, page, slots);
         listener.released(page.id(), slots);
       }
-      number = page.id().number() + 1;
+      number = page.number + 1;
     }
     if (first == subject.floor + 1) subject.floor = nextHeld(subject, last) - 1;
     subjects.changed(subject);
@@ -157,8 +157,8 @@ final class MessageIndex {
     // The oldest page is tried first, since retention mostly finds nothing old enough.
     for (long middle = low; low < high; middle = (low + high) >>> 1) {
       var page = ceiling(subject, middle);
-      if (page.id().number() < high && page.timeMillis(page.lastSlot()) < timeMillis) {
-        low = page.id().number() + 1;
+      if (page.number < high && page.timeMillis(page.lastSlot()) < timeMillis) {
+        low = page.number + 1;
       } else {
         high = middle;
       }
@@ -181,9 +181,9 @@ final class MessageIndex {
       subject.heldBytes -= page.bodyBytes(SlotPage.firstOf(rest));
     }
     page.clear(slots, cells);
-    if (page.id().number() == subject.tailNumber()) return;
+    if (page.number == subject.tailNumber()) return;
     if (page.isEmpty()) {
-      table.delete(RowKind.INDEX_PAGE.key(page.id()));
+      rows.delete(RowKind.INDEX_PAGE, page.subject, page.number);
       closedPages.remove(page);
     } else {
       closedPages.changed(page);
@@ -226,7 +226,7 @@ final class MessageIndex {
   }
 
   private void write(IndexPage page) {
-    rows.put(RowKind.INDEX_PAGE.key(page.id()), page);
+    rows.put(RowKind.INDEX_PAGE, page.subject, page.number, page);
   }
 
   private static Subject readSubject(PageReader table, long id) {

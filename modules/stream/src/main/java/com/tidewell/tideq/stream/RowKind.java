@@ -41,7 +41,11 @@ enum RowKind {
   }
 
   Bytes key(long first, long second) {
-    return new Encoder(KEY_BYTES).u8(letter).fixed64(first).fixed64(second).toBytes();
+    return writeKey(new Encoder(KEY_BYTES), first, second).toBytes();
+  }
+
+  Encoder writeKey(Encoder out, long first, long second) {
+    return out.u8(letter).fixed64(first).fixed64(second);
   }
 
   /** Above every key of this kind. */

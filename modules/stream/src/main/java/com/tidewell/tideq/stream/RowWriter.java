@@ -1,21 +1,34 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.storage.Pages;
 
-/** Puts rows into a table, each in an array of just its size. */
+/** Changes a table's rows with nothing allocated, since a checkpoint writes many. */
 final class RowWriter {
   private final Pages table;
-  private final Encoder scratch = new Encoder(256);
+  private final Encoder key = new Encoder(32);
+  private final Encoder value = new Encoder(256);
 
   RowWriter(Pages table) {
     this.table = table;
   }
 
-  void put(Bytes key, Encodable row) {
-    scratch.clear();
-    table.put(key, Bytes.wrap(scratch.value(row).toBytes().toArray()));
+  void put(RowKind kind, long first, long second, Encodable row) {
+    value.clear();
+    put(kind, first, second, value.value(row));
+  }
+
+  void put(RowKind kind, long first, long second, Encoder row) {
+    table.put(key(kind, first, second), row);
+  }
+
+  void delete(RowKind kind, long first, long second) {
+    table.delete(key(kind, first, second));
+  }
+
+  private Encoder key(RowKind kind, long first, long second) {
+    key.clear();
+    return kind.writeKey(key, first, second);
   }
 }

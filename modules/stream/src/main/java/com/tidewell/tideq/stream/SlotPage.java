@@ -18,8 +18,8 @@ abstract class SlotPage extends RowCache.Row implements Encodable {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final byte[] NO_CELLS = {};
 
-  private final long subject;
-  private final long number;
+  final long subject;
+  final long number;
   private final int columns;
   private long filled;
   private int firstSlot;
