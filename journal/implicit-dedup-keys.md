@@ -66,6 +66,10 @@ Two entries prove an ID shared, so later ones go under a hash of their own.
 **What remains.** If forks send equal messages under one ID, exactly one has arrived, and another's first attempt is lost on the way, that one's retry is merged. No header tells it from
 the first one's own retry. A first attempt that arrives after its retry is stored again, as in SQS.
 
+That is not rare under faults. With pauses and a 2 s client timeout, 22 of 509 retried messages of doubtful senders were stored twice in one 150 s recording, while the manual still
+called their retries safe. Matching a late first attempt with a lone stored retry would end most of those, but it could be a fork's message, and a merge loses what a duplicate does not.
+We kept the rule, and the manual now tells these SDKs' users to set a dedup ID.
+
 ## A change of `DeduplicationScope`
 The scope is part of a named key, so a change forgot the last five minutes. For 35 minutes after a change, a send now first looks for its key of the other scope,
 as a [widened queue](wide-queues.md) looks at former parts. That costs it one more commit. The time is by the wall clock, so it allows for two nodes that differ by half an hour.
