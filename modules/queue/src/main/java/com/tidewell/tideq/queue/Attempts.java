@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Which messages each receive attempt holds. It only narrows the search: records decide. */
 final class Attempts {
-  /** An attempt's messages lie under neighbouring keys, which saves a list for each. */
+  /**
+   * An attempt's messages lie under neighbouring keys, which saves a list for each. Each starts at
+   * the slot of its own number, so those of a batch do not meet.
+   */
   private static final int SLOTS = 16;
 
   /** 16 bytes in a table that is a quarter full, as it is just before it shrinks. */
@@ -36,8 +39,8 @@ final class Attempts {
       return;
     }
     if (sequences == null) sequences = new Long2LongOpenHashMap(2);
-    for (int slot = 0; slot < SLOTS; slot++) {
-      if (sequences.putIfAbsent(key(attempt, slot), sequence) == 0) return;
+    for (int tried = 0; tried < SLOTS; tried++) {
+      if (sequences.putIfAbsent(key(attempt, sequence + tried), sequence) == 0) return;
     }
   }
 
@@ -47,8 +50,8 @@ final class Attempts {
       return;
     }
     if (attempt == 0 || sequences == null) return;
-    for (int slot = 0; slot < SLOTS; slot++) {
-      if (sequences.remove(key(attempt, slot), sequence)) break;
+    for (int tried = 0; tried < SLOTS; tried++) {
+      if (sequences.remove(key(attempt, sequence + tried), sequence)) break;
     }
     if (sequences.isEmpty()) sequences = null;
   }
@@ -71,7 +74,7 @@ final class Attempts {
     found.sort(null);
   }
 
-  private static long key(long attempt, int slot) {
-    return HashCommon.murmurHash3(attempt) + slot;
+  private static long key(long attempt, long slot) {
+    return HashCommon.murmurHash3(attempt) + slot % SLOTS;
   }
 }

@@ -26,6 +26,9 @@ final class PageCache {
   /** Spare arrays may take this much for each page of the cache. */
   private static final int SPARE_BYTES_PER_PAGE = 128;
 
+  /** Their table never shrinks below this, or it would do so at each save. */
+  private static final int USUAL_OLDER_PAGES = 256;
+
   private static final class ByPlace implements Hash.Strategy<RecordPage> {
     /** Both numbers are small and dense, so a plain sum would collide all the time. */
     @Override
@@ -46,7 +49,7 @@ final class PageCache {
   private final int maxPages;
   private final SequencedSet<RecordPage> newest = new ObjectLinkedOpenHashSet<>();
   private final ObjectLinkedOpenCustomHashSet<RecordPage> older =
-      new ObjectLinkedOpenCustomHashSet<>(new ByPlace());
+      new ObjectLinkedOpenCustomHashSet<>(USUAL_OLDER_PAGES, new ByPlace());
   private final Encoder rowKey = new Encoder(32);
   private final Decoder rowValue = new Decoder();
   private final RecordPage probe = new RecordPage(0);

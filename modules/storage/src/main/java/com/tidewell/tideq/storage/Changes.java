@@ -15,22 +15,31 @@ final class Changes {
 
   private final int group;
   private final BitSet clearedTables = new BitSet();
-  private PackedRows rows = new PackedRows();
+  private PackedRows rows;
 
   Changes(int group) {
+    this(group, new PackedRows());
+  }
+
+  /** The rows are emptied. */
+  Changes(int group, PackedRows rows) {
     this.group = group;
+    this.rows = rows;
+    rows.clear();
   }
 
   PackedRows rows() {
     return rows;
   }
 
-  /** Goes on in rows that were used before, if they have more room. */
-  void moveTo(PackedRows spare) {
-    if (spare.capacityBytes() <= rows.capacityBytes()) return;
+  /** Goes on in the roomier of its own rows and these, and returns the others. */
+  PackedRows takeRoomier(PackedRows spare) {
+    if (spare.capacityBytes() <= rows.capacityBytes()) return spare;
+    var former = rows;
     spare.clear();
-    spare.addAll(rows, _ -> true);
+    spare.addAll(former, _ -> true);
     rows = spare;
+    return former;
   }
 
   /** Later changes do not show in it, and any thread may read it. */

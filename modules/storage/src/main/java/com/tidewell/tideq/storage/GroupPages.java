@@ -19,6 +19,8 @@ final class GroupPages {
   /** What a change counts for beside its bytes: its index, and the room left for growth. */
   private static final int CHANGE_OVERHEAD_BYTES = 128;
 
+  private static final int MOST_ROOM_PER_BYTE = 8;
+
   private final int group;
   private final PageDatabase database;
   private final IntConsumer onChange;
@@ -53,12 +55,15 @@ final class GroupPages {
    */
   Changes seal(Runnable save) {
     Invariant.check(sealed == null, "two checkpoints overlap");
-    var rows = spare.get();
-    if (rows != null) open.moveTo(rows);
+    long usedBytes = open.rows().sizeBytes();
+    var last = spare.get();
     spare.clear();
+    var free = last == null ? new PackedRows() : open.takeRoomier(last);
     save.run();
     sealed = open;
-    open = new Changes(group);
+    // The open rows stay in memory, so they get no more room than they have lately needed.
+    boolean fits = free.capacityBytes() <= MOST_ROOM_PER_BYTE * usedBytes;
+    open = fits ? new Changes(group, free) : new Changes(group);
     return sealed;
   }
 

@@ -48,6 +48,10 @@ final class PackedRows {
     return places.size() / 3;
   }
 
+  int sizeBytes() {
+    return bytes.size();
+  }
+
   int capacityBytes() {
     return bytes.array().length;
   }
