@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.storage.Storage.Condition;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,6 +44,43 @@ class LogTest {
     node.await(node.group(19)::whenSynced);
 
     assertThat(node.storage.stats().syncs()).isEqualTo(1);
+  }
+
+  @Test
+  void waitForOneRecordEndsBeforeLaterOnesAreSynced() {
+    node.commit(1, "opens the segment");
+    node.disk.setLatency(10_000, 10_000);
+    var group = node.group(1);
+    var first = group.append(Bytes.utf8("first"), Bytes.EMPTY);
+    node.simulation.runFor(12);
+    var second = group.append(Bytes.utf8("second"), Bytes.EMPTY);
+    group.whenSynced(() -> {});
+
+    node.await(done -> group.whenSynced(first.end(), done));
+
+    assertThat(group.syncedAddress()).isBetween(first.end(), second.address());
+  }
+
+  @Test
+  void cachedBodyIsReadInPlaceOnlyByItsGroupAndAtItsLength() {
+    var at = node.commit(1, "spans chunks", 9_000);
+    var body = new Decoder();
+
+    assertThat(node.group(2).readCached(at.address(), at.length(), body)).isFalse();
+    assertThat(node.group(1).readCached(at.address(), at.length() - 1, body)).isFalse();
+    assertThat(node.group(1).readCached(at.address(), at.length(), body)).isTrue();
+    assertThat(body.rest()).isEqualTo(TestNode.body("spans chunks", 9_000));
+  }
+
+  @Test
+  void smallBatchesOfANewSegmentLandInBlocksThatAreWrittenAlready() {
+    var file = TestNode.file(node.commit(1, "a"));
+    int used = node.disk.usedBytes(file);
+
+    var last = node.commit(1, "b");
+
+    assertThat(used).isGreaterThan(Addresses.offset(last.end()));
+    assertThat(node.disk.usedBytes(file)).isEqualTo(used);
   }
 
   @Test
