@@ -22,6 +22,9 @@ final class ThreadScaler {
 
   private static final long SMOOTHING_MILLIS = 400;
 
+  /** A pause of the process looks like a long calm, and ends in a backlog. */
+  private static final long LONGEST_STEP_MILLIS = 200;
+
   /** Longer than a collection or a checkpoint holds a thread up. */
   private static final long BURST_MILLIS = 100;
 
@@ -77,8 +80,9 @@ final class ThreadScaler {
   }
 
   /** Takes each thread's load over the time since the last call. */
-  void review(double[] recent, long elapsedMillis) {
-    double weight = Math.min(1, (double) elapsedMillis / SMOOTHING_MILLIS);
+  void review(double[] recent, long sinceMillis) {
+    long elapsedMillis = Math.min(sinceMillis, LONGEST_STEP_MILLIS);
+    double weight = (double) elapsedMillis / SMOOTHING_MILLIS;
     double total = 0;
     double recentTotal = 0;
     for (int i = 0; i < loads.length; i++) {

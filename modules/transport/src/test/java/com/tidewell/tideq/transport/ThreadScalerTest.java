@@ -53,6 +53,16 @@ class ThreadScalerTest {
   }
 
   @Test
+  void aPauseOfTheProcessTakesNoThreadAway() {
+    run(2, 30_000);
+    int before = scaler.inUse();
+
+    scaler.review(new double[THREADS], 20_000);
+
+    assertThat(scaler.inUse()).isEqualTo(before);
+  }
+
+  @Test
   void burstsThatKeepComingKeepTheirThreads() {
     for (int burst = 0; burst < 20; burst++) {
       if (burst == 10) changes = 0;
