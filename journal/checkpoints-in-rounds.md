@@ -10,7 +10,7 @@ memory and write pages now and then, and those pages must agree with the log aft
 
 A round cuts every group in turn, each on its own loop. It waits until the log is synced past the
 cuts, writes them as one RocksDB batch, and flushes. Until then a group reads its changes from two
-layers on top of the database: the open changes, and the packed ones being written.
+layers on top of the database: the open changes, and the sealed ones being written. Both are [packed in arrays](checkpoint-rows-in-arrays.md).
 
 The alternatives below were reasoned about, not built.
 

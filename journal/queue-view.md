@@ -1,5 +1,7 @@
 # The queue view
 
+Every replica keeps a view of each queue, derived from the two stores. Its usual case is [one flat object](a-queue-in-one-object.md).
+
 ## The problem
 
 A receive must find the next visible message, and a count must be exact, without a scan. A node holds

@@ -1,4 +1,6 @@
-# State records in immutable pages
+# State records in pages
+
+Records lie in pages of 32 keys, which are now [read and changed in place](state-writes-in-place.md).
 
 ## Problem
 A finished record stays for five minutes, so that a repeated delete can be told from a stale receipt. At 100,000 messages a
@@ -15,8 +17,7 @@ Only the last was built; the others were reasoned about.
 | An off-heap hash table | Needs a checkpoint format of its own, and a scan by key needs a second structure |
 | **Pages of 32 neighbouring keys, one byte array each** | Chosen |
 
-A page has the same form in memory and in the checkpoint, so saving it is a `put` and loading it a `get`. A write copies the
-page, about 500 bytes. 32 keys rather than 64 because of the Zipf tail: most dirty pages hold one changed record, so the bytes
+A page has the same form in memory and in the checkpoint, so saving it is a `put` and loading it a `get`. 32 keys rather than 64 because of the Zipf tail: most dirty pages hold one changed record, so the bytes
 written at a checkpoint grow with the page size, while the hot queues fill whole pages at any size.
 
 Each space keeps the set of its pages' numbers. So no read looks for a page that is not there, and no scan opens

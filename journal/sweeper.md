@@ -11,6 +11,8 @@ million at once. None of it may hurt a neighbour, and a crash may come between a
 The sweeper has no durable state. What to release and retire follows from the stores, so a new leader
 just looks. One agenda orders the queues that have something coming, and an idle queue is not on it.
 
+**Releasing a prefix.** All before the oldest live message is [released as one range](a-queue-in-one-object.md#cleanup), and needs no list.
+
 **Retiring a prefix by the floor.** The plain design retires each record at the revision seen: one
 more replicated write for every message, half as many again as the claim and the delete. But finished
 records never change, and the oldest usually finish first. So we raise the floor over a released,
