@@ -118,10 +118,19 @@ final class Exchange {
     return List.copyOf(results);
   }
 
-  /** A 503 that names a refusal shows as much of the present as that refusal would. */
-  private static @Nullable Outcome doubt(String action, String message) {
+  /**
+   * A 503 that names a refusal shows as much of the present as that refusal would, and fails the
+   * run if that would.
+   */
+  private @Nullable Outcome doubt(String action, String message) {
     return lastRefusal(message)
-        .map(code -> judge(action, code, Outcome.REFUSED_IN_DOUBT, Outcome.ABSENT_IN_DOUBT))
+        .filter(code -> !code.equals("RequestThrottled"))
+        .map(code ->
+            switch (refusal(action, code, message)) {
+              case REFUSED -> Outcome.REFUSED_IN_DOUBT;
+              case ABSENT -> Outcome.ABSENT_IN_DOUBT;
+              default -> Outcome.UNKNOWN;
+            })
         .orElse(null);
   }
 
@@ -130,18 +139,12 @@ final class Exchange {
     return LAST_REFUSAL.matcher(message).results().findFirst().map(named -> named.group(1));
   }
 
-  private static @Nullable Outcome judge(
-      String action, String code, Outcome refused, Outcome absent) {
-    if (RECEIPT_ACTIONS.contains(action) && RECEIPT_REFUSALS.contains(code)) {
-      return refused;
-    }
-    return NO_SUCH_QUEUE.contains(code) ? absent : null;
-  }
-
   private Outcome refusal(String action, String code, Object details) {
-    Outcome outcome = judge(action, code, Outcome.REFUSED, Outcome.ABSENT);
-    if (outcome != null) {
-      return outcome;
+    if (RECEIPT_ACTIONS.contains(action) && RECEIPT_REFUSALS.contains(code)) {
+      return Outcome.REFUSED;
+    }
+    if (NO_SUCH_QUEUE.contains(code)) {
+      return Outcome.ABSENT;
     }
     report.fail("%s was answered with %s: %s".formatted(action, code, details));
     return Outcome.UNKNOWN;
