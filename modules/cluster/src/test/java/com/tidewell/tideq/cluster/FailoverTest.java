@@ -177,6 +177,36 @@ class FailoverTest {
   }
 
   @Test
+  void parkedPollOutlivesAPauseWithinItsWait() {
+    var poll = cluster.poll(GATEWAY, queue, 20_000);
+    cluster.simulation.runFor(1_000);
+    cluster.process(GATEWAY).pause();
+    cluster.simulation.runFor(11_000);
+    cluster.process(GATEWAY).resume();
+    cluster.simulation.runFor(3_000);
+
+    cluster.send(1, queue, "job");
+
+    assertThat(bodies(cluster.finish(poll))).containsExactly("job");
+  }
+
+  @Test
+  void parkedPollClaimsNothingAfterAPauseBeyondItsWait() {
+    var poll = cluster.poll(GATEWAY, queue, 20_000);
+    cluster.simulation.runFor(1_000);
+    cluster.process(GATEWAY).pause();
+    cluster.simulation.runFor(40_000);
+    cluster.send(1, queue, "job");
+    cluster.process(GATEWAY).resume();
+
+    cluster.simulation.runUntil(100, poll::isDone);
+
+    assertThat(poll.isCompletedExceptionally() || poll.join().messages().isEmpty()).isTrue();
+    cluster.simulation.runFor(3_000);
+    assertThat(cluster.drain(1, queue)).containsExactly("job");
+  }
+
+  @Test
   void callsBeyondTheBudgetAreRefusedAtOnce() {
     cluster.kill(1, 2);
     var body = "x".repeat(100_000);

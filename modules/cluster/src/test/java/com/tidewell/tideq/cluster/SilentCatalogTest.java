@@ -142,6 +142,13 @@ class SilentCatalogTest {
     assertThat(early).filteredOn(each -> !each.isDone()).hasSize(most);
     assertThat(late).allMatch(CompletableFuture::isDone);
     assertThat(cluster.refusal(late.getLast())).isEqualTo(Refusal.NO_ROOM_TO_WAIT);
+
+    // The bound is the node's, but each loop may keep one call to show that the stall is over.
+    var all = new ArrayList<>(early);
+    var other = cluster.node(via).backend(0);
+    for (int i = 0; i < 2 * FIT; i++) other.loop().execute(() -> all.add(call.apply(other)));
+    cluster.simulation.runFor(1_000);
+    assertThat(all).filteredOn(each -> !each.isDone()).hasSizeBetween(most, most + 1);
   }
 
   private List<CompletableFuture<?>> begin(

@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
@@ -39,6 +40,22 @@ class SlowShardTest {
         .isBetween((long) FIT, (long) FIT + dead.size());
     assertThat(cluster.refusal(stuck.getLast())).isEqualTo(Refusal.NO_ROOM_TO_WAIT);
     send(cluster, 5, healthy.getFirst(), 2 * FIT).forEach(cluster::finish);
+  }
+
+  @Test
+  void theLoopsOfANodeShareThatMemory() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    cluster.kill(1, 2);
+    cluster.simulation.runFor(3_000);
+    var stuck = new ArrayList<CompletableFuture<Reply.Sent>>();
+
+    for (int loop : new int[] {0, 1, 0, 1}) {
+      stuck.addAll(send(cluster, cluster.node(4).backend(loop), queue, 2 * FIT));
+      cluster.simulation.runFor(1_000);
+    }
+
+    assertThat(stuck).filteredOn(call -> !call.isDone()).hasSizeBetween(FIT, FIT + 2);
   }
 
   @Test
@@ -136,20 +153,17 @@ class SlowShardTest {
 
   private static List<CompletableFuture<Reply.Sent>> send(
       TestCluster cluster, int via, Queue queue, int count) {
+    return send(cluster, cluster.node(via).backend(1), queue, count);
+  }
+
+  private static List<CompletableFuture<Reply.Sent>> send(
+      TestCluster cluster, Backend via, Queue queue, int count) {
     var part = queue.parts().getFirst();
-    return cluster.on(
-        via,
-        node ->
-            CompletableFuture.completedFuture(
-                Stream.generate(() ->
-                        node.queues()
-                            .call(
-                                queue,
-                                part,
-                                cluster.sendOf("job"),
-                                node.loop().clusterClock().nowMillis(),
-                                PINNED_BYTES))
-                    .limit(count)
-                    .toList()));
+    var clock = via.loop().clusterClock();
+    var calls =
+        Stream.generate(() ->
+            via.queues().call(queue, part, cluster.sendOf("job"), clock.nowMillis(), PINNED_BYTES));
+    return cluster.simulation.await(
+        begun -> via.loop().execute(() -> begun.accept(calls.limit(count).toList())));
   }
 }

@@ -52,7 +52,7 @@ class TimedSetTest {
 
     for (long sequence = 1; sequence <= 100_000; sequence++) add(sequence, random.nextInt(900_000));
 
-    assertThat(set.heapBytes()).isLessThan(3 * 100_000);
+    assertThat(set.heapBytes()).isLessThan(2 * 100_000);
   }
 
   private void add(long sequence, long deadlineMillis) {

@@ -31,6 +31,7 @@ class DedupBudgetTest {
 
     var _ = stream.allocate(1_600, true);
     assertThat(purges(10)).isFalse();
+    assertThat(purges(20)).isFalse();
 
     stream.free(flood);
     assertThat(sends(19, 0)).isTrue();

@@ -98,8 +98,12 @@ public final class Handouts {
     create("restored-" + subjects.size(), Tenant.rules(false, null));
   }
 
-  /** Whether an epoch before the backup began under a clock that was ahead of the time now. */
+  /**
+   * Whether an epoch before the backup began under a clock that was ahead of the time now. Numbers
+   * that run ahead with no clock to blame are no excuse.
+   */
   private boolean isBackupFromTheFuture() {
+    if (!world.trace.tally().containsKey("fault: clock jump")) return false;
     long wallMillis = world.machines().getFirst().boot().node().backend(0).loop().wallMillis();
     return storedSerial > new Epoch(wallMillis, 0).skipFrom(0, Stream.SERIAL_BITS_PER_MILLI);
   }
