@@ -93,3 +93,39 @@ This one covers every change to an existing test or to the harness since `d31f2a
 | After a file's damage, the simulator's next loss waits for level replicas | The original was past the fault model: two copies of a body were lost. The count of losses did not fall, and `wiped-node-votes` is still caught, by 10 of 103 seeds. The other planted bugs were not run for this review. |
 
 `ReliefTest` became `OverworkTest` with the same assertions. The rest merged plumbing, followed a new parameter, or gained assertions.
+
+## A fourth review
+
+This one covers the changes between `ff4eea3` and `b6c7e97`. None hid a fault that we could find, and every tightened test passes on unchanged product code.
+
+| Change | Verdict |
+|---|---|
+| The harness reads a 503 that names a refusal as that refusal, in doubt | **Was weaker.** An unexpected code, such as `AccessDenied`, used to fail the run. Inside the 503 of a retry it passed for an unknown outcome. It fails the run again. |
+| `ReceiptCheckTest`: two excuses now need an outcome in doubt | Stricter. The old stories are kept, and must now be violations. |
+| The harness repeats a receive only after an unknown outcome | As strict. The only other case was "no such queue", which no SDK retries and `ChangeCheck` still judges. |
+| `longPauseFailsHeldCalls` polls for 0.5 s, not 20, and adds a send | Follows the product, where a call now lives until its own deadline. **But no parked poll met a pause any more.** Two tests now do: one is served within its wait, and one claims nothing after it. |
+| `SlowShardTest` and `SilentCatalogTest` give one loop the node's whole bound | **Were weaker.** They called from one loop, so twice the memory, a whole bound for each loop, would have passed. Both now call from two. |
+| `Handouts` excuses a backup whose numbers are ahead of the clock (seed 419) | The original asked the impossible. **But the excuse rested on the product's numbers alone,** so numbers that wrongly ran ahead excused themselves. It now also needs a jump of a clock in that run. Seeds 1 to 600 pass. |
+| `TimedSetTest` allows 3 bytes a member | **Looser than the manual,** which says one or two. It takes 1.58, and the bound is now 2. |
+| `DedupBudgetTest` is by owner, not by stream | Follows the product, with the same stages and two more tests. It now also says that a quiet owner's purges stop at the cap. |
+| `alert-stories.yaml` has 65 and 75, not 80 and 90 | As strict: five points on each side of the new threshold, and both under the 78% at which refusals begin. |
+| `ReplicationTest` and `StreamWritesTest` need two full disks for a refusal | Follows the promise, which changed. The refusal has the same assertions. That one full disk refuses nothing is asked by `ReplicationTest` and by a phase of the simulator. |
+| `MovesTest`: a purge no longer waits for a target that is away | Follows the product. Both outcomes are exact, and the old test of the kept body lives on for a deleted queue. |
+| "A name that is used again starts clean" reads the message back | As strict. A send now answers with a serial number, and the sequence number must still be 1. |
+| The hoarder of leases skips simulated nodes under 8 MB | The original was wrong: at 2 MB the ordinary tenant is a large holder too. Those budgets are a 64th of the smallest real one. Run on the 4 MB nodes alone, seeds 8,000,000 to 8,000,399 pass, so the line is drawn with a step to spare. Kept. |
+| `verify` has ten minutes in `damaged-moves` | Kept. It reads the whole backlog, no promise limits its time, and a hang still fails. |
+| `DedupKeyTest` and `WideQueueTest` name a trusted SDK | Follows the product. `RetriesTest` has the other clients. |
+
+Two things are weaker than they look:
+
+- **The seeds in `failed-seeds.txt` no longer replay their stories.** New faults and clients draw from the same dice in every seed. They are now
+  ordinary seeds, and only the planted bugs and the tests guard those causes.
+- **A simulated node that finds no room to start is only counted.** It must be sound once the disk is mended, but nothing says when it must be able to start.
+
+### What a second checker found
+
+A recorder and checker that share no code with the harness ran against three nodes of `007114b` for 150 s, under kills, pauses and restarts. Unlike the harness
+it speaks both protocols, sends text beyond ASCII, forks senders, and repeats purges and deletions after their answer.
+
+One rule broke. Under a [doubtful invocation ID](implicit-dedup-keys.md), 22 of 207 messages with an unanswered attempt were stored twice, in 8 calls.
+In each the first attempt had been given up, and its retry went to another node. No fork is needed: a pause longer than the client's timeout will do. The harness's client is trusted, so its histories cannot show this.
