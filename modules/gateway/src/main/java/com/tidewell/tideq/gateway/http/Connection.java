@@ -142,6 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.pipeline().remove(this);
     channel.closeFuture().removeListener(onClose);
     if (signed) channel.attr(SIGNED).set(true);
+    SocketBuffers.withdrawFrom(channel);
     letGo();
     moveAway.run();
   }
@@ -236,7 +237,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Copies what cannot be taken yet, since the next read of any connection overwrites it. */
+  /** Copies what cannot be taken yet, so that the loop has its buffer back. */
   private void keep(ByteBuf bytes) {
     unread = unread == null ? Unpooled.buffer(bytes.readableBytes()) : unread.discardReadBytes();
     unread.writeBytes(bytes);

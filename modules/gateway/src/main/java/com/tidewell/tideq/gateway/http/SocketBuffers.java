@@ -1,45 +1,63 @@
 package com.tidewell.tideq.gateway.http;
 
 import com.tidewell.tideq.base.Decoder;
+import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The two buffers through which all of a loop's plain sockets are read and written.
- *
- * <p>Left alone, Netty sizes a read by the connection's last ones. A send that follows a few
- * deletes then fills its buffer, and takes several system calls.
+ * The few buffers through which all of a loop's sockets are read and written, and in which TLS
+ * works. They stay in the processor's cache, and unlike Netty's need no new view for each use.
+ * While slow clients hold them all, Netty's serve.
  */
-final class SocketBuffers {
+final class SocketBuffers extends AbstractByteBufAllocator {
   private static final int BYTES = 64 << 10;
+
+  /** These buffers cannot grow, and TLS may want a little more than it has asked for. */
+  private static final int MOST_ASKED_BYTES = BYTES / 2;
+
+  private static final int MOST_BUFFERS = 8;
   private static final int READS_PER_TURN = 16;
 
-  /** TLS keeps the buffer of a record that is not yet whole, so it needs one of its own. */
-  private static final RecvByteBufAllocator ENCRYPTED_READS =
-      new AdaptiveRecvByteBufAllocator(8 << 10, 8 << 10, BYTES).maxMessagesPerRead(READS_PER_TURN);
+  /**
+   * Left alone, Netty sizes a read by the connection's last ones. A send that follows a few deletes
+   * then fills its buffer, and takes several system calls.
+   */
+  private static final RecvByteBufAllocator PLAIN_READS =
+      new FixedRecvByteBufAllocator(MOST_ASKED_BYTES).maxMessagesPerRead(READS_PER_TURN);
 
-  private final ByteBuf in =
-      Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(BYTES)));
+  /** TLS keeps the buffer of a record that is not yet whole, so one of Netty's must be small. */
+  private static final RecvByteBufAllocator ENCRYPTED_READS =
+      new AdaptiveRecvByteBufAllocator(8 << 10, 8 << 10, MOST_ASKED_BYTES)
+          .maxMessagesPerRead(READS_PER_TURN);
+
+  /** This list has a reference to each, so one that has no other is free. */
+  private final List<ByteBuf> buffers = new ArrayList<>();
+
   private final ByteBuffer out = ByteBuffer.allocateDirect(BYTES);
 
-  /** What a plain channel reads from now on is valid only until the loop's next read. */
+  SocketBuffers() {
+    super(true);
+  }
+
   void lendTo(Channel channel, boolean encrypted) {
-    if (encrypted) {
-      channel.config().setRecvByteBufAllocator(ENCRYPTED_READS);
-    } else if (channel.config().getRecvByteBufAllocator() instanceof PlainReads moved) {
-      // Netty never asks a channel's allocator for a second handle.
-      moved.buffer = in;
-    } else {
-      channel.config().setRecvByteBufAllocator(new PlainReads(in));
-    }
+    channel.config().setAllocator(this);
+    channel.config().setRecvByteBufAllocator(encrypted ? ENCRYPTED_READS : PLAIN_READS);
+  }
+
+  /** Before the channel leaves this loop. */
+  static void withdrawFrom(Channel channel) {
+    channel.config().setAllocator(ByteBufAllocator.DEFAULT);
   }
 
   /** Moves past as many of the bytes as the socket takes at once. Large answers are left alone. */
@@ -49,27 +67,25 @@ final class SocketBuffers {
     bytes.skip(socket.send(out, 0, bytes.remaining()));
   }
 
-  private static final class PlainReads extends DefaultMaxMessagesRecvByteBufAllocator {
-    private ByteBuf buffer;
-
-    PlainReads(ByteBuf buffer) {
-      super(READS_PER_TURN);
-      this.buffer = buffer;
+  @Override
+  protected ByteBuf newDirectBuffer(int bytes, int maxBytes) {
+    if (bytes <= MOST_ASKED_BYTES && maxBytes >= BYTES) {
+      for (int i = 0; i < MOST_BUFFERS; i++) {
+        if (i == buffers.size())
+          buffers.add(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(BYTES)));
+        if (buffers.get(i).refCnt() == 1) return buffers.get(i).clear().retain();
+      }
     }
+    return DEFAULT.directBuffer(bytes, maxBytes);
+  }
 
-    @Override
-    public ExtendedHandle newHandle() {
-      return new MaxMessageHandle() {
-        @Override
-        public int guess() {
-          return BYTES;
-        }
+  @Override
+  protected ByteBuf newHeapBuffer(int bytes, int maxBytes) {
+    return DEFAULT.heapBuffer(bytes, maxBytes);
+  }
 
-        @Override
-        public ByteBuf allocate(ByteBufAllocator unused) {
-          return buffer.clear();
-        }
-      };
-    }
+  @Override
+  public boolean isDirectBufferPooled() {
+    return true;
   }
 }
