@@ -25,7 +25,9 @@ public final class Connections {
   /** Moving more idle connections at once would hold the loop up. */
   private static final int MOVES_PER_SWEEP = 1_000;
 
-  private static final int SPARE_SLOTS = 1_024;
+  /** About the most that a spare slot and its attachment keep. */
+  private static final int SLOT_BYTES = 4 << 10;
+
   private static final int SPARE_FRAMINGS = 16;
 
   private final Loop loop;
@@ -36,7 +38,7 @@ public final class Connections {
   private final ResponseEncoder encoder;
   private final HeadParser parser = new HeadParser();
   private final SocketBuffers buffers = new SocketBuffers();
-  private final Pool<HttpCall> slots = new Pool<>(SPARE_SLOTS, () -> new HttpCall(this));
+  private final Pool<HttpCall> slots;
   private final Pool<BodyFraming> framings = new Pool<>(SPARE_FRAMINGS, BodyFraming::new);
 
   private final Evictions open = new Evictions();
@@ -62,7 +64,8 @@ public final class Connections {
     this.footprints = footprints;
     this.loop = loop;
     this.budget = new LoopBudget(budget, answers);
-    arrays = new ArrayPool(budget.spareArrayBytes());
+    arrays = new ArrayPool(budget.spareBytes());
+    slots = new Pool<>((int) (budget.spareBytes() / SLOT_BYTES), () -> new HttpCall(this));
     this.service = service;
     encoder = new ResponseEncoder(loop, arrays);
     awakeMillis = loop.clusterClock().nowMillis();

@@ -24,9 +24,9 @@ public final class MemoryBudget {
     return Math.min(maxBytes / 512, MOST_SLICE_BYTES);
   }
 
-  /** The most that a loop's pool of arrays keeps beside the budget. */
-  long spareArrayBytes() {
-    return maxBytes / 32;
+  /** The most that each of a loop's pools, of slots and of arrays, keeps beside the budget. */
+  long spareBytes() {
+    return maxBytes / 64;
   }
 
   /** The last eighth is kept for small calls, so that receives and deletes outlast sends. */
