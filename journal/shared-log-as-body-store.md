@@ -24,7 +24,8 @@ out of mostly dead ones.
   can follow the memory and disk settings, and a large record gets a larger file and never spans two.
 - **New files are sparse.** Filling them with zeros first would double the writes while a backlog
   grows. We did not measure that; a growing backlog runs at about the rate of recycled files anyway.
-  The cost is that nothing is reserved in the file system, so room is measured every second.
+  The cost is that nothing is reserved in the file system, so room is measured every second. Small
+  batches [now get zeros ahead of them](the-cost-of-a-sync.md), since their syncs did prove dearer.
 - **Cold reads go through the page cache,** for the kernel's read-ahead. Reads of one turn are
   sorted, and neighbours within 8 KiB share a call.
 
