@@ -42,6 +42,10 @@ final class ThreadScaler {
   private int overworked = NONE;
   private long saturatedMillis;
   private long calmMillis;
+
+  /** The highest total of this calm. A dip at its end must not decide how many threads stay. */
+  private double calmPeak;
+
   private long neededCalmMillis = SHORTEST_CALM_MILLIS;
   private long sinceChangeMillis;
   private boolean shrankLast;
@@ -92,6 +96,7 @@ final class ThreadScaler {
     }
     int busiest = busiest();
     boolean calm = total < (inUse - 1) * SHRINK_BELOW && loads[busiest] < GROW_ABOVE;
+    calmPeak = calmMillis == 0 ? total : Math.max(calmPeak, total);
     calmMillis = calm ? calmMillis + elapsedMillis : 0;
     saturatedMillis = recentTotal > inUse * SATURATED ? saturatedMillis + elapsedMillis : 0;
     sinceChangeMillis += elapsedMillis;
@@ -103,7 +108,7 @@ final class ThreadScaler {
     } else if (total > inUse * GROW_ABOVE || sharedAndFull) {
       if (sinceChangeMillis >= SMOOTHING_MILLIS) use(inUse + 1);
     } else if (calmMillis >= neededCalmMillis) {
-      use((int) Math.ceil(total / SHRINK_BELOW));
+      use((int) Math.ceil(calmPeak / SHRINK_BELOW));
     }
   }
 

@@ -63,6 +63,15 @@ class ThreadScalerTest {
   }
 
   @Test
+  void aDipAtTheEndOfACalmLeavesEnoughThreadsForAllOfIt() {
+    run(2, 1_200);
+
+    while (changes == 0) run(0.05, STEP_MILLIS);
+
+    assertThat(scaler.inUse()).isEqualTo(4);
+  }
+
+  @Test
   void burstsThatKeepComingKeepTheirThreads() {
     for (int burst = 0; burst < 20; burst++) {
       if (burst == 10) changes = 0;
