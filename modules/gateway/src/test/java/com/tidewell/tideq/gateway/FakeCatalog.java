@@ -50,6 +50,9 @@ final class FakeCatalog implements Directory, Admin {
   /** When updates are said to be made. */
   long nowSeconds;
 
+  /** If set, what any name leads to, with nothing allocated. */
+  @Nullable QueueRoute onlyRoute;
+
   boolean ready = true;
   final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
 
@@ -79,6 +82,7 @@ final class FakeCatalog implements Directory, Admin {
 
   @Override
   public @Nullable QueueRoute route(long account, byte[] name, int start, int end) {
+    if (onlyRoute != null) return onlyRoute;
     var queue = known(account, Bytes.wrap(name, start, end - start).asUtf8());
     return queue == null ? null : new QueueRoute(queue);
   }
