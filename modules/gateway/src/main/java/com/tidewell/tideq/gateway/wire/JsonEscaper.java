@@ -14,16 +14,25 @@ final class JsonEscaper {
 
   private static final int LONGEST_ESCAPE = 6;
 
-  /** In a word of four pairs of bytes, the second of each pair, and a backslash as the first. */
-  private static final long SECONDS = 0xFF00FF00FF00FF00L;
+  private static final long EACH_MARK = 0x8080808080808080L;
 
-  private static final long BACKSLASHES = 0x005C005C005C005CL;
+  /** By which of four bytes are to be escaped: where the four go, and the backslashes between. */
+  private static final long[] PLACES = new long[16];
+
+  private static final long[] BACKSLASHES = new long[16];
 
   /** For each byte, those that stand for it, and in the highest byte how many they are. */
   private static final long[] ESCAPES = new long[256];
 
   static {
     Arrays.setAll(ESCAPES, JsonEscaper::escapeOf);
+    for (int escaped = 0; escaped < PLACES.length; escaped++) {
+      for (int index = 0, place = 0; index < Integer.BYTES; index++) {
+        if ((escaped >> index & 1) != 0)
+          BACKSLASHES[escaped] |= (long) '\\' << (Byte.SIZE * place++);
+        PLACES[escaped] |= 0xFFL << (Byte.SIZE * place++);
+      }
+    }
   }
 
   private JsonEscaper() {}
@@ -50,8 +59,9 @@ final class JsonEscaper {
       long word = Words.get(array, from);
       if (Words.markBelow(word, ' ') == 0) {
         long marks = Words.markEqual(word, '"') | Words.markEqual(word, '\\');
-        to = putFour(out, to, word, marks);
-        to = putFour(out, to, word >>> Integer.SIZE, marks >>> Integer.SIZE);
+        int escaped = (int) Long.compress(marks, EACH_MARK);
+        to = putFour(out, to, word, escaped & 15);
+        to = putFour(out, to, word >>> Integer.SIZE, escaped >>> 4 & 15);
       } else {
         to = putEach(out, to, array, from, from + Long.BYTES);
       }
@@ -59,12 +69,10 @@ final class JsonEscaper {
     return putEach(out, to, array, from, end);
   }
 
-  /** Puts a backslash before each of a word's low four bytes, and keeps it if that is marked. */
-  private static int putFour(byte[] out, int to, long word, long marks) {
-    long wanted = Long.expand(marks, SECONDS) >>> Byte.SIZE;
-    long pairs = Long.expand(word, SECONDS) | BACKSLASHES;
-    Words.set(out, to, Long.compress(pairs, SECONDS | Words.wholeBytes(wanted)));
-    return to + Integer.BYTES + Long.bitCount(wanted);
+  /** Puts a word's low four bytes. A bit for each says whether it needs a backslash. */
+  private static int putFour(byte[] out, int to, long word, int escaped) {
+    Words.set(out, to, Long.expand(word, PLACES[escaped]) | BACKSLASHES[escaped]);
+    return to + Integer.BYTES + Integer.bitCount(escaped);
   }
 
   private static int putEach(byte[] out, int to, byte[] array, int from, int end) {
