@@ -1,5 +1,6 @@
 /**
- * The operations of the API, each written once for both protocols. {@code Actions} lists them.
+ * The operations of the API, each written once for both protocols. {@code MessageActionType} lists
+ * those of the data path, and {@code Actions} the rest.
  *
  * <p>An action on a queue has two steps. It first reads its parameters, once. It then runs against
  * a route from this node's copy of the catalog, which may be stale, so that step may be repeated;
