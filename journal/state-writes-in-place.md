@@ -37,6 +37,9 @@ Bytes allocated in the state package for a message over three nodes, at 6,000 a 
 The rest is spaces and arrays for queues that get their first messages, which most of the tail still does in a run of 40 s. The largest item
 left in the package's CPU profile is the one probe, with a quarter of its samples.
 
+After 345 s at 4,000 a second, with records being retired, the package allocated 16 bytes a message, which is one sample. The queue package
+allocated 65, all in cleanup. The sweeper, with its search for records, had 0.7% of the node's CPU samples, and applying the retirements 0.5%.
+
 **What a page costs is set by the checkpoints.** They come every 5 s. At 6,000 a second about every third message is then the only one of its queue
 in a checkpoint, and costs a page's write on each replica. That figure is worked out from the load's distribution, not counted.
 
