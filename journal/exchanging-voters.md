@@ -22,5 +22,6 @@ The simulator missed it because its nodes have no zones, and it demands service 
 The joint membership takes two more kinds of seat, so old entries read as before. Outside it the leader counts as it did.
 The outgoing voter may win an election, since it may have the longest log. It then hands over, and its successor ends the exchange.
 
-The Raft module's random faults now include exchanges, and its 150 seeds pass. `can-stop` and `accept-loss` still count four plain voters during one.
+The Raft module's random faults now include exchanges, and its 150 seeds pass. `can-stop` and `accept-loss` at first counted four plain voters during one. Three of four
+always hold both majorities, but so do the two that stay: `accept-loss` would have taken that sound group for lost. A replica's status now carries both sets, and one function judges them.
 Accepting a loss can also leave four voters until the next step of a move.

@@ -58,6 +58,19 @@ It was not measured on a quiet machine, nor was its effect on calls. An append o
 - Each pass at first forgot who had denied a body. A lost body then turned back into a missing one whenever a node was silent, and `can-stop` counted no replica as a copy.
 - `damaged-moves` at first gave `verify` the 15 s of an ordinary call, and so failed at full size while every `verify` succeeded. It now waits ten minutes.
 
+## Half a minute of 503s
+
+One full-size `damaged-moves`, on an overloaded machine, refused calls for about 30 s before its first drain. We have not reproduced it, and read the code for a cause.
+
+| Suspect | Finding |
+|---|---|
+| The hurried scrub | One batch of reads in 20 ms, and no writes. |
+| A damaged donor | No move had begun. |
+| The harness | It reads and counts all of 800 MB of log four times just then, in the clients' process. That adds load, but makes no 503. |
+| **Copying** | One bad read has its whole segment evacuated, and the scenario damages every segment. Evacuation and mending went on until the log was backed up, which is the very test that refuses sends. On a disk slower than its reads, they would hold the log at that mark. |
+
+Both now wait for each batch's sync. That was a real fault, but we cannot show that it was the one seen.
+
 ## What is left
 
 A lost body's message cannot be deleted singly, and holds up its FIFO group until it expires or is purged. The scrub does not read the state store's cold pages.

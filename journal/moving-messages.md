@@ -84,3 +84,9 @@ message missing and a stranger present. Documenting two IDs was the cheap way ou
 knows an ID should find its message. A listing now reads the bodies of dead letters alone. A read by ID
 goes through the tags, which carry 12 bits of hash of the ID, so it opens about one body in 4,096. An
 index by ID would be faster on a deep queue, at the cost of another write and its cleanup for each move.
+
+## A redrive and a message that cannot be read
+
+A task needs each body, which names the source. It stopped its batch at an unreadable one, and picked the same message again for ever. Failing at once would let one lost body,
+or one peer's restart, keep every later dead letter where it is. Passing over it silently would report `COMPLETED` with a message left. So the task keeps such messages reserved, moves
+the others, tries them again fifteen times a second apart, and then fails with a reason. It sets one aside in each step of 50 ms, so thousands of lost bodies take long, though a cancellation still works.
