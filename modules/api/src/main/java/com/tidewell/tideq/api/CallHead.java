@@ -31,7 +31,9 @@ public final class CallHead {
   /** Reads the head, and leaves the decoder where it was. */
   @CanIgnoreReturnValue
   public CallHead peek(Decoder call) {
-    return read(peeked.borrow(call.array(), call.position(), call.remaining()));
+    read(peeked.borrow(call.array(), call.position(), call.remaining()));
+    peeked.forget();
+    return this;
   }
 
   /** Reads the head, and moves the decoder past it. */

@@ -80,6 +80,12 @@ public final class SendFrame {
       return true;
     }
 
+    /** See {@link Decoder#forget}. */
+    public void forget() {
+      in.forget();
+      payload.forget();
+    }
+
     public long tag() {
       return tag;
     }

@@ -48,6 +48,14 @@ public final class Decoder {
     return borrow(source.array(), 0, source.size());
   }
 
+  /**
+   * Points at nothing. Call it after each use of a decoder that every shard has: otherwise each
+   * keeps the last large message alive, outside every budget.
+   */
+  public void forget() {
+    borrow(Bytes.EMPTY.array(), 0, 0);
+  }
+
   /** Moves past the next bytes, and points the other decoder at them. */
   @CanIgnoreReturnValue
   public Decoder view(int count, Decoder into) {

@@ -157,6 +157,7 @@ final class Delivery implements Encodable {
     }
     last = null;
     bodies.release();
+    work.payload.forget();
     receive().release();
     receive = null;
     view = null;

@@ -34,6 +34,7 @@ final class Send extends Operation implements Stream.AppendListener, Encodable {
     delays = false;
     for (var reader = work.sendReader.open(head, call); reader.next(); )
       delays |= SentTag.delaySeconds(reader.tag()) > 0;
+    work.sendReader.forget();
     messages = call;
     count = head.count();
     outcomes = 0;

@@ -89,6 +89,8 @@ final class EntryReader {
   }
 
   private long indexOf(byte[] entry) {
-    return view.read(entry).index;
+    long index = view.read(entry).index;
+    view.forget();
+    return index;
   }
 }

@@ -45,6 +45,10 @@ final class Append implements Command {
     in.view(in.fixed32(), body);
   }
 
+  void forgetBody() {
+    body.forget();
+  }
+
   int bodyBytes() {
     return body.remaining();
   }

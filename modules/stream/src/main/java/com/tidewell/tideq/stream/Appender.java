@@ -71,6 +71,8 @@ final class Appender {
     batch.append.version = version;
     batch.append.isProbe = pending.crowded || !hasDiskRoomFor(subject);
     replica.submit(batch, deadlineMillis, pending);
+    batch.messages.forget();
+    batch.append.forgetBody();
   }
 
   /** One caller's messages, while Raft copies them. */

@@ -109,9 +109,16 @@ final class BodyStore {
   boolean readCached(long subject, long sequence, int bodyBytes, int checksum, Encoder out) {
     var page = pages.get(subject, PageId.numberOf(sequence));
     int slot = PageId.slotOf(sequence);
-    if (!page.has(slot)
-        || !storage.readCached(page.address(slot), page.length(slot), cachedRecord)
-        || cachedRecord.remaining() < bodyBytes) return false;
+    boolean found =
+        page.has(slot)
+            && storage.readCached(page.address(slot), page.length(slot), cachedRecord)
+            && copyBody(bodyBytes, checksum, out);
+    cachedRecord.forget();
+    return found;
+  }
+
+  private boolean copyBody(int bodyBytes, int checksum, Encoder out) {
+    if (cachedRecord.remaining() < bodyBytes) return false;
     cachedRecord.skip(cachedRecord.remaining() - bodyBytes);
     crc.reset();
     crc.update(cachedRecord.array(), cachedRecord.position(), bodyBytes);

@@ -61,6 +61,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
         index,
         command,
         outcome == null || (outcome instanceof StreamOutcome.Done done && !done.duplicate()));
+    append.forgetBody();
     if (waiter == null) return;
     if (outcome == null) waiter.stored(context.index().subject(append.subject).last, false);
     else waiter.decided(outcome);

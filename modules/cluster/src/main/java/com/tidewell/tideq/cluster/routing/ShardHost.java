@@ -86,7 +86,11 @@ public final class ShardHost {
 
   private void receive(Decoder message) {
     switch (message.choice(ToShard.ALL)) {
-      case ASK -> ask(message);
+      case ASK -> {
+        ask(message);
+        ask.key.forget();
+        ask.call.forget();
+      }
       case CANCEL -> calls.cancel(message.fixed64());
       case PROBE -> {
         var caller = Caller.decode(message);
