@@ -48,6 +48,8 @@ with no fast instruction for it, such as most Arm ones, `Long.compress` is a few
 API would be faster still, but it is an incubator module that warns at every start.
 
 ## HTTP and the signature
+The parser has stayed. Where heads and keys are kept today is in [A slot for each call](a-slot-for-each-call.md).
+
 - **Our own parser for heads**, in place of Netty's decoder. A head is one array and its offsets, and
   the canonical request is copied from it with no strings between. We would rather not own a parser that
   faces the network, so it takes a strict subset of HTTP/1.1, and `FramingFuzzTest` demands that Netty's reads in the same
