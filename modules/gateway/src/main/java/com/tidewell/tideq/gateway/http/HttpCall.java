@@ -1,7 +1,6 @@
 package com.tidewell.tideq.gateway.http;
 
 import com.tidewell.tideq.base.ArrayPool;
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import io.netty.buffer.ByteBuf;
@@ -109,11 +108,6 @@ public final class HttpCall {
 
   public int bodyLength() {
     return size;
-  }
-
-  /** Valid no longer than the {@link #bodyArray}. */
-  public Bytes body() {
-    return Bytes.wrap(body, 0, size);
   }
 
   /** The earliest that its last byte can have reached this machine, by the cluster clock. */

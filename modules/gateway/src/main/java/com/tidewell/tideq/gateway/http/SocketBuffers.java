@@ -30,8 +30,8 @@ final class SocketBuffers extends AbstractByteBufAllocator {
   private static final int READS_PER_TURN = 16;
 
   /**
-   * Left alone, Netty sizes a read by the connection's last ones. A send that follows a few deletes
-   * then fills its buffer, and takes several system calls.
+   * Left alone, Netty sizes a read by the connection's last ones. A large request after many small
+   * ones then fills its buffer, and takes several system calls.
    */
   private static final RecvByteBufAllocator PLAIN_READS =
       new FixedRecvByteBufAllocator(MOST_ASKED_BYTES).maxMessagesPerRead(READS_PER_TURN);
