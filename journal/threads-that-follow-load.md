@@ -40,6 +40,18 @@ the few busy connections, and move all of those. With a table, each connection c
 **Load is time not spent waiting,** and not CPU time, so that a thread which waits for a page from disk counts as full. The price: on an overcommitted
 machine, waiting for a core counts too, and a node then uses more threads than its CPU time needs. We saw five to seven for 2.6 cores.
 
+## What it gained
+
+Three alternated runs on 32 quiet cores, at `007114b`. That build also had the first rewrites of the stores, the engine and the router, but the old gateway and log.
+
+| | CPU a message, µs | Of which kernel | Context switches | Send p50 / p99, ms |
+|---|---|---|---|---|
+| 17,000 a second, `ff4eea3` | 697 to 731 | 311 | 4.6 to 5.1 | 2.2 / 4.6 to 6.4 |
+| 17,000 a second, `007114b` | 436 to 530 | 165 to 185 | 2.5 to 3.1 | 2.8 / 8 to 12 |
+
+In a closed loop the two were equal. **The tail got worse.** Fuller threads queue more, they linger, and one loop's long task now holds up the others on its
+thread. Which of those counts most was not found. The two numbers to trade are `Linger`'s longest turn and `ThreadScaler`'s 80%, and neither has been tuned.
+
 ## Lingering
 
 A loaded thread sleeps between turns, and not in epoll, so a packet's sender does not pay for waking it. A send passes six or seven such waits, which
@@ -58,7 +70,7 @@ more if it changes threads.
 
 | | Before | After |
 |---|--:|--:|
-| Bytes that `transport` allocates for a message, over three nodes | 9,600 | 88, of which 55 are long polls' timers |
+| Bytes that `transport` allocates for a message, over three nodes | 9,600 | 88 to 146 |
 | Loops' wake-ups a second, on an idle node with 10,000 long polls | 680 | 96 |
 | Their CPU | 5.4% of a core | 2.2% |
 
@@ -76,4 +88,5 @@ that is read afterwards would get a lease stamped from before the pause.
 - **Budgets were divided among the loops.** With all clients on one, a node would have had a seventh of its room for held calls. They are now the node's.
 - **Runs kept arrays of their own,** which grew past the size that is kept, or found the list of spares full. That was 212 bytes a message on a
   starved machine. They now use the thread's pool.
+- **A pause of the process looked like a long calm,** and a dip at the end of a calm decided how many threads stayed. Both gave threads up just before they were needed.
 - **Open:** a tenant's usual rate, which the flood shield spares, is still kept for each loop. A loop that has just got clients knows none for 8 s.

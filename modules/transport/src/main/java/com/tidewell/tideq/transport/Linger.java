@@ -7,7 +7,7 @@ package com.tidewell.tideq.transport;
  * with time to spare never lingers.
  */
 final class Linger {
-  static final long LONGEST_TURN_NANOS = Long.getLong("tideq.lingerMicros", 300) * 1000;
+  private static final long LONGEST_TURN_NANOS = 300_000;
 
   /** The loads between which the shortest turn grows from nothing to the longest. */
   private static final double CALM = 0.2;

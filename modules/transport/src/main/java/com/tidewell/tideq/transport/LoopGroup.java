@@ -2,7 +2,6 @@ package com.tidewell.tideq.transport;
 
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -42,7 +41,7 @@ public final class LoopGroup {
    * @param onFailure takes whatever a task throws, and should stop the process
    */
   public LoopGroup(int size, Consumer<Throwable> onFailure) {
-    this(size, Integer.getInteger("tideq.minThreads", 1), onFailure);
+    this(size, 1, onFailure);
   }
 
   LoopGroup(int size, int minThreads, Consumer<Throwable> onFailure) {
@@ -139,8 +138,7 @@ public final class LoopGroup {
     if (scaler.inUse() == before) {
       evenOutClients();
     } else {
-      LOG.info(
-          "Threads in use: {}, after {} {}", scaler.inUse(), before, Arrays.toString(recentLoads));
+      LOG.debug("Threads in use: {}, after {}", scaler.inUse(), before);
       spreadOver(scaler.inUse());
     }
     for (int i = 0; i < size(); i++) thread(i).linger().follow(scaler.load(i));

@@ -9,7 +9,7 @@ package com.tidewell.tideq.transport;
  * loop {@code i} runs on thread {@code i % n}.
  */
 final class ThreadScaler {
-  private static final double GROW_ABOVE = Integer.getInteger("tideq.growPercent", 80) / 100.0;
+  private static final double GROW_ABOVE = 0.8;
 
   /** What the remaining threads would carry. They do better than that, by taking fewer turns. */
   private static final double SHRINK_BELOW = GROW_ABOVE - 0.1;
