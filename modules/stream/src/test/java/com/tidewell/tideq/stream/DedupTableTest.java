@@ -7,6 +7,7 @@ import com.tidewell.tideq.storage.Pages;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,27 @@ class DedupTableTest {
 
     assertThat(rows.reads).as("reads for keys that share a fingerprint").isBetween(1L, 40L);
     table.close();
+  }
+
+  @Test
+  void aTableOffTheHeapFollowsItsLoopToAnotherThread() throws Exception {
+    var table = open(new MemoryPages());
+    // Enough to outgrow the heap, and then to outgrow that memory too.
+    int keys = 100_000;
+    for (long id = 0; id < keys; id++) table.add(key(id), id, 0);
+
+    try (var otherThread = Executors.newSingleThreadExecutor()) {
+      Runnable growAndRead =
+          () -> {
+            for (long id = keys; id < 3 * keys; id++) table.add(key(id), id, 0);
+            assertThat(table.find(key(7), 0)).hasValue(7);
+          };
+      otherThread.submit(growAndRead).get();
+    }
+
+    assertThat(table.find(key(2L * keys), 0)).hasValue(2L * keys);
+    table.close();
+    assertThat(budget.usedBytes()).isZero();
   }
 
   private DedupTable open(Pages rows) {
