@@ -38,7 +38,8 @@ These four were found by reading. Each but the last now has a test of its own.
 | `SuspendTenant`, `ResumeTenant`, `SetQuotas`, `DrainNode`, `UndrainNode` | Sets the same state, over any newer one | No data depends on it |
 | `CreateKey`, `RotateKey`, `CreateAdminKey` | Leaves a spare key whose secret nobody has | An expiry only ever comes earlier |
 | `ExpireOtherAdminKeys` | Also expires a key made in between | The key that asks stays valid |
-| `RevokeKey`, `AddNode`, `RemoveNode` | Is rejected, or succeeds with no change | IDs are never reused, and an address is not taken twice |
+| `RevokeKey` | Would find no key, and a marked retry gets 503 for such a refusal, however often it is made | A note. In doubt it succeeds, since the key is gone either way. So does a `RemoveTenant` that finds no tenant. |
+| `AddNode`, `RemoveNode` | Is rejected, or succeeds with no change | IDs are never reused, and an address is not taken twice |
 | `RestoreCatalog` | Creates again what was deleted in between, empty | It deletes nothing |
 | `AcceptLoss` | Is rejected once the shard has a majority | |
 

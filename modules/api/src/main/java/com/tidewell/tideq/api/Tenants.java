@@ -1,6 +1,7 @@
 package com.tidewell.tideq.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +53,8 @@ public interface Tenants {
   }
 
   /**
-   * Frees the name and revokes every key. The queues are deleted in the background. A retry is
-   * treated as by {@link Directory#delete(long, String, CallStamp)}.
+   * Frees the name and revokes every key. The queues are deleted in the background. A retry spares
+   * a new tenant as {@link Directory#delete(long, String, CallStamp)} does a new queue.
    */
   CompletableFuture<Tenant> remove(String name, @Nullable CallStamp call);
 
@@ -62,5 +63,10 @@ public interface Tenants {
   /** Adds a key, and in the same step sets when another of that tenant's expires. */
   CompletableFuture<TenantKey> rotateKey(TenantKey key, String oldId, long oldExpiresSeconds);
 
-  CompletableFuture<TenantKey> revokeKey(String keyId);
+  default CompletableFuture<Optional<TenantKey>> revokeKey(String keyId) {
+    return revokeKey(keyId, null);
+  }
+
+  /** Gives the key, or nothing if an earlier attempt at the call has revoked it. */
+  CompletableFuture<Optional<TenantKey>> revokeKey(String keyId, @Nullable CallStamp call);
 }

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
@@ -15,6 +16,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
@@ -144,6 +146,40 @@ class RetriedChangeTest {
         .isEqualTo(Refusal.MAY_BE_RETRY);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 60", "2, 315"})
+  void aRemovalInDoubtSucceedsForAWhileIfItsTenantIsGone(int number, int seconds) {
+    createTenant(10);
+    cluster.on(1, node -> node.tenants().remove("acme", doubtful(number, 0)));
+
+    Tenant gone = cluster.on(2, node -> node.tenants().remove("acme", doubtful(number, seconds)));
+
+    assertThat(gone.account()).isEqualTo(10);
+    assertThat(
+            cluster.refusal(
+                3, node -> node.tenants().remove("acme", doubtful(number, seconds + 1))))
+        .isEqualTo(Refusal.NO_SUCH_TENANT);
+  }
+
+  @Test
+  void aRetriedRevocationSucceedsAndANewOneIsRejected() {
+    createTenant(10);
+    assertThat(cluster.finish(revoke(1, unique(1))).map(TenantKey::id)).hasValue("KEY10");
+
+    assertThat(cluster.finish(revoke(2, unique(1)))).isEmpty();
+    assertRejected(revoke(3, unique(2)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 60", "2, 315"})
+  void aRevocationInDoubtSucceedsForAWhile(int number, int seconds) {
+    createTenant(10);
+    cluster.finish(revoke(1, doubtful(number, 0)));
+
+    assertThat(cluster.finish(revoke(2, doubtful(number, seconds)))).isEmpty();
+    assertRejected(revoke(3, doubtful(number, seconds + 1)));
+  }
+
   @Test
   void aPurgeInDoubtTakesNothingFromAnyPartEvenAfterAWidening() {
     cluster.create(1, "jobs");
@@ -193,6 +229,15 @@ class RetriedChangeTest {
     UnaryOperator<QueueSettings> change =
         old -> old.with(draft -> draft.retentionSeconds = seconds);
     return cluster.begin(via, node -> node.directory().update(ACCOUNT, "jobs", change, call));
+  }
+
+  private CompletableFuture<Optional<TenantKey>> revoke(int via, CallStamp call) {
+    return cluster.begin(via, node -> node.tenants().revokeKey("KEY10", call));
+  }
+
+  private void assertRejected(CompletableFuture<?> call) {
+    cluster.simulation.runUntil(call::isDone);
+    assertThat(call.exceptionNow()).isInstanceOf(RejectedException.class);
   }
 
   private Queue widen(int width) {

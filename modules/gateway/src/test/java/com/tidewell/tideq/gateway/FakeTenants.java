@@ -15,6 +15,7 @@ import com.tidewell.tideq.gateway.tenancy.Vault;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -128,9 +129,9 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<TenantKey> revokeKey(String keyId) {
+  public CompletableFuture<Optional<TenantKey>> revokeKey(String keyId, @Nullable CallStamp call) {
     version++;
-    return completedFuture(keys.remove(keyId));
+    return completedFuture(Optional.ofNullable(keys.remove(keyId)));
   }
 
   private static <T> CompletableFuture<T> refused(Refusal refusal) {

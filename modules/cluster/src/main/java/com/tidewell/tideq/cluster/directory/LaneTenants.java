@@ -155,8 +155,8 @@ public final class LaneTenants implements Tenants {
   @Override
   public CompletableFuture<Tenant> remove(String name, @Nullable CallStamp call) {
     return synced(job -> {
-      var earlier = recent.find(call);
       var tenant = withName(name);
+      var earlier = tenant == null ? earlierRemoval(call) : recent.find(call);
       if (earlier != null) {
         job.succeed(new Tenant(name, earlier.account()).with(Tenant.State.REMOVED));
       } else if (tenant == null) {
@@ -219,24 +219,34 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<TenantKey> revokeKey(String keyId) {
+  public CompletableFuture<Optional<TenantKey>> revokeKey(String keyId, @Nullable CallStamp call) {
     return synced(job -> {
       var key = tables.keys.get(keyId);
-      if (key == null) {
-        job.reject("There is no key %s.", keyId);
+      if (key != null) {
+        revokeKey(job, key, call);
+      } else if (earlierRemoval(call) != null) {
+        job.succeed(Optional.empty());
       } else {
-        revokeKey(job, key);
+        job.reject("There is no key %s.", keyId);
       }
     });
   }
 
-  private void revokeKey(Job<TenantKey> job, TenantKey key) {
+  private void revokeKey(Job<Optional<TenantKey>> job, TenantKey key, @Nullable CallStamp call) {
     long asOf = catalog.revision();
     if (tables.keys.get(key.id()) == null) {
-      job.succeed(key);
-    } else {
-      catalog.write(job, asOf, List.of(tables.keys.remove(key.id())), _ -> revokeKey(job, key));
+      job.succeed(Optional.of(key));
+      return;
     }
+    var edits = new ArrayList<>(List.of(tables.keys.remove(key.id())));
+    edits.addAll(recent.note(key.account(), call, true));
+    catalog.write(job, asOf, edits, _ -> revokeKey(job, key, call));
+  }
+
+  /** For a call that finds nothing to remove. Success is then true of it even if it is no retry. */
+  private RecentCalls.@Nullable Note earlierRemoval(@Nullable CallStamp call) {
+    var sure = recent.find(call);
+    return sure != null ? sure : recent.findPossible(call);
   }
 
   private @Nullable Tenant withName(String name) {

@@ -78,11 +78,18 @@ final class RecentCalls {
 
   /** Whether a call that was not {@linkplain #find found} may yet be the retry of a noted one. */
   boolean mayBeRetry(@Nullable CallStamp call) {
-    return call != null
-        && withHash(call.hash())
-            .anyMatch(note ->
-                Math.abs(call.signedSeconds() - note.call.signedSeconds())
-                    <= AttemptTag.lockOutSeconds(call.attempt()));
+    return findPossible(call) != null;
+  }
+
+  /** The newest note that may be of this call. */
+  @Nullable Note findPossible(@Nullable CallStamp call) {
+    if (call == null) return null;
+    return withHash(call.hash())
+        .filter(note ->
+            Math.abs(call.signedSeconds() - note.call.signedSeconds())
+                <= AttemptTag.lockOutSeconds(call.attempt()))
+        .reduce((_, newer) -> newer)
+        .orElse(null);
   }
 
   /** By a node's clock, or 0. */

@@ -120,9 +120,10 @@ final class TenantActions {
   }
 
   static CompletableFuture<Result> revokeKey(Exchange exchange) {
+    String id = exchange.params().text("accessKey");
     return tenants(exchange)
-        .revokeKey(exchange.params().text("accessKey"))
-        .thenApply(TenantActions::show);
+        .revokeKey(id, exchange.stamp(id, ""))
+        .thenApply(key -> key.map(TenantActions::show).orElse(out -> out.text("accessKey", id)));
   }
 
   static int graceSeconds(Exchange exchange) {
