@@ -125,7 +125,7 @@ class DedupTableTest {
   void aTableOffTheHeapFollowsItsLoopToAnotherThread() throws Exception {
     var table = open(new MemoryPages());
     // Enough to outgrow the heap, and then to outgrow that memory too.
-    int keys = 100_000;
+    long keys = 100_000;
     for (long id = 0; id < keys; id++) table.add(key(id), id, 0);
 
     try (var otherThread = Executors.newSingleThreadExecutor()) {
@@ -137,7 +137,7 @@ class DedupTableTest {
       otherThread.submit(growAndRead).get();
     }
 
-    assertThat(table.find(key(2L * keys), 0)).hasValue(2L * keys);
+    assertThat(table.find(key(2 * keys), 0)).hasValue(2 * keys);
     table.close();
     assertThat(budget.usedBytes()).isZero();
   }
