@@ -49,5 +49,9 @@ for each write, and views that are probably the peer links'. Removing the rest m
 A large answer is now written on the heap and then copied off it, one at a time on each loop. Before, it was written off the heap at once.
 Dates are read more strictly: hour 24 and 30 February, which the JDK's formatter resolved to other dates, are refused.
 
+## What the rebuild dropped
+`ff4eea3` caught an `Error` at the start of a call and threw it again on the loop, which stops the node. The pooled actions caught only exceptions,
+so a broken invariant there went to Netty, which logs it and goes on. No test had pinned that behaviour. `BrokenInvariantTest` now does.
+
 ## Fuzzing
 A minute each found nothing: 2.3 million inputs for the head parser against Netty's, 300,000 for forged signatures, and 400,000 for whole connections.

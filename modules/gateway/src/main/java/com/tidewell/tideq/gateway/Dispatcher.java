@@ -127,7 +127,12 @@ final class Dispatcher implements HttpService {
       turnAway(signed, e);
       return;
     }
-    gate.arrive(caller, signed.pass);
+    try {
+      gate.arrive(caller, signed.pass);
+    } catch (Error fatal) {
+      // Above this is Netty or a future, and either would swallow it.
+      failures.stopNode(fatal);
+    }
   }
 
   private void turnAway(SignedCall signed, Throwable failure) {

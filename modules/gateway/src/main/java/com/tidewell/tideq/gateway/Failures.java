@@ -73,13 +73,15 @@ final class Failures {
     };
   }
 
+  /** It has been caught, but a broken invariant must reach the loop and stop the node. */
+  void stopNode(Error fatal) {
+    loop.execute(() -> {
+      throw fatal;
+    });
+  }
+
   private SqsException report(Throwable bug) {
-    if (bug instanceof Error fatal) {
-      // It has been caught, but a broken invariant must reach the loop and stop the node.
-      loop.execute(() -> {
-        throw fatal;
-      });
-    }
+    if (bug instanceof Error fatal) stopNode(fatal);
     return SqsError.INTERNAL_FAILURE.because(
         "The request failed unexpectedly. The node's log says why.");
   }

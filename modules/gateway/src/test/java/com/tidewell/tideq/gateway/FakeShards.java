@@ -30,6 +30,9 @@ final class FakeShards implements Queues {
   /** Whether calls are left in {@link #held}, unanswered. */
   boolean holding;
 
+  /** What every call throws. */
+  @Nullable Error failure;
+
   /** The one part at which every attempt is said to hold a claim. */
   @Nullable Part claimedAt;
 
@@ -77,6 +80,7 @@ final class FakeShards implements Queues {
   @Override
   @SuppressWarnings("unchecked") // Each call gets the reply that it declares.
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
+    if (failure != null) throw failure;
     if (!catalog.confirms(queue)) return failedFuture(new RefusedException(Refusal.STALE_ROUTE));
     calls.add(call);
     var reply = new CompletableFuture<Reply>();

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Loop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +22,7 @@ final class ManualLoop implements Loop {
 
   private final ClusterClock clusterClock = new ClusterClock(this::nowMillis, START_WALL_MILLIS);
   IntPredicate keptClients = _ -> true;
+  Executor executor = Runnable::run;
 
   void runFor(long millis) {
     long end = nowMillis + millis;
@@ -61,7 +63,7 @@ final class ManualLoop implements Loop {
 
   @Override
   public void execute(Runnable task) {
-    task.run();
+    executor.execute(task);
   }
 
   @Override
