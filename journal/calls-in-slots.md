@@ -23,6 +23,9 @@ These were reasoned about, not timed against each other.
 
 A shard notes each repeated visibility change for a minute, so that a late copy cannot undo the next one. Those notes had no limit, and cannot be dropped. Past 8,192 a shard now refuses the repeat, which then needs no note.
 
+Spare slots had no bound either. A route dropped them only at a tick with no call, which one long poll prevents. So each route of each loop kept its largest burst for good,
+outside every budget. A route now drops the spares that ten ticks have not needed. Their places in its two lists, about 8 bytes each, stay until it is empty. Reading found this, not a run.
+
 ## A wrong guess
 
 We expected flat stores, engine and routing to show in the total before the gateway was rebuilt. They did not: `007114b` had all of them, and cost 281 µs at saturation against 276 for `ff4eea3` (medians of three alternated runs).

@@ -12,11 +12,19 @@ import org.jspecify.annotations.Nullable;
 final class CallSlots {
   private static final int KEPT_WHEN_IDLE = 64;
 
+  /** A spare call is dropped once it has not been needed for this many ticks. */
+  private static final int SPARE_TICKS = 10;
+
   private final IntFunction<PendingCall> factory;
   private final ArrayList<@Nullable PendingCall> slots = new ArrayList<>();
 
   /** The one freed last is taken first, since it is the likeliest to be in the cache. */
   private final IntArrayList free = new IntArrayList();
+
+  /** So many at the bottom of {@link #free} have not been taken in the last {@link #ticks}. */
+  private int unneeded;
+
+  private int ticks;
 
   CallSlots(IntFunction<PendingCall> factory) {
     this.factory = factory;
@@ -36,6 +44,7 @@ final class CallSlots {
       slots.add(null);
     }
     int slot = free.popInt();
+    unneeded = Math.min(unneeded, free.size());
     var call = slots.get(slot);
     if (call == null) {
       call = factory.apply(slot);
@@ -70,12 +79,21 @@ final class CallSlots {
     return selected;
   }
 
-  /** Lets go of the slots of a past burst, once there is a moment with no call. */
+  /**
+   * Lets go of the slots of a past burst. Call it at every tick: a route with long polls may never
+   * be empty, and no budget is charged for its spares.
+   */
   void trim() {
-    if (!isEmpty() || slots.size() <= KEPT_WHEN_IDLE) return;
-    slots.clear();
-    slots.trimToSize();
-    free.clear();
-    free.trim();
+    if (isEmpty() && slots.size() > KEPT_WHEN_IDLE) {
+      slots.clear();
+      slots.trimToSize();
+      free.clear();
+      free.trim();
+      unneeded = 0;
+    } else if (++ticks >= SPARE_TICKS) {
+      for (int i = 0; i < unneeded - KEPT_WHEN_IDLE; i++) slots.set(free.getInt(i), null);
+      unneeded = free.size();
+      ticks = 0;
+    }
   }
 }

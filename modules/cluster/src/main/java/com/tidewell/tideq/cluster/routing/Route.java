@@ -176,9 +176,9 @@ final class Route {
   boolean tick(long now) {
     guess = 0;
     if (now >= dueMillis) attendToCalls(now);
+    calls.trim();
     if (calls.isEmpty()) {
       lead.stopProbing();
-      calls.trim();
       pinned.setRationed(false);
       return false;
     }

@@ -1,0 +1,50 @@
+package com.tidewell.tideq.cluster.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.base.ArrayPool;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CallSlotsTest {
+  private static final int TICKS = 100;
+
+  private final CallSlots slots = new CallSlots(this::newCall);
+  private int made;
+
+  @Test
+  void oneLongPollDoesNotKeepTheSlotsOfAPastBurst() {
+    var poll = slots.take();
+    poll.isHeld = true;
+    serveAtOnce(10_000);
+
+    for (int tick = 0; tick < TICKS; tick++) slots.trim();
+
+    made = 0;
+    serveAtOnce(10_000);
+    assertThat(10_000 - made).as("slots that were kept").isLessThan(100);
+    assertThat(slots.find(poll.slot, poll.id)).isSameAs(poll);
+  }
+
+  @Test
+  void aSteadyLoadKeepsItsSlots() {
+    slots.take().isHeld = true;
+
+    for (int tick = 0; tick < TICKS; tick++) {
+      if (tick % 3 == 0) serveAtOnce(1_000);
+      slots.trim();
+    }
+
+    assertThat(made).isEqualTo(1_001);
+  }
+
+  private void serveAtOnce(int calls) {
+    Stream.generate(slots::take).limit(calls).toList().forEach(slots::recycle);
+  }
+
+  @SuppressWarnings("NullAway") // Only a cancelled call needs its route.
+  private PendingCall newCall(int slot) {
+    made++;
+    return new PendingCall(null, slot, new ArrayPool(0));
+  }
+}
