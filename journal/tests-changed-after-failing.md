@@ -129,3 +129,18 @@ it speaks both protocols, sends text beyond ASCII, forks senders, and repeats pu
 
 One rule broke. Under a [doubtful invocation ID](implicit-dedup-keys.md), 22 of 207 messages with an unanswered attempt were stored twice, in 8 calls.
 In each the first attempt had been given up, and its retry went to another node. No fork is needed: a pause longer than the client's timeout will do. The harness's client is trusted, so its histories cannot show this.
+
+## A fifth review
+
+This one covers tests that changed with the data path. None hid a fault that we could find, and every tightened test passes on unchanged product code.
+
+| Change | Verdict |
+|---|---|
+| `RetriedChangeTest` reads the node that made the change | The original was wrong: a node's copy of the catalog may be behind. **But the new one asked nothing of other nodes,** and a neighbouring test could miss an undone change in a late copy. Both now ask every node, for a route that the shard confirms. |
+| `CatalogBudgetTest` has 12 MB, not 16, and 88 to 106 wide queues, not 140 to 170 | As strict. The budget fell by a quarter and a part's charge rose by a fifth, which gives those bounds. |
+| `FullCatalogTest` deletes 225 queues, not 130, and restarts twice | As strict: what is left is still about seven eighths of the budget. It gained a kill and the check of the heap's ceiling. |
+| `StateStoreTest`'s model lost the pinned flag, which reads no longer give | **Was weaker.** A pin that a replica lost in a restart would have passed. The test now ends with a floor, and every replica must keep just the pinned records. |
+| `MeshTest` follows threads, not loops | Follows the product, but **lost two things:** that an overworked thread causes no further link, and a peer that has fewer loops. Both are back. Overwork is now seen in the choice of link, not on the wire. |
+| `AcceptorTest` waits until the busy loop keeps no clients | As strict. The load is now real, where it was a fake clock, and the assertion is the same. |
+| `ConnectionTest` says which clients belong elsewhere | Follows the product: the transport, not the gateway, now decides how many move. It gained the idle client. |
+| `FakeCalls` delivers after the call has returned | Stricter. It keeps the router's contract, which it broke before, and overwrites each reply once it has been read. |

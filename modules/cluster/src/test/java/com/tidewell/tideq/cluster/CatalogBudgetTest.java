@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The nodes have 64 MB, and so a budget of 16 MB. */
+/** The nodes have 64 MB, and so a budget of 12 MB. */
 class CatalogBudgetTest {
   private static final long BUDGET_BYTES = 12 << 20;
   private static final long GREEDY = 8;

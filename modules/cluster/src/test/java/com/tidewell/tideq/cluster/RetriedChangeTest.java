@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
@@ -89,7 +90,7 @@ class RetriedChangeTest {
 
     cluster.finish(retain(3, 60, unique(1)));
 
-    assertThat(cluster.lookUp(1, "jobs").settings().rules().retentionSeconds()).isEqualTo(86_400);
+    assertRetentionOnEveryNode(86_400);
   }
 
   @Test
@@ -98,11 +99,12 @@ class RetriedChangeTest {
     cluster.finish(retain(1, 600, doubtful(0, 0)));
     cluster.finish(retain(2, 60, unique(1)));
     cluster.finish(retain(3, 600, doubtful(0, 1)));
-    assertThat(cluster.lookUp(3, "jobs").settings().rules().retentionSeconds()).isEqualTo(600);
+    assertRetentionOnEveryNode(600);
 
     cluster.finish(retain(2, 86_400, unique(2)));
 
     assertThat(cluster.refusal(retain(3, 600, doubtful(0, 2)))).isEqualTo(Refusal.MAY_BE_RETRY);
+    assertRetentionOnEveryNode(86_400);
   }
 
   @Test
@@ -211,6 +213,20 @@ class RetriedChangeTest {
                     2, node -> WideCalls.finishPurge(node.queues(), queue, new DedupKey(2, 2, 0)))))
         .isEqualTo(Refusal.MAY_BE_RETRY);
     assertThat(visible(queue)).isEqualTo(1);
+  }
+
+  /** A node's copy of the catalog may be behind, but then the shard must refuse its route. */
+  private void assertRetentionOnEveryNode(int seconds) {
+    for (int node = 1; node <= 3; node++) {
+      var route = cluster.lookUp(node, "jobs");
+      var check = cluster.call(node, route, new Call.Check());
+      cluster.simulation.runUntil(check::isDone);
+      if (check.isCompletedExceptionally()) {
+        assertThat(cluster.refusal(check)).isEqualTo(Refusal.STALE_ROUTE);
+        route = cluster.lookUp(node, "jobs");
+      }
+      assertThat(route.settings().rules().retentionSeconds()).isEqualTo(seconds);
+    }
   }
 
   private static CallStamp unique(long hash) {

@@ -11,6 +11,7 @@ import com.tidewell.tideq.state.WriteOutcome.Written;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -173,6 +174,7 @@ class StateStoreTest {
     var random = new SplittableRandom(seed);
     var model = new TreeMap<Long, Revisioned>();
     var retired = new HashSet<Long>();
+    var pinned = new HashSet<Long>();
     for (int step = 0; step < 1_500; step++) {
       long key = random.nextLong(1, 300);
       var value = Bytes.utf8("v".repeat(random.nextInt(200)));
@@ -186,9 +188,11 @@ class StateStoreTest {
             .isInstanceOf(Written.class);
         model.remove(key);
         retired.add(key);
+        pinned.remove(key);
       } else {
         var written = (Written) write(new Write.Swap(SPACE, key, held.revision(), value, true));
         model.put(key, new Revisioned(written.revision(), value));
+        pinned.add(key);
       }
       if (random.nextInt(100) == 0) {
         int node = random.nextInt(1, 4);
@@ -198,6 +202,16 @@ class StateStoreTest {
       }
     }
 
+    assertEveryReplicaHolds(model);
+
+    // Only a floor shows which records are pinned.
+    assertThat(write(new Write.RaiseFloor(SPACE, 0, 300))).isInstanceOf(Written.class);
+    assertThat(write(new Write.RetireClosed(SPACE, 300))).isInstanceOf(Written.class);
+    assertThat(model.keySet().retainAll(pinned)).as("some were not pinned").isTrue();
+    assertEveryReplicaHolds(model);
+  }
+
+  private void assertEveryReplicaHolds(Map<Long, Revisioned> model) {
     for (int node : nodes.ids()) {
       var store = nodes.get(node);
       assertThat(nodes.simulation().<Boolean>await(store.replica()::barrier)).isTrue();

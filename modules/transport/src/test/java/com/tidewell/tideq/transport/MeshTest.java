@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
@@ -122,10 +123,10 @@ class MeshTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void twoThreadsShareOneLinkToAPeerThatUsesOnlyOne(int id) throws Exception {
+  @CsvSource({"1, 1", "1, 2", "3, 1", "3, 2"})
+  void twoThreadsShareOneLinkToAPeerThatUsesOnlyOne(int id, int peersLoops) throws Exception {
     var large = network.start(id, 2, 2);
-    var small = network.start(2, 2, 1);
+    var small = network.start(2, peersLoops, 1);
 
     for (int round = 0; round < 20; round++) {
       large.sendFromLane(round % 2, 2, Bytes.utf8("ping"));
@@ -215,6 +216,7 @@ class MeshTest {
     while (one.group.isOverworked(1)) one.assertReaches(two);
 
     awaitLink(one, 2, false, 1);
+    assertThat(two.greetedBy).as("one link for each thread").containsExactly(1, 1);
     assertThat(one.lost).isEmpty();
   }
 
