@@ -9,7 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.CallFailedException;
+import com.tidewell.tideq.client.Client;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.client.Invocation;
+import com.tidewell.tideq.client.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -100,6 +105,26 @@ class TenantAdminTest {
     assertThat(cluster.tideq("key", "list", name).findValuesAsString("accessKey"))
         .contains(id(third))
         .doesNotContain(id(first));
+  }
+
+  @Test
+  void aRetriedRevocationSucceedsOnAnotherNode() throws Exception {
+    String key = id(cluster.tideq("tenant", "create", name));
+    var file = ClusterFile.read(cluster.clusterFile());
+    byte[] json = JsonMapper.shared().writeValueAsBytes(Map.of("accessKey", key));
+    var call =
+        new Call(file.admin(), Actions.admin("RevokeKey"), json).withInvocation(Invocation.first());
+
+    try (var client = new Client(1, file.trust())) {
+      assertThat(answer(client, 1, call).isSuccess()).isTrue();
+      assertThat(id(answer(client, 2, call.nextAttempt()).json())).isEqualTo(key);
+      assertThat(answer(client, 3, call.withInvocation(Invocation.first())).errorCode())
+          .isEqualTo("Rejected");
+    }
+  }
+
+  private Outcome.Answered answer(Client client, int node, Call call) {
+    return (Outcome.Answered) client.connection(cluster.endpoint(node)).call(call).join();
   }
 
   @Test
