@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -108,7 +109,7 @@ public final class DataDirectory {
       throws IOException {
     onDamage.run();
     for (Path path : filesIn(dir.resolve(part))) {
-      byte[] bytes = Files.readAllBytes(path);
+      byte[] bytes = contentOf(path);
       long used = offsetsInUse(bytes).count();
       if (used > 0) {
         int offset = offsetsInUse(bytes).skip(random.nextLong(used)).findFirst().orElseThrow();
@@ -117,6 +118,15 @@ public final class DataDirectory {
           damage.apply(file, offset);
         }
       }
+    }
+  }
+
+  /** Empty if a running node has renamed or freed the file since it was listed. */
+  private static byte[] contentOf(Path path) throws IOException {
+    try {
+      return Files.readAllBytes(path);
+    } catch (NoSuchFileException _) {
+      return new byte[0];
     }
   }
 
