@@ -50,19 +50,20 @@ final class Expiry {
               if (first.endNanos() < keptUntilNanos)
                 throw new AssertionError("retention: a message expired early: " + first);
               client.world().trace.count("messages seen to expire", 1);
-              client.within(
-                  1_000,
-                  () ->
-                      client
-                          .wire()
-                          .call(
-                              QUEUE,
-                              get,
-                              second -> {
-                                if (!History.messages(second).isEmpty())
-                                  throw new AssertionError(
-                                      "retention: a message came back: " + second);
-                              }));
+              client.within(1_000, () -> lookAgain(get, first.startNanos()));
+            });
+  }
+
+  /** An expiry that a backup holds must outlast a restore. A later one is undone with all else. */
+  private void lookAgain(Call.Get get, long goneNanos) {
+    client
+        .wire()
+        .call(
+            QUEUE,
+            get,
+            second -> {
+              if (!History.messages(second).isEmpty() && !client.world().isUndone(goneNanos))
+                throw new AssertionError("retention: a message came back: " + second);
             });
   }
 }

@@ -12,10 +12,12 @@ public final class ColdBackup {
 
   private final World world;
   private final List<SimDisk.Image> images;
+  private final long takenNanos;
 
   /** Leaves the nodes stopped. */
   public ColdBackup(World world) {
     this.world = world;
+    takenNanos = world.nowNanos();
     world.machines().forEach(Machine::kill);
     images = world.machines().stream().map(machine -> machine.disk().image()).toList();
   }
@@ -35,6 +37,7 @@ public final class ColdBackup {
       if (asFiles) machine.tamper().copyFrom(image);
       else machine.tamper().rollBack(image);
     }
+    world.restoredTo(takenNanos);
     world.machines().forEach(machine -> start(machine, clocksAreRight));
     for (int crashes = dice.between(0, 3); crashes > 0; crashes--) {
       world.simulation.runFor(dice.anyScale(1_500));

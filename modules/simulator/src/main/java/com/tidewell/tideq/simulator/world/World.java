@@ -1,5 +1,8 @@
 package com.tidewell.tideq.simulator.world;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -25,6 +28,7 @@ public final class World {
   public final Shape shape;
   public final SimNetwork network;
   private final List<Machine> machines = new ArrayList<>();
+  private final RangeSet<Long> undoneNanos = TreeRangeSet.create();
 
   public World(long seed, @Nullable Consumer<String> traceReader) {
     simulation = new Simulation(seed);
@@ -56,6 +60,16 @@ public final class World {
 
   public long nowNanos() {
     return simulation.nowMicros() * 1000;
+  }
+
+  /** Notes that every disk has just been put back as it was at that time. */
+  public void restoredTo(long backupNanos) {
+    undoneNanos.add(Range.closedOpen(backupNanos, nowNanos()));
+  }
+
+  /** Whether a restore has undone what the nodes that ran at that time did. */
+  public boolean isUndone(long nanos) {
+    return undoneNanos.contains(nanos);
   }
 
   /** The running node that leads the group's newest term. */
