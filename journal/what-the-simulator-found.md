@@ -126,3 +126,32 @@ Of the next 100,000 seeds, two failed. Neither changed the product.
 | 2002740, damage never repaired | A body was written while node 3 was cut off. A bit of it was flipped on node 1, which nobody noticed. Node 2 was wiped before node 3 had caught up. That is two losses at once, which the faults mean to avoid. | Once a file has been damaged, a further loss waits until the replicas are level. The body is then repaired from node 2. Seeds 1 to 2,000 make 4,385 losses, where they made 4,362. |
 
 The second is a real way to lose a message, with two failed disks, and the manual now states it. A faster scrub would only narrow it.
+
+## A new leader that took its followers for full
+
+Seed 1953 was one of four failures in 107,200 on `6dd1801`: a send was refused as `DISK_FULL` while two of three disks had room. The full node freed some of its log,
+reported 1,658 bytes of room, was handed the lead as the preferred node, and was full again. Its first heartbeat counted the followers, which had not answered yet,
+as having none. They believed it until the next heartbeat, 100 ms later.
+
+| Option | Verdict |
+|---|---|
+| Hand the lead only to a node with a margin of room | A disk can fill during the hand-over, and a full node can win an election. |
+| Assume that a follower has room until it answers | Each election would let sends into a cluster whose disks are all full. |
+| **Assume the room that the last leader reported, or the leader's own if that is more** | Chosen. It lasts until the follower answers, or for an election timeout. |
+
+The seed has the same two changes of leader with the fix, and no refusal. The story in `ReplicationTest` failed in 10 of 10 seeds before it.
+It was rare because a disk must hover at the edge of its reserve, and a send must fall in those 100 ms.
+
+## An expiry that a restore undid
+
+The other three said that an expired message came back. The check was wrong: its two looks at a message run on timers, which outlived the workload and
+fell on either side of a restore. Logging each rise of the queue's floor showed that the message was still live in the backup.
+
+| Seed | Message | Floor in the backup | Backup taken | Seen gone | Backup put back |
+|---|---|---|---|---|---|
+| 13521 | 68 | 65 | 28.51 s | 29.71 s | 29.78 s |
+| 42708 | 170 | 163 | 402.82 s | 404.02 s | 404.06 s |
+| 99411 | 43 | 42 | 27.87 s | 29.26 s | 29.27 s |
+
+A restore undoes what happened since the copy, and log time with it. In each seed the message then expired again. The check now excuses only an expiry that was seen
+between a backup and its restore. One seen before the backup, or since the last restore, must hold as before. Stopping the client before the restores would have lost both cases.

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class Followers {
   private final Group group;
 
+  /** The room of a majority, as this replica knew it before it led. */
+  private final long inheritedRoomBytes;
+
   /** Replaced and never changed, so that a callback may change the membership during a loop. */
   private Progress[] all = {};
 
@@ -19,8 +22,9 @@ final class Followers {
   /** Null unless it is joint, which is too brief to be worth a fast count. */
   private @Nullable Membership joint;
 
-  Followers(Group group) {
+  Followers(Group group, long inheritedRoomBytes) {
     this.group = group;
+    this.inheritedRoomBytes = inheritedRoomBytes;
   }
 
   Progress[] all() {
@@ -102,7 +106,7 @@ final class Followers {
   /** Without a majority nothing commits, and the disks are not to be blamed for that. */
   long roomOfMajority() {
     long own = group.storage.roomBytes();
-    long room = reachedByMajority(own, follower -> isActive(follower) ? follower.roomBytes : 0);
+    long room = reachedByMajority(own, this::roomOf);
     return room > 0 || majority(this::isSound) ? room : own;
   }
 
@@ -134,6 +138,13 @@ final class Followers {
       if (heard && index >= baseIndex) lowest = Math.min(lowest, index);
     }
     return lowest;
+  }
+
+  /** One that has had no time to answer a new leader is not taken for full. */
+  private long roomOf(Progress follower) {
+    if (follower.silentTicks >= group.electionTicks()) return 0;
+    if (follower.incarnation != 0) return follower.roomBytes;
+    return Math.max(inheritedRoomBytes, group.storage.roomBytes());
   }
 
   private boolean isReached(long candidate, long own, ToLongFunction<Progress> value) {

@@ -193,6 +193,27 @@ class ReplicationTest {
   }
 
   @Story
+  void majorityKeepsItsRoomWhileTheLeadPassesThroughAFullNode(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int full = trio.follower(0);
+    long before = trio.nodes.storage(full).roomBytes();
+    trio.nodes.disk(full).leaveFree(200_000);
+    trio.simulation.runUntil(() -> trio.nodes.storage(full).roomBytes() < before / 2);
+
+    // The leader has not heard of it yet.
+    trio.replica(trio.leader()).transferLeadership(full);
+    trio.simulation.runUntil(() -> trio.replica(full).isLeader());
+
+    long endMillis = trio.simulation.nowMillis() + 1_000;
+    trio.simulation.runUntil(() -> {
+      assertThat(Trio.FOUNDERS).allMatch(node -> trio.replica(node).roomBytes() > 0);
+      return trio.simulation.nowMillis() >= endMillis;
+    });
+    assertThat(trio.leader()).isNotEqualTo(full);
+  }
+
+  @Story
   void idleGroupWritesOnlyItsTimeOnceAMinute(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 5);
