@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /** What applications do: some of it orderly, and some of it meant to provoke races. */
@@ -41,26 +42,28 @@ public final class Jobs {
     return lastKey.getAndAdd(count) + 1;
   }
 
-  /** Sends through the node named, and then through any, until all are acknowledged. */
+  /** Sends through the node named, and then through others, until all are acknowledged. */
   public void sendSurely(TestQueue queue, int node, List<Outgoing> messages) {
     var invocation = new AtomicReference<>(Invocation.first());
     if (!client.send(queue, node, messages, invocation.get())) {
+      IntSupplier next = wire.retryNodes(node);
       Wait.millis(RETRY_MILLIS);
       Wait.until(
           "a send to be acknowledged",
           () ->
               client.send(
-                  queue, wire.anyNode(), messages, invocation.updateAndGet(Invocation::next)));
+                  queue, next.getAsInt(), messages, invocation.updateAndGet(Invocation::next)));
     }
   }
 
-  /** Deletes through the node named, and then through any, until each outcome is known. */
+  /** Deletes through the node named, and then through others, until each outcome is known. */
   public void deleteSurely(int node, List<Held> messages) {
     var unknown = new AtomicReference<>(client.delete(node, messages));
+    IntSupplier next = wire.retryNodes(node);
     Wait.until(
         "a delete to be answered",
         () -> {
-          unknown.set(client.delete(wire.anyNode(), unknown.get()));
+          unknown.set(client.delete(next.getAsInt(), unknown.get()));
           return unknown.get().isEmpty();
         });
   }

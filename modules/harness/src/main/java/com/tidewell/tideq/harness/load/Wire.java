@@ -33,8 +33,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -89,6 +91,17 @@ public final class Wire implements AutoCloseable {
 
   public int anyNode() {
     return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+  }
+
+  /** The nodes for a call's retries: never the same one twice running, if there is another. */
+  IntSupplier retryNodes(int first) {
+    var last = new AtomicInteger(first);
+    return () -> last.updateAndGet(this::nodeOtherThan);
+  }
+
+  private int nodeOtherThan(int node) {
+    List<Integer> others = nodes.stream().filter(other -> other != node).toList();
+    return others.isEmpty() ? node : others.get(ThreadLocalRandom.current().nextInt(others.size()));
   }
 
   URI endpoint(int node) {
