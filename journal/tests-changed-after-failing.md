@@ -144,3 +144,9 @@ This one covers tests that changed with the data path. None hid a fault that we 
 | `AcceptorTest` waits until the busy loop keeps no clients | As strict. The load is now real, where it was a fake clock, and the assertion is the same. |
 | `ConnectionTest` says which clients belong elsewhere | Follows the product: the transport, not the gateway, now decides how many move. It gained the idle client. |
 | `FakeCalls` delivers after the call has returned | Stricter. It keeps the router's contract, which it broke before, and overwrites each reply once it has been read. |
+
+## Retries that kept choosing the suspended node
+
+`suspended-leader` failed the first time that it ran at full size, on `6dd1801`: eight calls "waited 90 s in vain". The harness retried through a node drawn at random,
+with a timeout of 15 s. One node of three was suspended for 340 s, so one retrying call in 729 drew it six times running. No product can answer that.
+A retry now goes to another node than the last attempt. The limit of 90 s stands, and a node that should answer is now tried within 15 s, so a real stall is seen no later.

@@ -1,5 +1,13 @@
 # What bounds the main job
 
+**This entry's conclusion, that the main job is near the machine's limit, was wrong.** A skeleton does the necessary work in 102 µs on a host where we take 266. Three steps were at fault:
+
+- **A flat profile was read as no headroom.** It says only that the cost is spread. Thirteen parts of 6 to 27 µs can each be several times too dear.
+- **The limit was never built.** "The physical limit" below prices a cache miss, and takes our number of misses as given. That number follows from the design.
+- **Local changes were taken as a test of the design.** Each kept the path as long as it was, so their gaining nothing said nothing about a shorter one.
+
+The measurements stand, as does the finding that most of the cost is the same for every call. [Removing the allocation](rebuilding-the-data-path.md) did not remove it.
+
 ## The problem
 The goal is 100,000 unbatched messages a second at 200 µs each, with a send p99 of 20 ms. Ten minutes gave 94,692 at 207 µs, and the p99 held
 only to 50,000. Two rounds of following the profile had gained nothing in the total, so this round first looked for a way to measure 1%.
