@@ -62,6 +62,4 @@ The next start had the plain 88 MB, and served too. It then began to remove the 
 
 ## What is left
 
-A deleted queue's marker stays for ever. It is what refuses a late call, and a gateway with an old copy of the catalog can make one at any time. To drop markers, a shard needs
-the catalog's word that no subject below some revision will be configured again, and both stores need a command that removes a row for good. A moved message's repeat also asks a deleted target whether it arrived.
-Charging markers to tenants instead would in the end refuse any application that makes temporary queues.
+A deleted queue's marker stays on disk for ever. It [takes no heap, and is charged to its tenant](markers-of-deleted-queues.md).

@@ -113,7 +113,8 @@ public final class Node {
       routers.add(router);
       hosts.add(new LaneHost(transport, router, raft, catalog, index, sizes, holdings));
       var lobby = new Lobby(loop, lobbyBytes, inLobbies);
-      directories.add(new LaneDirectory(loop, catalog, index, tenantIndex, router, lobby));
+      directories.add(
+          new LaneDirectory(loop, catalog, index, tenantIndex, router, lobby, holdings));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
     var control =

@@ -138,6 +138,41 @@ class FullDisksTest {
     assertThat(trySend(queue, "resumed")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void nearAFullDiskOnlyTheTenantThatLeftManyMarkersIsRefused(long seed) {
+    start(seed, 3);
+    var invoices =
+        cluster.on(1, node -> node.directory().create(ACCOUNT + 1, "invoices", SETTINGS));
+    for (int i = 0; i < 400; i++) assertThat(tryTemporaryQueue()).as("with ample room").isTrue();
+
+    // Simulated pages take no room on the device, so another program takes it in their place.
+    for (long freeBytes = DISK_BYTES / 4; tryTemporaryQueue(); freeBytes -= 10_000) {
+      assertThat(freeBytes).isPositive();
+      for (int node = 1; node <= 3; node++) cluster.disk(node).leaveFree(freeBytes);
+    }
+
+    assertThat(trySend(invoices, "invoice")).isTrue();
+    cluster.on(1, node -> node.directory().create(ACCOUNT + 1, "refunds", SETTINGS));
+
+    for (int node = 1; node <= 3; node++) cluster.disk(node).freeUp();
+    cluster.eventually(5_000, this::tryTemporaryQueue);
+  }
+
+  /** It is wide, so that few of them leave many markers. */
+  private boolean tryTemporaryQueue() {
+    var created =
+        cluster.begin(2, node -> node.directory().create(ACCOUNT, "reply", SETTINGS.withWidth(16)));
+    cluster.simulation.runUntil(created::isDone);
+    if (created.isCompletedExceptionally()) {
+      assertThat(cluster.refusal(created)).isEqualTo(Refusal.DISK_FULL);
+      return false;
+    }
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "reply"));
+    cluster.simulation.runFor(100);
+    return true;
+  }
+
   private void purge(Queue queue) {
     var key = cluster.sendOf("").messages().getFirst().key();
     cluster.finish(cluster.call(2, queue, new Call.Purge(key)));

@@ -107,6 +107,10 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
         Spaces.messages(subject), lastSequence, position(stream.replica()), listener);
   }
 
+  void archive(long space, WriteListener listener) {
+    state.archive(space, position(stream.replica()), listener);
+  }
+
   /** Applies the change to the profile, again if it loses a race. False means "not known". */
   void updateProfile(long subject, UnaryOperator<Profile> change, Consumer<Boolean> done) {
     long space = Spaces.profile(subject);

@@ -3,6 +3,8 @@ package com.tidewell.tideq.queue;
 import com.tidewell.tideq.state.Change;
 import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.StateStore;
+import com.tidewell.tideq.state.WriteListener;
+import com.tidewell.tideq.state.WriteOutcome;
 import com.tidewell.tideq.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -43,6 +45,10 @@ final class Views implements Stream.Listener, StateStore.Listener {
   private final MessageRecord before = new MessageRecord();
   private final MessageRecord after = new MessageRecord();
   private long unlistedFrom = ALL_LISTED;
+
+  /** Whether a deleted queue has been forgotten here that may not have been archived. */
+  private boolean owesArchiving;
+
   private boolean loading;
   private boolean closed;
 
@@ -97,14 +103,37 @@ final class Views implements Stream.Listener, StateStore.Listener {
     loaded.remove(view.subject());
     view.discard();
     observer.discarded(view);
+    if (view.isDropped()) archive(view.subject());
     stores.state().unload(Spaces.profile(view.subject()));
     stores.state().unload(Spaces.messages(view.subject()));
     return true;
   }
 
+  /**
+   * Keeps later starts from reading an empty, deleted queue. Its marker answers as before. Until
+   * this replica has the seal, more messages may be on their way here, which need releasing.
+   */
+  private void archive(long subject) {
+    for (long space : new long[] {Spaces.messages(subject), Spaces.profile(subject)}) {
+      if (!stores.state().isListed(space)) continue;
+      if (stores.isLeader() && stores.stream().isSealed(subject)) {
+        stores.archive(
+            space,
+            WriteListener.of(
+                outcome -> owesArchiving |= !(outcome instanceof WriteOutcome.Written)));
+      } else {
+        owesArchiving = true;
+      }
+    }
+  }
+
   /** Reports every queue to the observer, which now has a leader's work to do for it. */
   void promoted() {
     loaded.values().forEach(observer::changed);
+    if (!owesArchiving) return;
+    owesArchiving = false;
+    unlistedFrom = 0;
+    loadLater();
   }
 
   void close() {
@@ -246,7 +275,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
     loadLater();
   }
 
-  /** Deleted queues are listed too, and no quota limits how many there have been. */
+  /** Deleted queues are listed until they are archived, and 0.1.0 may have left any number. */
   private void listSome() {
     if (unlistedFrom == ALL_LISTED) return;
     var spaces = stores.state().spacesFrom(unlistedFrom, SPACES_PER_SCAN);

@@ -6,10 +6,13 @@ import static com.tidewell.tideq.queue.TestQueue.receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.simkit.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +142,44 @@ class SweeperTest {
 
     assertThat(queue.heldBytes()).isZero();
     assertThat(queue.recordKeys()).isEmpty();
+  }
+
+  /** A restart in the midst of the cleanup leaves markers as 0.1.0 did: listed, with no leader. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startListsNoDroppedQueueAndLateCallsReviveNone(boolean restartsAtOnce) {
+    var dropped = new ArrayList<TestQueue>();
+    for (int i = 0; i < 50; i++) {
+      var temporary = shards.queue(STANDARD);
+      if (i % 2 == 0) temporary.send("held", "waiting");
+      if (i % 2 == 0) temporary.receiveOne(60);
+      dropped.add(temporary);
+    }
+    dropped.forEach(temporary -> temporary.call(new Call.Drop()));
+    if (restartsAtOnce) shards.restartAll();
+    simulation.runFor(20_000);
+    shards.restartAll();
+    simulation.runFor(5_000);
+    assertOnlyTheLiveQueueIsListed();
+
+    var stale = new Reply.Refused(Refusal.STALE_ROUTE);
+    for (var temporary : dropped) {
+      assertThat(temporary.reply(new Call.Configure(STANDARD))).isEqualTo(stale);
+      assertThat(temporary.reply(new Call.Send(List.of(temporary.outgoing("late", 0, 0)))))
+          .isEqualTo(stale);
+      assertThat(temporary.reply(new Call.Count())).isEqualTo(stale);
+      temporary.call(new Call.Drop());
+      assertThat(temporary.heldBytes()).isZero();
+    }
+    simulation.runFor(5_000);
+    assertOnlyTheLiveQueueIsListed();
+  }
+
+  private void assertOnlyTheLiveQueueIsListed() {
+    for (int node : shards.nodes.ids()) {
+      assertThat(shards.local(node, 0).state().spacesFrom(0, 1_000).toLongArray())
+          .containsExactly(Spaces.profile(queue.part.subject()));
+    }
   }
 
   @Test

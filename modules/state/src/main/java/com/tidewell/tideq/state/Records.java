@@ -45,6 +45,10 @@ final class Records {
   private long revision;
 
   private long reliedOn;
+
+  /** No space from this one up has ever been archived, so new ones need no look there. */
+  private long archivedBefore;
+
   private boolean unsaved;
 
   Records(Pages table, int cachedPages, List<StateStore.Listener> listeners) {
@@ -64,6 +68,7 @@ final class Records {
           FORMAT_VERSION);
       revision = in.number();
       reliedOn = in.number();
+      if (in.remaining() > 0) archivedBefore = in.number();
       if (version == FIRST_FORMAT_VERSION) convertSpaces();
     }
   }
@@ -74,9 +79,9 @@ final class Records {
     cache.save();
     saveSpaces();
     bitmaps.save();
-    table.put(
-        Rows.HEADER,
-        new Encoder(32).u8(FORMAT_VERSION).number(revision).number(reliedOn).toBytes());
+    var header = new Encoder(32).u8(FORMAT_VERSION).number(revision).number(reliedOn);
+    if (archivedBefore > 0) header.number(archivedBefore);
+    table.put(Rows.HEADER, header.toBytes());
   }
 
   /** Receipts name revisions, and a restored store must not give one out again. */
@@ -157,16 +162,30 @@ final class Records {
     return ++revision;
   }
 
+  long archive(long id) {
+    var space = space(id);
+    if (space == null) return CHANGED;
+    touch(space);
+    space.archived = true;
+    archivedBefore = Math.max(archivedBefore, id + 1);
+    unload(id);
+    return ++revision;
+  }
+
   long reliedOn() {
     return reliedOn;
   }
 
   @Nullable Space space(long id) {
     var space = spaces.get(id);
-    if (space != null || !storedSpaces.mayContain(id)) return space;
-    var row = table.get(Rows.space(id));
+    if (space != null) return space;
+    var row = storedSpaces.mayContain(id) ? table.get(Rows.space(id)) : null;
+    boolean archived = row == null && id < archivedBefore;
+    if (archived) row = table.get(Rows.archivedSpace(id));
     if (row == null) return null;
     space = Space.decode(id, bitmaps, new Decoder(row));
+    space.archived = archived;
+    space.rowIsArchived = archived;
     spaces.put(id, space);
     return space;
   }
@@ -179,7 +198,7 @@ final class Records {
   void unload(long id) {
     var space = spaces.remove(id);
     if (space == null) return;
-    storedSpaces.add(id);
+    if (!space.archived) storedSpaces.add(id);
     cache.evictNewest(space);
     if (space.rowUnsaved) saveSpaces();
   }
@@ -263,7 +282,15 @@ final class Records {
   private void saveSpaces() {
     for (var space : unsavedSpaces) {
       encoded.clear();
-      table.put(Rows.space(space.space, rowKey), encoded.value(space));
+      encoded.value(space);
+      if (space.archived) {
+        table.delete(Rows.space(space.space));
+        table.put(Rows.archivedSpace(space.space), encoded.toBytes());
+      } else {
+        if (space.rowIsArchived) table.delete(Rows.archivedSpace(space.space));
+        table.put(Rows.space(space.space, rowKey), encoded);
+      }
+      space.rowIsArchived = space.archived;
       space.rowUnsaved = false;
     }
     unsavedSpaces.clear();
@@ -272,5 +299,6 @@ final class Records {
   private void touch(Space space) {
     if (!space.rowUnsaved) unsavedSpaces.add(space);
     space.rowUnsaved = true;
+    space.archived = false;
   }
 }

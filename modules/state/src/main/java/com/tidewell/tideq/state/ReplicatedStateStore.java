@@ -96,6 +96,18 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
+  public void archive(long space, long reliesOn, WriteListener listener) {
+    batch.archive(space);
+    await(reliesOn, listener);
+  }
+
+  @Override
+  public boolean isListed(long space) {
+    var known = records().space(space);
+    return known != null && !known.archived;
+  }
+
+  @Override
   public long reliedOn() {
     return records().reliedOn();
   }

@@ -12,10 +12,14 @@ final class Rows {
     SPACE,
     RECORDS,
     RETIRED_KEYS,
-    PAGE_NUMBERS
+    PAGE_NUMBERS,
+    ARCHIVED_SPACE
   }
 
-  /** The format version, the newest revision and the highest number relied on. */
+  /**
+   * The format version, the newest revision, the highest number relied on, and where archived
+   * spaces end.
+   */
   static final Bytes HEADER = start(Kind.HEADER).toBytes();
 
   static final Bytes SPACES_END = start(Kind.RECORDS).toBytes();
@@ -24,6 +28,10 @@ final class Rows {
 
   static Bytes space(long space) {
     return space(space, new Encoder(1 + Long.BYTES)).toBytes();
+  }
+
+  static Bytes archivedSpace(long space) {
+    return start(Kind.ARCHIVED_SPACE).fixed64(space).toBytes();
   }
 
   static long spaceOf(Bytes row) {

@@ -29,6 +29,11 @@ final class Space extends RecordPage implements Encodable {
   /** Whether the space's own row has changed since it was written to the table. */
   boolean rowUnsaved;
 
+  /** Whether its row belongs among the archived ones, and whether the table has it there. */
+  boolean archived;
+
+  boolean rowIsArchived;
+
   @Nullable Object attachment;
 
   Space(long id, Bitmaps bitmaps) {

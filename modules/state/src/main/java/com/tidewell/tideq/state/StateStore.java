@@ -77,6 +77,15 @@ public interface StateStore {
    */
   void retireClosed(long space, long key, long reliesOn, WriteListener listener);
 
+  /**
+   * Takes a space out of {@link #spacesFrom} and out of memory, and changes no other answer. A
+   * later write may list it again, and one that gives an empty space a record always does.
+   */
+  void archive(long space, long reliesOn, WriteListener listener);
+
+  /** Whether {@link #spacesFrom} would give it. */
+  boolean isListed(long space);
+
   /** The highest {@code reliesOn} that has been applied here. */
   long reliedOn();
 
@@ -103,7 +112,7 @@ public interface StateStore {
   /** The first retired key after that one and above the floor, or {@link #NO_KEY}. */
   long retiredAfter(long space, long afterKey);
 
-  /** The next spaces that have ever been written to, from that one up. */
+  /** The next spaces that have been written to and are not archived, from that one up. */
   LongList spacesFrom(long first, int max);
 
   /** Frees the memory of a space that is not expected to be used again. It changes no answer. */

@@ -14,7 +14,7 @@ final class StoredSpaces {
 
   private final BitSet hashes = new BitSet();
 
-  /** The filter knows every stored space below this. */
+  /** The filter knows every stored space below this, except archived ones. */
   private long listedBefore;
 
   StoredSpaces(boolean tableIsEmpty) {

@@ -22,6 +22,7 @@ final class WriteBatch implements Encodable {
   private static final int RETIRE = 3;
   private static final int RAISE_FLOOR = 4;
   private static final int RETIRE_CLOSED = 5;
+  private static final int ARCHIVE = 6;
 
   private final Encoder writes = new Encoder(256);
 
@@ -63,6 +64,10 @@ final class WriteBatch implements Encodable {
 
   void retireClosed(long space, long key) {
     begin(RETIRE_CLOSED, space, Replica.NO_DEADLINE).number(key);
+  }
+
+  void archive(long space) {
+    begin(ARCHIVE, space, Replica.NO_DEADLINE);
   }
 
   void relyOn(long number) {
@@ -117,6 +122,7 @@ final class WriteBatch implements Encodable {
         long key = in.number();
         yield late ? EXPIRED : records.retireClosed(space, key);
       }
+      case ARCHIVE -> late ? EXPIRED : records.archive(space);
       default -> throw new MalformedException("unknown write " + kind);
     };
   }

@@ -79,6 +79,25 @@ class RecordsTest {
     assertThat(records.space(SPACE)).isNotNull();
   }
 
+  @Test
+  void archivedSpaceAnswersAsBeforeAndIsListedAgainOnceItChanges() {
+    var table = new MemoryPages();
+    var first = open(table);
+    long revision = create(first, 9);
+    long floorRevision = first.raiseFloor(SPACE, 0, 5);
+    first.archive(SPACE);
+    first.save();
+
+    var records = open(table);
+    assertThat(records.spacesFrom(0, 10).toLongArray()).isEmpty();
+    assertThat(records.read(records.space(SPACE), 9, new Decoder())).isEqualTo(revision);
+    assertThat(create(records, 5)).isEqualTo(Records.CLOSED);
+
+    records.raiseFloor(SPACE, floorRevision, 6);
+    assertThat(records.spacesFrom(0, 10).toLongArray()).containsExactly(SPACE);
+    assertThat(table.rows).doesNotContainKey(Rows.archivedSpace(SPACE));
+  }
+
   private static long writeAnything(Records records, int step, long seed) {
     var random = new SplittableRandom(seed);
     long id = random.nextInt(4);
@@ -92,6 +111,7 @@ class RecordsTest {
     return switch (random.nextInt(1_000)) {
       case 0, 1, 2 -> records.raiseFloor(id, floor.revision(), key - 100);
       case 3, 4 -> records.retireClosed(id, floor.key());
+      case 5, 6, 7, 8, 9 -> records.archive(id);
       default -> {
         if (revision == 0) yield records.create(id, key, value, pinned);
         yield random.nextInt(4) == 0

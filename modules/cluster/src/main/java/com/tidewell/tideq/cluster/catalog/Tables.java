@@ -67,6 +67,9 @@ public final class Tables {
   public final Table<Integer, Bytes> recentCalls =
       new Table<>(14, ID, new Codec<>(Encoder::raw, in -> in.rest().compact()));
 
+  /** By account, about how many parts of deleted queues have left their markers on shards. */
+  public final Table<Long, Long> markers = new Table<>(21, NUMBER, NUMBER);
+
   private final List<Table<?, ?>> all =
       List.of(
           tenants,
@@ -80,6 +83,7 @@ public final class Tables {
           salvages,
           adminKeys,
           recentCalls,
+          markers,
           weights);
 
   Tables() {

@@ -31,6 +31,7 @@ final class Housekeeping {
     new Chore<>(home, catalog, 0, this::misdirectedSources).start();
     new Chore<>(home, catalog, 0, this::queuesOfRemovedTenants).start();
     new Chore<>(home, catalog, DEDUP_WINDOW_MILLIS + 1, this::formerWidths).start();
+    new Chore<>(home, catalog, 0, new MarkerMeter(catalog)::tasks).start();
   }
 
   /** Those whose callers have died or given up. */

@@ -32,7 +32,8 @@ public final class LaneDirectory {
       QueueIndex index,
       TenantIndex tenantIndex,
       Router router,
-      Lobby lobby) {
+      Lobby lobby,
+      DiskRoom disks) {
     this.tenantIndex = tenantIndex;
     this.router = router;
     tenants = new LaneTenants(loop, catalog, tenantIndex);
@@ -47,7 +48,8 @@ public final class LaneDirectory {
             tenantIndex,
             index.deadLetterLinks(),
             routes,
-            new ShardPicker(loop, router, index, catalog.topology()));
+            new ShardPicker(loop, router, index, catalog.topology()),
+            disks);
     queues = new RoutedQueues(loop, router, "");
     router.refreshWith(this::refresh);
   }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
@@ -17,6 +18,7 @@ import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * overwrite a pending one, because it is made from that one's settings.
  */
 final class QueueChanges {
+  /** A tenant that has left fewer can make queues whatever the disks hold. */
+  private static final long FREE_MARKERS = 1_000;
+
   private final Loop loop;
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
@@ -41,6 +46,7 @@ final class QueueChanges {
   private final Routes routes;
   private final DeadLetterLinks links;
   private final ShardPicker picker;
+  private final DiskRoom disks;
   private final RecentCalls recent;
 
   QueueChanges(
@@ -49,7 +55,9 @@ final class QueueChanges {
       TenantIndex tenants,
       DeadLetterLinks links,
       Routes routes,
-      ShardPicker picker) {
+      ShardPicker picker,
+      DiskRoom disks) {
+    this.disks = disks;
     this.links = links;
     this.tenants = tenants;
     this.loop = loop;
@@ -70,9 +78,9 @@ final class QueueChanges {
     var entry = queues.get(name);
     Runnable again = () -> create(job, name, settings, true);
     if (entry == null && hasRoomForQueue(name.account())) {
-      picker.extend(
+      place(
           job,
-          List.of(),
+          name.account(),
           settings.width(),
           parts -> {
             long now = loop.wallMillis() / 1000;
@@ -109,6 +117,24 @@ final class QueueChanges {
     } else {
       finish(job, entry, again);
     }
+  }
+
+  /** Chooses a new queue's parts. Each will leave a marker on disk for good. */
+  private void place(Job<Queue> job, long account, int width, Consumer<List<Part>> next) {
+    picker.extend(
+        job,
+        List.of(),
+        width,
+        parts -> {
+          var markers = catalog.tables().markers.get(account);
+          if (markers == null || markers < FREE_MARKERS) next.accept(parts);
+          else checkRoom(job, account, parts.getFirst().shard(), () -> next.accept(parts));
+        });
+  }
+
+  private void checkRoom(Job<?> job, long account, int shard, Runnable next) {
+    Runnable refuse = () -> job.refuse(Refusal.DISK_FULL);
+    disks.admitsQueue(account, shard, fits -> job.resume(fits ? next : refuse));
   }
 
   /** Ends a creation, once the queues that name this one for their dead letters point at it. */

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.directory.DiskRoom;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.storage.Storage;
 import com.tidewell.tideq.stream.Admission;
@@ -17,20 +18,27 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
- * What each tenant holds on this node, so that near a full disk the largest holders are refused
- * first. It is measured only while some shard is near that, so a send pays next to nothing for it.
+ * What each tenant holds on this node, in messages and in markers of deleted queues, so that near a
+ * full disk the largest holders are refused first. It is measured only while some shard is near
+ * that, so a send pays next to nothing for it.
  */
-public final class Holdings {
+public final class Holdings implements DiskRoom {
   /**
    * A disk is too dear to keep a fifth of it from a tenant that is alone. Counted at this fraction,
    * one gets 94%.
    */
   private static final int WEIGHT_DIVISOR = 16;
+
+  /** The rows that one part of a deleted queue leaves in a replica's two stores, rounded up. */
+  private static final int MARKER_BYTES = 160;
 
   private static final int PAGE_QUEUES = 128;
   private static final long PAGE_GAP_MILLIS = 1;
@@ -51,11 +59,20 @@ public final class Holdings {
   /** Replaced and never changed. */
   private volatile Long2LongMap bytesByAccount = Long2LongMaps.EMPTY_MAP;
 
+  /** Of all tenants on all shards. */
+  private final AtomicLong markers = new AtomicLong();
+
+  /** Make it before the catalog starts. */
   public Holdings(Loop home, Catalog catalog, QueueIndex index, Storage storage) {
     this.home = home;
     this.catalog = catalog;
     this.index = index;
     this.storage = storage;
+    catalog
+        .tables()
+        .markers
+        .listen((_, before, after) ->
+            markers.addAndGet((after == null ? 0 : after) - (before == null ? 0 : before)));
   }
 
   /** Counts a shard that has started here, and gives the rule for its stream. On its loop. */
@@ -68,16 +85,59 @@ public final class Holdings {
     shards.remove(local.shard());
   }
 
+  /**
+   * Every replica knows the room that its shard's majority has. If that shard is not here, another
+   * stands in for it. A node with none cannot tell, and admits.
+   */
+  @Override
+  public void admitsQueue(long account, int shard, Consumer<Boolean> done) {
+    var local =
+        Optional.ofNullable(shards.get(shard))
+            .or(() -> shards.values().stream().findFirst())
+            .orElse(null);
+    if (local == null) {
+      done.accept(true);
+      return;
+    }
+    local
+        .loop()
+        .execute(() -> {
+          long roomBytes = local.stream().replica().roomBytes();
+          done.accept(hasRoomForAll(roomBytes) || hasRoomFor(account, 0, roomBytes));
+        });
+  }
+
   private boolean admits(Stream stream, long subject, long roomBytes) {
-    long storedBytes = storage.logBytes();
+    if (hasRoomForAll(roomBytes)) return true;
+    var queue = index.withSubject(subject);
+    return queue == null
+        ? fits(stream.heldBytes(subject), storedBytes(), roomBytes)
+        : hasRoomFor(queue.account(), stream.heldBytes(subject), roomBytes);
+  }
+
+  private boolean hasRoomForAll(long roomBytes) {
+    long storedBytes = storedBytes();
     // Measuring begins at twice the room at which the owner of all that is here would be refused.
     if (fits(storedBytes, storedBytes, roomBytes / 2)) return true;
     if (!measuring.get() && measuring.compareAndSet(false, true))
       home.execute(() -> new Measurement().nextPage());
+    return false;
+  }
 
-    var queue = index.withSubject(subject);
-    long measured = queue == null ? 0 : bytesByAccount.get(queue.account());
-    return fits(Math.max(measured, stream.heldBytes(subject)), storedBytes, roomBytes);
+  /** The last measurement may be older than the messages that the tenant is known to hold. */
+  private boolean hasRoomFor(long account, long knownBytes, long roomBytes) {
+    var left = catalog.tables().markers.get(account);
+    long messageBytes = Math.max(bytesByAccount.get(account), knownBytes);
+    return fits(messageBytes + bytesHere(left == null ? 0 : left), storedBytes(), roomBytes);
+  }
+
+  private long storedBytes() {
+    return storage.logBytes() + bytesHere(markers.get());
+  }
+
+  /** Queues are spread over all shards, so this node is taken to have its share of the markers. */
+  private long bytesHere(long markerCount) {
+    return markerCount * MARKER_BYTES * shards.size() / catalog.topology().shards();
   }
 
   private static boolean fits(long heldBytes, long storedBytes, long roomBytes) {
