@@ -149,4 +149,14 @@ This one covers tests that changed with the data path. None hid a fault that we 
 
 `suspended-leader` failed the first time that it ran at full size, on `6dd1801`: eight calls "waited 90 s in vain". The harness retried through a node drawn at random,
 with a timeout of 15 s. One node of three was suspended for 340 s, so one retrying call in 729 drew it six times running. No product can answer that.
-A retry now goes to another node than the last attempt. The limit of 90 s stands, and a node that should answer is now tried within 15 s, so a real stall is seen no later.
+The limit of 90 s stands. The scenario passed on `2504e72`, with every retry sent to another node than the last.
+
+## A sixth review
+
+| Change | Verdict |
+|---|---|
+| A retry goes to another node | The original was wrong. **But no retry then met the same node,** as those of an SDK with one endpoint do. The first retry may now go to any. |
+| The simulator lets a restore undo an expiry | The original was wrong, and this is nearly as strict. A look that straddles a restore is excused. No planted bug shows that the amended check fires. |
+| `damaged-moves` skips a file that the node has renamed | No assertion is weaker, **but a rename could still fall between reading and writing,** and a stray file be made. One handle now does both. |
+
+Two runs on lent machines failed for their ports: those of the harness lay in the range for outgoing connections. `TIDEQ_FAULTS_PORT=10000` avoids it, and `random --seed 9101` then passed.

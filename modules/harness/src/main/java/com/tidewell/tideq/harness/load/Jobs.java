@@ -42,11 +42,11 @@ public final class Jobs {
     return lastKey.getAndAdd(count) + 1;
   }
 
-  /** Sends through the node named, and then through others, until all are acknowledged. */
+  /** Sends through the node named, and then through any, until all are acknowledged. */
   public void sendSurely(TestQueue queue, int node, List<Outgoing> messages) {
     var invocation = new AtomicReference<>(Invocation.first());
     if (!client.send(queue, node, messages, invocation.get())) {
-      IntSupplier next = wire.retryNodes(node);
+      IntSupplier next = wire.retryNodes();
       Wait.millis(RETRY_MILLIS);
       Wait.until(
           "a send to be acknowledged",
@@ -56,10 +56,10 @@ public final class Jobs {
     }
   }
 
-  /** Deletes through the node named, and then through others, until each outcome is known. */
+  /** Deletes through the node named, and then through any, until each outcome is known. */
   public void deleteSurely(int node, List<Held> messages) {
     var unknown = new AtomicReference<>(client.delete(node, messages));
-    IntSupplier next = wire.retryNodes(node);
+    IntSupplier next = wire.retryNodes();
     Wait.until(
         "a delete to be answered",
         () -> {

@@ -93,10 +93,10 @@ public final class Wire implements AutoCloseable {
     return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
   }
 
-  /** The nodes for a call's retries: never the same one twice running, if there is another. */
-  IntSupplier retryNodes(int first) {
-    var last = new AtomicInteger(first);
-    return () -> last.updateAndGet(this::nodeOtherThan);
+  /** The nodes for a call's retries: any node first, and then never the same one twice running. */
+  IntSupplier retryNodes() {
+    var next = new AtomicInteger(anyNode());
+    return () -> next.getAndUpdate(this::nodeOtherThan);
   }
 
   private int nodeOtherThan(int node) {

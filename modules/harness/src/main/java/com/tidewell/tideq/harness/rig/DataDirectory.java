@@ -4,11 +4,14 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.tidewell.tideq.harness.support.Report;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -33,16 +36,7 @@ public final class DataDirectory {
 
   /** Safe while the node runs. */
   public long sizeMb() {
-    while (true) {
-      try {
-        return filesIn(dir).stream().mapToLong(file -> file.toFile().length()).sum() >> 20;
-      } catch (IOException | UncheckedIOException e) {
-        if (!Files.isDirectory(dir)) {
-          throw new IllegalStateException(e);
-        }
-        // A file went away under the walk.
-      }
-    }
+    return filesIn(dir).stream().mapToLong(file -> file.toFile().length()).sum() >> 20;
   }
 
   public void wipe() throws IOException {
@@ -88,20 +82,20 @@ public final class DataDirectory {
         "flip a bit",
         random,
         (file, offset) -> {
-          file.seek(offset);
-          int original = file.read();
-          file.seek(offset);
-          file.write(original ^ (1 << random.nextInt(Byte.SIZE)));
+          var one = ByteBuffer.allocate(1);
+          file.read(one, offset);
+          one.put(0, (byte) (one.get(0) ^ (1 << random.nextInt(Byte.SIZE))));
+          file.write(one.clear(), offset);
         });
   }
 
   /** Cuts short each file of one of the {@link #PARTS}. */
   public void truncate(String part, RandomGenerator random) throws IOException {
-    damage(part, "truncate", random, RandomAccessFile::setLength);
+    damage(part, "truncate", random, FileChannel::truncate);
   }
 
   private interface Damage {
-    void apply(RandomAccessFile file, long offset) throws IOException;
+    void apply(FileChannel file, long offset) throws IOException;
   }
 
   /** Aims at bytes that are not zero, as most of a preallocated file holds nothing yet. */
@@ -109,24 +103,17 @@ public final class DataDirectory {
       throws IOException {
     onDamage.run();
     for (Path path : filesIn(dir.resolve(part))) {
-      byte[] bytes = contentOf(path);
-      long used = offsetsInUse(bytes).count();
-      if (used > 0) {
-        int offset = offsetsInUse(bytes).skip(random.nextLong(used)).findFirst().orElseThrow();
-        report.say("%s at byte %d of %s", what, offset, path);
-        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      try (var file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        byte[] bytes = Channels.newInputStream(file).readAllBytes();
+        long used = offsetsInUse(bytes).count();
+        if (used > 0) {
+          int offset = offsetsInUse(bytes).skip(random.nextLong(used)).findFirst().orElseThrow();
+          report.say("%s at byte %d of %s", what, offset, path);
           damage.apply(file, offset);
         }
+      } catch (NoSuchFileException _) {
+        // A running node has renamed or freed the file since it was listed.
       }
-    }
-  }
-
-  /** Empty if a running node has renamed or freed the file since it was listed. */
-  private static byte[] contentOf(Path path) throws IOException {
-    try {
-      return Files.readAllBytes(path);
-    } catch (NoSuchFileException _) {
-      return new byte[0];
     }
   }
 
@@ -134,9 +121,16 @@ public final class DataDirectory {
     return IntStream.range(0, bytes.length).filter(offset -> bytes[offset] != 0);
   }
 
-  private static List<Path> filesIn(Path folder) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      return paths.filter(Files::isRegularFile).sorted().toList();
+  private static List<Path> filesIn(Path folder) {
+    while (true) {
+      try (Stream<Path> paths = Files.walk(folder)) {
+        return paths.filter(Files::isRegularFile).sorted().toList();
+      } catch (IOException | UncheckedIOException e) {
+        if (!Files.exists(folder)) {
+          throw new IllegalStateException(e);
+        }
+        // A file went away under the walk.
+      }
     }
   }
 }
