@@ -149,7 +149,7 @@ This one covers tests that changed with the data path. None hid a fault that we 
 
 `suspended-leader` failed the first time that it ran at full size, on `6dd1801`: eight calls "waited 90 s in vain". The harness retried through a node drawn at random,
 with a timeout of 15 s. One node of three was suspended for 340 s, so one retrying call in 729 drew it six times running. No product can answer that.
-The limit of 90 s stands. The scenario passed on `2504e72`, with every retry sent to another node than the last.
+The limit of 90 s stands. The scenario passed on `0ce8757`, with every retry sent to another node than the last.
 
 ## A sixth review
 
