@@ -1,7 +1,7 @@
 # Rebuilding the data path
 
-The rebuild removed 99% of what a message allocates. **It gained about 5% of CPU at saturation, where the goal was 60%.** At 17,000 a second it gained a third,
-mostly from [using fewer threads](threads-that-follow-load.md). Single calls on one queue, and the tail at moderate load, got worse.
+The rebuild removed 99% of what a message allocates. **It saved 19% of CPU at saturation, where the goal was 60%.** At 17,000 a second it saved 42%,
+half of that in the kernel, since it [uses fewer threads](threads-that-follow-load.md). Single calls on one queue got slower. [The manual](../docs/performance.md#against-010) has those final, alternated runs.
 
 ## The problem
 
@@ -10,7 +10,7 @@ A skeleton that does only the main job's necessary work takes a third of the CPU
 [HTTP](a-slot-for-each-call.md), [actions](actions-in-place.md), [routing](calls-in-slots.md), [the engine](pooled-operations.md), [views](a-queue-in-one-object.md),
 [the stream](flat-stream.md), [the state store](state-writes-in-place.md) and [the log](entries-encoded-once.md). The layers were rebuilt side by side, and kept their seams.
 
-## On 32 cores
+## On the way, on 32 cores
 
 Three nodes and the generator of `ff4eea3` on one machine. CPU is microseconds a message, of all three nodes. Each figure is one run.
 
@@ -22,7 +22,8 @@ Three nodes and the generator of `ff4eea3` on one machine. CPU is microseconds a
 | About `6dd1801`: every layer | 266 | | |
 | The skeleton, on that host | 102.5 | 128 | 3.4 |
 
-Allocation fell from 61,600 bytes a message to between 570 and 660. TLS adds about 1,000. User time in the closed loop went from about 190 µs to 183.
+Allocation fell from 61,600 bytes a message to between 570 and 660. TLS adds about 1,000. These runs, from different hosts, suggested a gain of only 5% at saturation. In the final ones user time went from 214 µs to 169,
+and the tail at 17,000 a second was level with the old one. The generator's cost was also 5% lower beside the new build, so some of the gain may be the host's.
 
 ## Other work, on 8 cores
 
@@ -42,7 +43,8 @@ Some runs of the new build are missing.
 | Its messages a second | 21,600; 16,600; 20,400 | **15,400; 15,600; 15,000** |
 | One queue in batches, messages a second | 26,700; 15,300; 21,900 | 35,900; 17,300; 24,000 |
 
-The loss on one queue is in the kernel, which went from 70 to 100 µs. Its cause was not found.
+Here the loss on one queue is in the kernel, which went from 70 to 100 µs. On 32 cores a message was cheaper and yet the rate was lower, with longer calls, which points to waiting.
+Lingering, or the shard's sharing a thread with clients, may be the cause. Neither was tested.
 
 ## Where the rest is
 
@@ -86,7 +88,7 @@ Each is against the rebuilt path with defaults, on the same machine.
 
 ## What we got wrong
 
-- **Allocation was a symptom.** Bumping a pointer is cheap, and a young object that dies costs nothing more. A pooled slot must be found, cleared and given back, and is as cold as the object that it replaces.
+- **Allocation was a small part.** Bumping a pointer is cheap, and a young object that dies costs nothing more. A pooled slot must be found, cleared and given back, and is as cold as the object that it replaces.
 - **We counted bytes at each step because they are steady,** and every layer met its count. User time was too noisy on a loaded machine to tell us that nothing was being gained, until the layers met.
   One thin path, timed alone and first, would have told us.
 - **The seams stayed.** A call still passes a dozen layers one at a time. The skeleton runs each of a few short loops over a whole batch.
