@@ -71,13 +71,17 @@ final class Leadership {
     // The stamp is final, so judging the deadline here is judging it for every replica.
     long timeMillis = core.clock.nowMillis();
     if (timeMillis > deadlineMillis) return Failure.EXPIRED;
-    if (log.unappliedBytes() >= group.settings.pendingBytes()) return Failure.BUSY;
-    if (commands.remaining() >= BULK_BYTES && group.storage.isBackedUp()) return Failure.BUSY;
-    if (followers.needRightOfWay(log.lastIndex())) return Failure.BUSY;
+    if (!hasRoomFor(commands.remaining())) return Failure.BUSY;
     long ticket = firstTicket;
     while (commands.remaining() > 0)
       append(timeMillis, Entry.Kind.COMMAND, ticket++, group.scratch.commands.next(commands));
     return null;
+  }
+
+  boolean hasRoomFor(int commandBytes) {
+    return log.unappliedBytes() < group.settings.pendingBytes()
+        && (commandBytes < BULK_BYTES || !group.storage.isBackedUp())
+        && !followers.needRightOfWay(log.lastIndex());
   }
 
   void appendMembership(Membership membership) {
