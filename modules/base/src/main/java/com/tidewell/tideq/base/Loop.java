@@ -60,6 +60,15 @@ public interface Loop extends Executor {
   }
 
   /**
+   * Runs the task after a turn's other work, with the time that is to spare or else a fixed share.
+   * It is for catch-up and cleanup. Tasks run in order, so one should take under a millisecond and
+   * add the next itself.
+   */
+  default void inBackground(Runnable task) {
+    execute(task);
+  }
+
+  /**
    * Whether the client connection with that {@code hashCode} belongs here. If not, it should move
    * as soon as it is idle: that is how clients follow the threads that are in use.
    */

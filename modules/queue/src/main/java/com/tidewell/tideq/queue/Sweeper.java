@@ -68,12 +68,19 @@ final class Sweeper {
     if (dueMillis >= timerMillis) return;
     if (timer != null) timer.cancel();
     timerMillis = dueMillis;
-    timer = loop.schedule(Math.max(0, dueMillis - loop.nowMillis()), this::round);
+    timer = loop.schedule(Math.max(0, dueMillis - loop.nowMillis()), this::lineUp);
+  }
+
+  private void lineUp() {
+    timerMillis = Chores.NEVER;
+    var ended = begin();
+    loop.inBackground(() -> {
+      if (!closed) round();
+      ended.run();
+    });
   }
 
   private void round() {
-    timerMillis = Chores.NEVER;
-    var ended = begin();
     var budget = new Quota(MESSAGES_PER_ROUND);
     var releases = new Releases(stores.stream(), budget);
     long nowMillis = loop.nowMillis();
@@ -95,7 +102,6 @@ final class Sweeper {
     }
     pausedUntilMillis =
         nowMillis + (agenda.nextMillis() <= nowMillis ? BEHIND_PAUSE_MILLIS : PAUSE_MILLIS);
-    ended.run();
   }
 
   /** Returns how long the queue can be left alone. With 0 it goes behind those that are due. */

@@ -1,13 +1,11 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.LogRecord;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,24 +24,24 @@ final class EntryReader {
   }
 
   /** Adds the entries from that index on that are in memory; none if the first is not. */
-  void fromMemory(long first, Queue<byte[]> readAhead, List<byte[]> batch) {
-    if (!readAhead.isEmpty() && indexOf(readAhead.element()) != first) readAhead.clear();
+  void fromMemory(long first, ReadAhead readAhead, List<byte[]> batch) {
     long room = group.settings.batchBytes();
     for (long index = first; index <= log.lastIndex(); index++) {
-      byte[] entry = readAhead.isEmpty() ? heldOrCached(index) : readAhead.element();
+      byte[] entry = inMemory(index, readAhead);
       if (entry == null) break;
       room -= Entry.weightBytes(entry);
       if (room < 0 && !batch.isEmpty()) break;
       batch.add(entry);
-      readAhead.poll();
     }
+    readAhead.sentBefore(first + batch.size());
   }
 
   /**
-   * Gives applied entries from that index on, up to the first that is damaged or freed. A trip to
-   * the disk takes milliseconds on a busy node, so each brings half of what may be in flight.
+   * Gives the records of applied entries from that index on, up to the first that is damaged or
+   * freed. A trip to the disk takes milliseconds on a busy node, so each brings half of what may be
+   * in flight.
    */
-  void fromDisk(long first, Consumer<List<byte[]>> done) {
+  void fromDisk(long first, Consumer<List<LogRecord>> done) {
     var locations = new ArrayList<Location>();
     long room = group.settings.inFlightBytes() / 2;
     for (long index = first; index <= log.appliedIndex() && locations.size() < MAX_READS; index++) {
@@ -52,31 +50,24 @@ final class EntryReader {
       if (room < 0 && !locations.isEmpty()) break;
       locations.add(location);
     }
-    var results = new TreeMap<Long, byte @Nullable []>();
-    for (int i = 0; i < locations.size(); i++) {
-      long index = first + i;
-      group.storage.read(
-          locations.get(i),
-          record -> {
-            results.put(index, parse(index, record));
-            if (results.size() == locations.size()) done.accept(readablePrefix(results.values()));
-          });
-    }
+    Gather.<Location, @Nullable LogRecord>all(
+        locations, group.storage::read, records -> done.accept(readablePrefix(records)));
   }
 
-  private byte @Nullable [] heldOrCached(long index) {
-    return index > log.appliedIndex()
-        ? log.unapplied(index)
-        : parse(index, group.storage.readCached(log.window().location(index)));
+  private byte @Nullable [] inMemory(long index, ReadAhead readAhead) {
+    if (index > log.appliedIndex()) return log.unapplied(index);
+    var record = readAhead.find(index);
+    return parse(
+        index, record != null ? record : group.storage.readCached(log.window().location(index)));
   }
 
-  private static List<byte[]> readablePrefix(Collection<byte @Nullable []> results) {
-    var entries = new ArrayList<byte[]>();
-    for (var entry : results) {
-      if (entry == null) break;
-      entries.add(entry);
+  private static List<LogRecord> readablePrefix(List<@Nullable LogRecord> results) {
+    var records = new ArrayList<LogRecord>();
+    for (var record : results) {
+      if (record == null) break;
+      records.add(record);
     }
-    return entries;
+    return records;
   }
 
   /** Its array is not a pool's, since nothing tells when the last follower has been sent it. */

@@ -98,6 +98,14 @@ final class Followers {
         || (everyVoter(heard) && majority(follower -> follower.trust != Trust.LOST));
   }
 
+  /** Whether nothing can be committed until some follower has caught up. */
+  boolean needCatchUp(long appliedIndex) {
+    return !majority(follower ->
+        isSound(follower)
+            && follower.mode == Progress.Mode.STREAMING
+            && follower.nextIndex > appliedIndex);
+  }
+
   /** See {@link Replica#roomBytes}. The leader writes every entry, so it must not be exhausted. */
   long roomBytes() {
     return group.storage.isExhausted() ? 0 : roomOfMajority();

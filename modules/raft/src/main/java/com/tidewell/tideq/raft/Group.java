@@ -56,6 +56,12 @@ final class Group {
     loop.schedule(delayMillis, whileOpen(task));
   }
 
+  /** Runs a step of a catch-up: in the background, unless commits wait for it. */
+  void catchUp(boolean urgent, Runnable step) {
+    if (urgent) loop.execute(whileOpen(step));
+    else loop.inBackground(whileOpen(step));
+  }
+
   Runnable whileOpen(Runnable task) {
     return () -> {
       if (!closed) task.run();

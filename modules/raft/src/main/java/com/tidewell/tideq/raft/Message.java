@@ -62,7 +62,8 @@ sealed interface Message extends Encodable {
   record ReadReply(long term, long id, long index) implements FromLeader {}
 
   /** The log cannot bring the follower up to {@code neededIndex}, so it should pull a snapshot. */
-  record Offer(long term, long neededIndex) implements FromLeader {}
+  /** It is urgent if commits wait for a follower to catch up. */
+  record Offer(long term, long neededIndex, boolean urgent) implements FromLeader {}
 
   /** A donor that does not hold that snapshot answers with the start of another. */
   record Pull(long term, long snapshotId, Bytes fromKey) implements ToLeader {}
@@ -102,7 +103,7 @@ sealed interface Message extends Encodable {
       case Refusal m -> begin(out, 12).fixed64(m.firstTicket).choice(m.failure);
       case ReadRequest m -> begin(out, 13).fixed64(m.id);
       case ReadReply m -> begin(out, 14).fixed64(m.id).number(m.index);
-      case Offer m -> begin(out, 15).number(m.neededIndex);
+      case Offer m -> begin(out, 15).number(m.neededIndex).bool(m.urgent);
       case Pull m -> begin(out, 16).fixed64(m.snapshotId).bytes(m.fromKey);
       case Chunk m -> begin(out, 17).fixed64(m.snapshotId).value(m.point).value(m.batch);
       case DigestRequest m -> begin(out, 18).number(m.index);
@@ -132,7 +133,7 @@ sealed interface Message extends Encodable {
       case 12 -> new Refusal(term, in.fixed64(), in.choice(Proposal.Failure.values()));
       case 13 -> new ReadRequest(term, in.fixed64());
       case 14 -> new ReadReply(term, in.fixed64(), in.number());
-      case 15 -> new Offer(term, in.number());
+      case 15 -> new Offer(term, in.number(), in.bool());
       case 16 -> new Pull(term, in.fixed64(), in.bytes());
       case 17 -> new Chunk(term, in.fixed64(), Point.decode(in), PageBatch.decode(in));
       case 18 -> new DigestRequest(term, in.number());

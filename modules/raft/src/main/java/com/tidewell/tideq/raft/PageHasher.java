@@ -18,7 +18,7 @@ final class PageHasher {
     this.group = group;
     this.index = index;
     this.pages = pages;
-    group.after(0, () -> step(Bytes.EMPTY));
+    stepAfter(0, Bytes.EMPTY);
   }
 
   long index() {
@@ -35,13 +35,17 @@ final class PageHasher {
     pages = null;
   }
 
+  private void stepAfter(long delayMillis, Bytes fromKey) {
+    group.after(delayMillis, () -> group.loop.inBackground(group.whileOpen(() -> step(fromKey))));
+  }
+
   private void step(Bytes fromKey) {
     if (pages == null) return;
     var batch = PageBatch.read(pages, fromKey, group.settings.batchBytes());
     for (var page : batch.pages()) hasher.putBytes(page.toBytes().asBuffer());
     var nextKey = batch.nextKey();
     if (nextKey != null) {
-      group.after(batch.restMillis(group.settings), () -> step(nextKey));
+      stepAfter(batch.restMillis(group.settings), nextKey);
     } else {
       hash = Bytes.wrap(hasher.hash().asBytes());
       stop();

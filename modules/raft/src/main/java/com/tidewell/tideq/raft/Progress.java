@@ -1,7 +1,5 @@
 package com.tidewell.tideq.raft;
 
-import java.util.ArrayDeque;
-
 /** What the leader knows of one follower. */
 final class Progress {
   enum Mode {
@@ -21,8 +19,10 @@ final class Progress {
   long neededIndex;
   boolean reading;
 
-  /** Entries that have come from the disk, and wait for room on the link. */
-  final ArrayDeque<byte[]> readAhead = new ArrayDeque<>();
+  /** Whether a background task that sends it committed entries is waiting. */
+  boolean inLine;
+
+  final ReadAhead readAhead = new ReadAhead();
 
   /** Where the snapshot that it was last given ends, or -1. */
   long snapshotIndex = -1;

@@ -93,6 +93,16 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public void catchUp(Runnable step) {
+    var leadership = core.leadership();
+    group.catchUp(
+        leadership == null
+            ? core.puller.isUrgent()
+            : leadership.followers.needCatchUp(appliedIndex()),
+        step);
+  }
+
+  @Override
   public void onApplied(Runnable listener) {
     core.onApplied(listener);
   }

@@ -56,6 +56,12 @@ public interface Replica<W extends Waiter> {
    */
   long roomBytes();
 
+  /**
+   * Runs a step of giving or taking a snapshot: in the background, unless this replica knows that
+   * commits wait for it. It is dropped if the replica is closed first.
+   */
+  void catchUp(Runnable step);
+
   /** Adds a listener that runs after each run of applied entries, and after a snapshot. */
   void onApplied(Runnable listener);
 

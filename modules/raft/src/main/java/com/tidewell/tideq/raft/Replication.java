@@ -5,7 +5,10 @@ import com.tidewell.tideq.raft.Message.Offer;
 import com.tidewell.tideq.raft.Message.Reject;
 import com.tidewell.tideq.raft.Progress.Mode;
 
-/** Brings each follower's log up to the leader's, with one append a turn while it keeps up. */
+/**
+ * Brings each follower's log up to the leader's, with one append a turn while it keeps up. One that
+ * lacks committed entries gets them in the background, unless commits wait for it.
+ */
 final class Replication {
   /** Room that another program took may be back by then, and the log is cheaper than a snapshot. */
   private static final long STARVED_MILLIS = 5_000;
@@ -125,20 +128,44 @@ final class Replication {
 
   private void feed(Progress follower) {
     while (canTakeMore(follower)) {
-      if (follower.nextIndex <= log.baseIndex()) {
-        offerSnapshot(follower, log.baseIndex());
-        return;
+      if (follower.nextIndex <= log.appliedIndex() && !isUrgent()) {
+        feedInBackground(follower);
+        break;
       }
-      var batch = group.scratch.appendOut.entries;
-      reader.fromMemory(follower.nextIndex, follower.readAhead, batch);
-      if (batch.isEmpty()) readFromDisk(follower);
-      else send(follower);
+      sendBatch(follower);
     }
     // Otherwise the commit waits for the next append or heartbeat, which spares a wake-up.
     if (awaitsCommit(follower)) {
       follower.toldCommit = log.appliedIndex();
       group.send(follower.node, new Commit(term, follower.toldCommit));
     }
+  }
+
+  private boolean isUrgent() {
+    return followers.needCatchUp(log.appliedIndex());
+  }
+
+  private void feedInBackground(Progress follower) {
+    if (follower.inLine) return;
+    follower.inLine = true;
+    group.loop.inBackground(
+        group.whileOpen(() -> {
+          follower.inLine = false;
+          if (ended || !follower.equals(followers.find(follower.node))) return;
+          if (canTakeMore(follower)) sendBatch(follower);
+          feed(follower);
+        }));
+  }
+
+  private void sendBatch(Progress follower) {
+    if (follower.nextIndex <= log.baseIndex()) {
+      offerSnapshot(follower, log.baseIndex());
+      return;
+    }
+    var batch = group.scratch.appendOut.entries;
+    reader.fromMemory(follower.nextIndex, follower.readAhead, batch);
+    if (batch.isEmpty()) readFromDisk(follower);
+    else send(follower);
   }
 
   private boolean awaitsCommit(Progress follower) {
@@ -159,14 +186,14 @@ final class Replication {
     follower.reading = true;
     reader.fromDisk(
         first,
-        entries -> {
+        records -> {
           follower.reading = false;
           if (ended) return;
           if (follower.mode == Mode.STREAMING
               && follower.nextIndex == first
               && first > log.baseIndex()) {
-            if (entries.isEmpty()) offerSnapshot(follower, first);
-            else follower.readAhead.addAll(entries);
+            if (records.isEmpty()) offerSnapshot(follower, first);
+            else follower.readAhead.set(first, records);
           }
           feedSoon();
         });
@@ -186,6 +213,6 @@ final class Replication {
   private void offerSnapshot(Progress follower, long neededIndex) {
     follower.enter(Mode.SNAPSHOT);
     follower.neededIndex = neededIndex;
-    group.send(follower.node, new Offer(term, neededIndex));
+    group.send(follower.node, new Offer(term, neededIndex, isUrgent()));
   }
 }

@@ -35,6 +35,7 @@ final class SnapshotDonor {
   private final Group group;
   private final Followers followers;
   private final Map<Integer, Snapshot> snapshots = new TreeMap<>();
+  private final Map<Integer, Pull> waiting = new TreeMap<>();
 
   SnapshotDonor(Core<?> core, Followers followers) {
     this.core = core;
@@ -42,7 +43,20 @@ final class SnapshotDonor {
     this.followers = followers;
   }
 
+  /** A pull is repeated while it has no answer, so only a follower's latest waits. */
   void onPull(Progress follower, Pull pull) {
+    boolean inLine = waiting.put(follower.node, pull) != null;
+    boolean urgent = followers.needCatchUp(core.log.appliedIndex());
+    if (urgent || !inLine) group.catchUp(urgent, () -> serveWaiting(follower.node));
+  }
+
+  private void serveWaiting(int node) {
+    var pull = waiting.remove(node);
+    var follower = followers.find(node);
+    if (pull != null && follower != null) serve(follower, pull);
+  }
+
+  private void serve(Progress follower, Pull pull) {
     if (follower.mode != Mode.SNAPSHOT || group.peers.isCongested(follower.node)) return;
     if (!Terms.sameEra(core.term(), core.log.appliedPoint().term())) return;
     var snapshot = snapshots.get(follower.node);
@@ -66,6 +80,7 @@ final class SnapshotDonor {
   }
 
   void end() {
+    waiting.clear();
     List.copyOf(snapshots.keySet()).forEach(this::drop);
   }
 

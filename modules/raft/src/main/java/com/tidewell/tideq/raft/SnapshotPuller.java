@@ -36,6 +36,7 @@ final class SnapshotPuller {
   private long snapshotId;
 
   private Bytes cursor = Bytes.EMPTY;
+  private boolean urgent;
   private int ticksSinceOffer;
   private int ticksSincePull;
 
@@ -59,9 +60,15 @@ final class SnapshotPuller {
     return stage == Stage.INSTALLING;
   }
 
+  /** Whether the group's commits wait for the snapshot that is being fetched. */
+  boolean isUrgent() {
+    return urgent && holdsSlot();
+  }
+
   void onOffer(Offer offer) {
     if (core.following.agreedIndex() >= offer.neededIndex()) return;
     ticksSinceOffer = 0;
+    urgent = offer.urgent();
     if (stage != Stage.IDLE || restTicks > 0 || !group.node.snapshotSlots().tryAcquire()) return;
     stage = Stage.PULLING;
     pull();
@@ -83,7 +90,7 @@ final class SnapshotPuller {
     } else {
       cursor = nextKey.compact();
       ticksSincePull = 0;
-      group.after(batch.restMillis(group.settings), this::pull);
+      group.after(urgent ? 0 : batch.restMillis(group.settings), this::pull);
     }
   }
 

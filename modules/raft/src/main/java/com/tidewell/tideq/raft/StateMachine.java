@@ -1,7 +1,6 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +40,12 @@ public interface StateMachine<W extends Waiter> {
   }
 
   /**
-   * Fetches whatever a received snapshot needs beyond its pages, before it is loaded.
+   * Fetches whatever a received snapshot needs beyond its pages, before it is loaded. Loading has
+   * one turn, so what takes long is done here too. The pages must not be changed yet.
    *
    * @return what cancels the work, should the snapshot be abandoned
    */
-  default Runnable prepare(PageReader snapshot, int donorNode, Runnable done) {
+  default Runnable prepare(Pages snapshot, int donorNode, Runnable done) {
     done.run();
     return () -> {};
   }

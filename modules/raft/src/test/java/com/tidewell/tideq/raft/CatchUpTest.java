@@ -73,6 +73,48 @@ class CatchUpTest {
     assertThat(offer(trio, 10, 4_000)).isGreaterThan(usual * 95 / 100);
   }
 
+  @Story
+  void catchUpWaitsForSpareTimeWhileAMajorityIsLevel(long seed) {
+    var trio = new Trio(seed);
+    int follower = trio.follower(0);
+    trio.nodes.process(trio.leader()).setSpareTime(false);
+    missWrites(trio, follower, 1);
+
+    offer(trio, 1, 2_000);
+
+    assertThat(refused).isZero();
+    assertThat(lag(trio, follower)).isGreaterThan(400);
+    trio.nodes.process(trio.leader()).setSpareTime(true);
+    assertThat(trio.read(follower)).hasSize(500);
+  }
+
+  @Story
+  void entriesThatAMajorityNeedsWaitForNoSpareTime(long seed) {
+    loseSecondFollowerDuringCatchUp(new Trio(seed));
+  }
+
+  @Story
+  void snapshotThatAMajorityNeedsWaitsForNoSpareTime(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withWindow(16, 1 << 20), 0);
+
+    loseSecondFollowerDuringCatchUp(trio);
+
+    assertThat(trio.sent(Message.Chunk.class)).isNotEmpty();
+  }
+
+  private void loseSecondFollowerDuringCatchUp(Trio trio) {
+    int first = trio.follower(0);
+    int second = trio.follower(1);
+    trio.nodes.process(trio.leader()).setSpareTime(false);
+    missWrites(trio, first, 1);
+    offer(trio, 1, 1_000);
+
+    trio.nodes.crash(second);
+    trio.write(1, 1);
+
+    assertThat(trio.read(first)).hasSize(401);
+  }
+
   /** Each follower can take about 300 entries a second. */
   private static Trio overThinLinks(long seed) {
     var trio = new Trio(seed, RaftSettings.defaults().withBuffers(4_000, 256, 2_000), 0);

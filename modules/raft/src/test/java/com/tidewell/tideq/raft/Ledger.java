@@ -4,7 +4,6 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
-import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +103,7 @@ final class Ledger implements StateMachine<Outcomes<Integer>> {
   }
 
   @Override
-  public Runnable prepare(PageReader snapshot, int donorNode, Runnable done) {
+  public Runnable prepare(Pages snapshot, int donorNode, Runnable done) {
     snapshots++;
     return host.loop().schedule(prepareMillis, done)::cancel;
   }

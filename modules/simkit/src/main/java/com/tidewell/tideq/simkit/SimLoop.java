@@ -14,6 +14,7 @@ final class SimLoop implements Loop {
   private final Simulation simulation;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> background = new ArrayDeque<>();
   private boolean turnDue;
 
   SimLoop(SimProcess process) {
@@ -31,6 +32,13 @@ final class SimLoop implements Loop {
   @Override
   public void atEndOfTurn(Runnable task) {
     endOfTurn.add(task);
+    wake();
+  }
+
+  /** One runs after each turn. */
+  @Override
+  public void inBackground(Runnable task) {
+    background.add(task);
     wake();
   }
 
@@ -69,9 +77,19 @@ final class SimLoop implements Loop {
 
   private void turn() {
     for (int n = tasks.size(); n > 0 && process.isRunning(); n--) tasks.remove().run();
-    while (!endOfTurn.isEmpty() && process.isRunning()) endOfTurn.remove().run();
+    endTurn();
+    if (hasBackgroundWork() && process.isRunning()) background.remove().run();
+    endTurn();
     turnDue = false;
-    if (!tasks.isEmpty() && process.isRunning()) wake();
+    if ((!tasks.isEmpty() || hasBackgroundWork()) && process.isRunning()) wake();
+  }
+
+  private boolean hasBackgroundWork() {
+    return !background.isEmpty() && process.hasSpareTime();
+  }
+
+  private void endTurn() {
+    while (!endOfTurn.isEmpty() && process.isRunning()) endOfTurn.remove().run();
   }
 
   private static final class SimTimer implements Timer, Runnable {

@@ -28,6 +28,7 @@ public final class SimProcess {
   private long wallOffsetMillis = 1_800_000_000_000L;
   private boolean alive = true;
   private boolean paused;
+  private boolean hasSpareTime = true;
 
   public SimProcess(Simulation simulation) {
     this.simulation = simulation;
@@ -74,6 +75,16 @@ public final class SimProcess {
     frozenTimers.forEach(Runnable::run);
     frozenTimers.clear();
     loops.forEach(SimLoop::wake);
+  }
+
+  /** Without it, background tasks wait. A real loop would still give them a share. */
+  public void setSpareTime(boolean has) {
+    hasSpareTime = has;
+    loops.forEach(SimLoop::wake);
+  }
+
+  boolean hasSpareTime() {
+    return hasSpareTime;
   }
 
   public void jumpWallClock(long millis) {

@@ -26,13 +26,13 @@ final class BodyServer {
     }
     long bytes = request.wanted().stream().mapToLong(BodyRef::bodyBytes).sum();
     readingBytes += bytes;
-    Gather.<BodyRef, BodyMessage.Answer>all(
-        request.wanted(),
-        this::answer,
-        answers -> {
-          readingBytes -= bytes;
-          context.send(node, new BodyMessage.Reply(request.id(), answers));
-        });
+    Consumer<List<BodyMessage.Answer>> reply =
+        answers ->
+            context.catchUp(() -> {
+              readingBytes -= bytes;
+              context.send(node, new BodyMessage.Reply(request.id(), answers));
+            });
+    context.catchUp(() -> Gather.all(request.wanted(), this::answer, reply));
   }
 
   private void answer(BodyRef ref, Consumer<BodyMessage.Answer> done) {

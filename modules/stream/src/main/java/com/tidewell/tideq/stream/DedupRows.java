@@ -51,13 +51,20 @@ final class DedupRows {
     newestMillis = in.number();
   }
 
-  /** Reads all rows, and shows the visitor each entry in order. */
-  void load(Visitor visitor) {
-    if (size() == 0) return;
+  /**
+   * Reads up to so many more rows, and shows the visitor each entry in order. Returns whether those
+   * were the last.
+   */
+  boolean load(int mostRows, Visitor visitor) {
+    if (size() == 0) return true;
+    long upTo = Math.min(end, fullRowsEnd() + (long) mostRows * ROW_ENTRIES);
     table.scan(
-        rowKey(first), rowKey(end + ROW_ENTRIES - 1), (key, row) -> loadRow(key, row, visitor));
+        rowKey(fullRowsEnd()),
+        rowKey(upTo + ROW_ENTRIES - 1),
+        (key, row) -> loadRow(key, row, visitor));
     long loaded = fullRowsEnd() + (openRow.size() == 0 ? 0 : end % ROW_ENTRIES);
-    Invariant.check(loaded == end, "dedup keys end at %d, not at %d", loaded, end);
+    Invariant.check(loaded == upTo, "dedup keys end at %d, not at %d", loaded, upTo);
+    return upTo == end;
   }
 
   /** The number of the first entry of the oldest row. */

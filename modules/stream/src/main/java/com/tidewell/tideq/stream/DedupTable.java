@@ -60,12 +60,33 @@ final class DedupTable {
   private final List<DedupSlice> slices = new ArrayList<>();
 
   DedupTable(Pages table, DedupBudget.Share share) {
+    this(new DedupRows(table), share);
+    var _ = load(Integer.MAX_VALUE);
+  }
+
+  private DedupTable(DedupRows rows, DedupBudget.Share share) {
     this.share = share;
-    rows = new DedupRows(table);
-    rows.load((number, entry) -> {
-      if (isFull(number)) open(number, rows.end() - number, entry.timeMillis());
-      slices.getLast().add(number, hash(entry.key().high, entry.key().low));
-    });
+    this.rows = rows;
+  }
+
+  /** It is of no use until {@link #load} has come to an end. */
+  static DedupTable toBeLoaded(Pages table, DedupBudget.Share share) {
+    return new DedupTable(new DedupRows(table), share);
+  }
+
+  /** About how much memory the index will take. */
+  long bytesToLoad() {
+    return DedupSlice.bytesFor(Math.clamp(rows.size(), MIN_SLICE_ENTRIES, Integer.MAX_VALUE));
+  }
+
+  /** Indexes up to so many more rows, and returns whether those were the last. */
+  boolean load(int mostRows) {
+    return rows.load(
+        mostRows,
+        (number, entry) -> {
+          if (isFull(number)) open(number, rows.end() - number, entry.timeMillis());
+          slices.getLast().add(number, hash(entry.key().high, entry.key().low));
+        });
   }
 
   /**

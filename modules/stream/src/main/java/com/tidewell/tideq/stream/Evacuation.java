@@ -99,7 +99,7 @@ final class Evacuation {
   /** Copies that ran ahead of the disk would back the log up, and have sends refused. */
   private void stepOnceSynced() {
     if (context.isClosed()) step();
-    else context.storage().whenSynced(this::step);
+    else context.storage().whenSynced(() -> context.loop().inBackground(this::step));
   }
 
   private void move(Survivor survivor, @Nullable LogRecord record, List<BodyRef> damaged) {

@@ -31,7 +31,7 @@ final class Pruner {
 
   void start() {
     context.localTable().put(RowKind.PRUNING_OWED.key(), Bytes.EMPTY);
-    if (position == null) context.later(0, this::step);
+    if (position == null) context.cleanUpLater(0, this::step);
     position = RowKind.LOCATIONS.key();
   }
 
@@ -47,7 +47,7 @@ final class Pruner {
     var from = Invariant.present(position, "the pruner's position");
     position = pruneSlice(context.bodies(), from, page -> ~context.index().heldSlots(page));
     if (position != null) {
-      context.later(1, this::step);
+      context.cleanUpLater(1, this::step);
     } else {
       context.localTable().delete(RowKind.PRUNING_OWED.key());
     }

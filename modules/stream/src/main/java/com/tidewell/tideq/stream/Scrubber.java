@@ -104,6 +104,6 @@ final class Scrubber {
     long mostMillis = hurriedSteps > 0 ? HURRIED_PAUSE_MILLIS : settings.scrubPauseMillis();
     dueMillis += Math.min(pauseMillis, (double) mostMillis);
     if (hurriedSteps > 0) hurriedSteps--;
-    context.later(Math.max(1, (long) dueMillis - context.loop().nowMillis()), this::step);
+    context.cleanUpLater(Math.max(1, (long) dueMillis - context.loop().nowMillis()), this::step);
   }
 }

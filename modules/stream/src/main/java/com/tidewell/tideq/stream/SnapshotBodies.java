@@ -66,12 +66,12 @@ final class SnapshotBodies {
   private void stepAfter(long delayMillis) {
     if (stepScheduled) return;
     stepScheduled = true;
-    context.later(
-        delayMillis,
+    Runnable step =
         () -> {
           stepScheduled = false;
           if (!ended) step();
-        });
+        };
+    context.later(delayMillis, () -> context.catchUp(step));
   }
 
   private void step() {

@@ -134,6 +134,22 @@ final class StreamContext {
             });
   }
 
+  /** As {@link #later}, and then in the background. */
+  void cleanUpLater(long delayMillis, Runnable task) {
+    later(
+        delayMillis,
+        () ->
+            loop()
+                .inBackground(() -> {
+                  if (!closed) task.run();
+                }));
+  }
+
+  /** See {@link Replica#catchUp}. */
+  void catchUp(Runnable step) {
+    Invariant.present(replica, "the replica").catchUp(step);
+  }
+
   /** Once it is, callbacks that were under way must leave the tables and the log alone. */
   boolean isClosed() {
     return closed;

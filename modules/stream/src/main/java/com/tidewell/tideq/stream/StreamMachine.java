@@ -3,7 +3,6 @@ package com.tidewell.tideq.stream;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.StateMachine;
-import com.tidewell.tideq.storage.PageReader;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   private final Mender mender;
   private final Crowding crowding;
   private final Pruner pruner;
+  private final SnapshotKeys keys;
   private final Append append = new Append();
   private final List<Stream.Listener> listeners = new ArrayList<>();
 
@@ -25,6 +25,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
     this.context = context;
     this.fetcher = fetcher;
     this.pruner = new Pruner(context);
+    this.keys = new SnapshotKeys(context);
   }
 
   void listen(Stream.Listener listener) {
@@ -37,7 +38,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
     if (isSnapshot) context.state().dedup().close();
     long cacheBytes = context.settings().cacheBytes() * 2 / 3;
     context.setState(
-        new StreamState(pages, context.bodies(), listeners, cacheBytes, context.dedupShare()));
+        new StreamState(pages, context.bodies(), listeners, cacheBytes, keys.take(pages)));
     if (isSnapshot) {
       context.setPreparingSnapshot(false);
       pruner.start();
@@ -85,9 +86,14 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   }
 
   @Override
-  public Runnable prepare(PageReader snapshot, int donorNode, Runnable done) {
-    var transfer = new SnapshotBodies(context, fetcher, mender, pruner, snapshot, donorNode, done);
+  public Runnable prepare(Pages snapshot, int donorNode, Runnable done) {
+    Runnable thenKeys = () -> keys.prepare(snapshot, done);
+    var transfer =
+        new SnapshotBodies(context, fetcher, mender, pruner, snapshot, donorNode, thenKeys);
     transfer.start();
-    return transfer::cancel;
+    return () -> {
+      transfer.cancel();
+      keys.cancel();
+    };
   }
 }

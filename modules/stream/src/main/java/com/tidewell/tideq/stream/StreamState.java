@@ -32,13 +32,13 @@ final class StreamState {
       BodyStore bodies,
       List<Stream.Listener> listeners,
       long cacheBytes,
-      DedupBudget.Share dedupShare) {
+      DedupTable dedup) {
     this.table = table;
     this.bodies = bodies;
     this.listeners = listeners;
     dropBodies = bodies::drop;
     index = new MessageIndex(table, cacheBytes);
-    dedup = new DedupTable(table, dedupShare);
+    this.dedup = dedup;
     var row = table.get(RowKind.RELIED_ON.key());
     reliedOn = row == null ? 0 : new Decoder(row).number();
     savedReliedOn = reliedOn;

@@ -142,6 +142,26 @@ class DedupTableTest {
     assertThat(budget.usedBytes()).isZero();
   }
 
+  @Test
+  void aTableLoadedInSlicesFindsEveryKeyAndTakesMore() {
+    for (int keys : List.of(0, 1, 127, 128, 256, 257, 1_000)) {
+      var rows = new MemoryPages();
+      var first = open(rows);
+      for (int i = 0; i < keys; i++) first.add(key(i), i, 0);
+      first.save();
+      first.close();
+
+      var table = DedupTable.toBeLoaded(rows, budget.newShare());
+      int steps = 1;
+      while (!table.load(2)) steps++;
+      table.add(key(keys), keys, 0);
+
+      assertThat(steps).isEqualTo(Math.max(1, Math.ceilDiv(keys, 256)));
+      for (int i = 0; i <= keys; i++) assertThat(table.find(key(i), 0)).hasValue(i);
+      table.close();
+    }
+  }
+
   private DedupTable open(Pages rows) {
     return new DedupTable(rows, budget.newShare());
   }

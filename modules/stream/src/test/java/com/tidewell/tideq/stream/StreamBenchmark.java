@@ -123,7 +123,7 @@ public final class StreamBenchmark {
             bodies,
             List.of(),
             cacheBytes * 2 / 3,
-            streams.dedupBudget().newShare());
+            new DedupTable(group.pages(0), streams.dedupBudget().newShare()));
     states.add(state);
     return new Shard() {
       @Override

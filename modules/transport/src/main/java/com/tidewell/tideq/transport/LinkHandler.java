@@ -82,7 +82,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void deliverMessages(Channel channel, int from) {
-    MovableLoop.CLUSTER_CLOCK.hear(batch.clock());
+    mesh.group().clusterClock().hear(batch.clock());
     mesh.peer(from).hasActiveThreads(batch.threads());
     int passedBytes = 0;
     while (batch.next()) {

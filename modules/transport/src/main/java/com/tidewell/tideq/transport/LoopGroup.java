@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
 import java.util.List;
@@ -23,6 +24,8 @@ public final class LoopGroup {
   private final List<LoopThread> threads;
   private final List<MovableLoop> loops;
   private final ClientBuckets buckets;
+  private final ClusterClock clusterClock =
+      new ClusterClock(MovableLoop::uptimeMillis, System.currentTimeMillis());
 
   /** Any thread may review, so that none has to wake for it. This guards what a review uses. */
   private final ReentrantLock reviewing = new ReentrantLock();
@@ -73,6 +76,10 @@ public final class LoopGroup {
   /** Closes all connections, and ends the threads. */
   public void close() {
     threads.forEach(LoopThread::close);
+  }
+
+  ClusterClock clusterClock() {
+    return clusterClock;
   }
 
   int size() {

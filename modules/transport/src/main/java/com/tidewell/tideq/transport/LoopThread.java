@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that takes turns for its sockets and for the loops that it hosts: input, then timers and
- * tasks, then end-of-turn work, then output. With no loops and no traffic it never wakes.
+ * tasks, then end-of-turn work, then output, and last its share of background tasks. With no loops
+ * and no traffic it never wakes.
  */
 final class LoopThread implements Executor {
   /** A turn goes back for new tasks only this long. */
@@ -35,11 +36,13 @@ final class LoopThread implements Executor {
   private final Thread thread;
   private final ManualIoEventLoop events;
   private final Linger linger = new Linger();
+  private final Background background = new Background();
   private final List<MovableLoop> loops = new ArrayList<>();
   private final TaskQueue tasks = new TaskQueue();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> output = new ArrayDeque<>();
   private @Nullable TimedIoHandler io;
+  private int backgroundTurn;
   private volatile long busyNanos;
 
   LoopThread(LoopGroup group, int index, Consumer<Throwable> onFailure) {
@@ -53,7 +56,7 @@ final class LoopThread implements Executor {
             thread, executor -> io = new TimedIoHandler(Sockets.ioHandler().newHandler(executor))) {
           @Override
           protected boolean canBlock() {
-            return !hasWork();
+            return !hasWork() && !hasBackgroundWork();
           }
         };
   }
@@ -150,6 +153,7 @@ final class LoopThread implements Executor {
       startNanos += timedIo.takeWaitedNanos();
       boolean finished = work();
       sendOutput();
+      if (hasBackgroundWork()) finished &= workInBackground(startNanos);
       letLoopsGo();
       long endNanos = System.nanoTime();
       busyNanos = busyNanos() + endNanos - startNanos;
@@ -179,6 +183,31 @@ final class LoopThread implements Executor {
       drain(endOfTurn);
       if (!hasWork()) return true;
       if (System.nanoTime() - deadlineNanos >= 0) break;
+    }
+    return false;
+  }
+
+  /** Returns whether it came to an end of them. The loops take turns. */
+  private boolean workInBackground(long turnStartNanos) {
+    long sinceNanos = System.nanoTime();
+    background.earn(sinceNanos - turnStartNanos);
+    while (background.hasCredit() && hasBackgroundWork()) {
+      backgroundTurn = (backgroundTurn + 1) % loops.size();
+      var task = loops.get(backgroundTurn).backgroundTasks.poll();
+      if (task == null) continue;
+      task.run();
+      // To encrypt and send what it wrote is part of its cost.
+      sendOutput();
+      long nowNanos = System.nanoTime();
+      background.spend(nowNanos - sinceNanos);
+      sinceNanos = nowNanos;
+    }
+    return !hasBackgroundWork() && !hasWork();
+  }
+
+  private boolean hasBackgroundWork() {
+    for (int i = 0; i < loops.size(); i++) {
+      if (!loops.get(i).backgroundTasks.isEmpty()) return true;
     }
     return false;
   }

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -17,13 +18,11 @@ import java.util.random.RandomGenerator;
 final class MovableLoop implements Loop {
   private static final long ORIGIN_NANOS = System.nanoTime();
 
-  static final ClusterClock CLUSTER_CLOCK =
-      new ClusterClock(MovableLoop::uptimeMillis, System.currentTimeMillis());
-
   /** Longer than any process runs, and short enough that sums of it do not overflow. */
   private static final long MAX_DELAY_MILLIS = TimeUnit.DAYS.toMillis(50 * 365);
 
   final TaskQueue tasks = new TaskQueue();
+  final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
   final Timers timers = new Timers(this);
 
   private final LoopGroup group;
@@ -80,13 +79,19 @@ final class MovableLoop implements Loop {
   }
 
   @Override
+  public void inBackground(Runnable task) {
+    if (isCurrent()) backgroundTasks.add(task);
+    else execute(() -> inBackground(task));
+  }
+
+  @Override
   public long nowMillis() {
     return uptimeMillis();
   }
 
   @Override
   public ClusterClock clusterClock() {
-    return CLUSTER_CLOCK;
+    return group.clusterClock();
   }
 
   @Override

@@ -163,7 +163,7 @@ final class OutboundLink {
         batch,
         mesh.greeter().stamp(),
         mesh.group().activeThreads(),
-        MovableLoop.CLUSTER_CLOCK.reading());
+        mesh.group().clusterClock().reading());
     link.handler().write(link.channel(), batch);
     usualBytes = Math.min(batch.size(), Batch.FULL_BYTES);
     batch.release();

@@ -1,0 +1,79 @@
+package com.tidewell.tideq.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.tidewell.tideq.base.Loop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class BackgroundTest {
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final LoopGroup group = new LoopGroup(1, failures::add);
+  private final Loop loop = group.loop(0);
+
+  @AfterEach
+  void stop() {
+    group.close();
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 100, 0.99", "500, 100, 0.5", "5000, 100, 0.2", "5000, 20000, 0.2"})
+  void shortTurnsAreFilledAndLongOnesKeepAFloor(long turnMicros, long taskMicros, double share) {
+    var background = new Background();
+    long spentMicros = 0;
+
+    for (int turn = 0; turn < 1_000; turn++) {
+      background.earn(1000 * turnMicros);
+      for (; background.hasCredit(); spentMicros += taskMicros) background.spend(1000 * taskMicros);
+    }
+
+    assertThat(spentMicros / (spentMicros + 1000.0 * turnMicros)).isCloseTo(share, within(0.01));
+  }
+
+  @Test
+  void aTaskWaitsForTheTurnsOtherWorkAndItsOutput() {
+    var order = new CopyOnWriteArrayList<String>();
+    var done = new CompletableFuture<Boolean>();
+
+    loop.execute(() -> {
+      loop.inBackground(() -> {
+        order.add("background");
+        loop.afterTurn(() -> done.complete(true));
+      });
+      loop.execute(() -> order.add("task"));
+      loop.afterTurn(() -> order.add("output"));
+    });
+
+    done.join();
+    assertThat(order).containsExactly("task", "output", "background");
+  }
+
+  @Test
+  void endlessWorkOfEitherKindStarvesNeither() {
+    var steps = new AtomicInteger();
+    var tasks = new AtomicInteger();
+
+    repeat(loop::inBackground, steps);
+    repeat(loop, tasks);
+
+    TestLoops.await(() -> steps.get() > 1_000 && tasks.get() > 1_000);
+  }
+
+  private static void repeat(Executor executor, AtomicInteger count) {
+    executor.execute(() -> {
+      count.updateAndGet(runs -> Math.min(runs + 1, 1_000_000));
+      repeat(executor, count);
+    });
+  }
+}
