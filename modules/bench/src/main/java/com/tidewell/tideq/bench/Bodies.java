@@ -24,6 +24,8 @@ public final class Bodies {
   public enum Kind {
     /** A document of logistics events, which compresses as real ones do. */
     JSON,
+    /** The same, with places whose names take two to four bytes a character. */
+    UTF8,
     /** Evenly drawn from the 93 printable ASCII characters that need no escape. */
     RANDOM
   }
@@ -74,7 +76,7 @@ public final class Bodies {
     for (int i = 0; i < noise.length; i++) {
       noise[i] = (byte) alphabet[random.nextInt(alphabet.length)];
     }
-    events = kind == Kind.JSON ? new EventPool(random) : null;
+    events = kind == Kind.RANDOM ? null : new EventPool(random, kind == Kind.UTF8);
   }
 
   /** Enough room for any one body with its escapes. */

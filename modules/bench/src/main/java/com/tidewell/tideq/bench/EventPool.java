@@ -1,6 +1,7 @@
 package com.tidewell.tideq.bench;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -18,6 +19,17 @@ final class EventPool {
       List.of(
           "Rotterdam", "Hamburg", "Antwerp", "Valencia", "Gdansk", "Marseille", "Genoa", "Leeds");
 
+  private static final List<String> ADDRESSES =
+      List.of(
+          "Gdańsk, ulica Żaglowa",
+          "Düsseldorf, Königsallee",
+          "Πειραιάς, Ακτή Μιαούλη",
+          "Одеса, Митна площа",
+          "横浜市中区山下町",
+          "上海市浦东新区港城路",
+          "부산광역시 중구 충장대로",
+          "València, Moll de Llevant 🚚");
+
   private final byte[] escaped;
 
   /** Where each event starts in {@link #escaped}, and where it would start without the escapes. */
@@ -25,10 +37,12 @@ final class EventPool {
 
   private final int[] plainStarts = new int[EVENTS + 1];
 
-  EventPool(SplittableRandom random) {
+  EventPool(SplittableRandom random, boolean beyondAscii) {
     var text = new StringBuilder();
     for (int i = 0; i < EVENTS; i++) {
-      String event = event(random);
+      // A character for each byte, so that lengths count bytes.
+      String event =
+          new String(event(random, beyondAscii ? ADDRESSES : CITIES).getBytes(UTF_8), ISO_8859_1);
       text.append(event.replace("\"", "\\\""));
       escapedStarts[i + 1] = text.length();
       plainStarts[i + 1] = plainStarts[i] + event.length();
@@ -49,7 +63,7 @@ final class EventPool {
     return plainStarts[end] - plainStarts[first] - lastComma;
   }
 
-  private static String event(SplittableRandom random) {
+  private static String event(SplittableRandom random, List<String> places) {
     return "{\"type\":\""
         + TYPES.get(random.nextInt(TYPES.size()))
         + "\",\"shipment\":\""
@@ -59,7 +73,7 @@ final class EventPool {
         + ",\"driver\":"
         + random.nextInt(50_000)
         + ",\"city\":\""
-        + CITIES.get(random.nextInt(CITIES.size()))
+        + places.get(random.nextInt(places.size()))
         + "\",\"position\":{\"lat\":"
         + random.nextInt(3_600_000, 6_000_000) / 1e5
         + ",\"lon\":"

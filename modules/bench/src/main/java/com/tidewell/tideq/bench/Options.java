@@ -92,7 +92,8 @@ final class Options {
       names = "--body",
       paramLabel = "KIND",
       converter = Converters.KindName.class,
-      description = "json (the default) or random, which is incompressible.")
+      description =
+          "json (the default); utf8, which is JSON with text beyond ASCII; or random, which is incompressible.")
   Bodies.Kind body = Bodies.Kind.JSON;
 
   @Option(
@@ -142,6 +143,19 @@ final class Options {
       description =
           "Ask for a message once its send is acknowledged, in place of a long poll that waits for it.")
   boolean receiveAfterAck;
+
+  @Option(
+      names = "--standing-polls",
+      paramLabel = "N",
+      description =
+          "Keep this many workers, at least one a queue, in long polls for ten messages, in place of polls that follow the sends.")
+  int standingPolls;
+
+  @Option(
+      names = "--attributes",
+      paramLabel = "N",
+      description = "Give each message this many attributes, up to 10, and ask for all attributes.")
+  int attributes;
 
   @Option(
       names = "--fifo",
@@ -280,6 +294,14 @@ final class Options {
     within("--fifo", fifoGroups, 0, Integer.MAX_VALUE);
     within("--delay", delaySeconds, 0, visibilitySeconds);
     within("--dead-letter", deadLetterPercent, 0, 100);
+    within("--attributes", attributes, 0, query ? 0 : 10);
+    require(!query || body != Bodies.Kind.UTF8, "--query needs a body in ASCII");
+    if (standingPolls != 0) {
+      within("--standing-polls", standingPolls, queues, 1_000_000);
+      require(
+          mode == Mode.RUN && !query && deadLetterPercent == 0 && !receiveAfterAck,
+          "--standing-polls needs a run without --query, --dead-letter or --receive-after-ack");
+    }
     int features =
         Integer.signum(fifoGroups)
             + Integer.signum(delaySeconds)

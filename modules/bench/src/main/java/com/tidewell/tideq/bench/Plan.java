@@ -9,7 +9,7 @@ package com.tidewell.tideq.bench;
  * @param sendsPerSecond 0 for a closed loop
  * @param window in a closed loop, the most messages under way
  * @param sendsAtOnce a third of the connections, as a message takes three calls
- * @param receivesAtOnce the rest, each of which also carries its delete
+ * @param receivesAtOnce the rest, each of which also carries its delete; or the standing polls
  */
 record Plan(
     Options.Mode mode,
@@ -22,6 +22,10 @@ record Plan(
   static Plan of(Options options, Options.Mode mode, Traffic traffic) {
     int window = Math.max(options.batch, options.window() / options.threads);
     int third = options.connections / 3 / options.threads;
+    int polls =
+        Math.ceilDiv(Math.ceilDiv(options.standingPolls, options.part.count()), options.threads);
+    int receives =
+        polls > 0 ? Math.max(polls, Math.ceilDiv(traffic.queues(), options.threads)) : 2 * third;
     return new Plan(
         mode,
         System.nanoTime(),
@@ -31,7 +35,7 @@ record Plan(
         options.rate * traffic.share() / options.batch / options.threads,
         window,
         third,
-        mode == Options.Mode.DRAIN ? Math.min(2 * third, window / options.batch) : 2 * third);
+        mode == Options.Mode.DRAIN ? Math.min(receives, window / options.batch) : receives);
   }
 
   boolean isOpenLoop() {

@@ -29,12 +29,14 @@ final class Producer {
   private final Receiver receiver;
   private final SplittableRandom arrivals;
   private final int batch;
+  private final int number;
 
   private volatile long nextDueNanos;
   private boolean stopped;
   private long messagesUnderWay;
 
   Producer(Load load, int number) {
+    this.number = number;
     session = load.session();
     plan = load.plan();
     queues = load.queues();
@@ -51,6 +53,7 @@ final class Producer {
 
   void start() {
     nextDueNanos = System.nanoTime();
+    if (session.options.standingPolls > 0) loop.execute(this::startWorkers);
     loop.execute(plan.isOpenLoop() ? this::tick : this::sendWhatIsDue);
   }
 
@@ -63,6 +66,14 @@ final class Producer {
   long overdueMessages() {
     double lateSeconds = Math.max(0, System.nanoTime() - nextDueNanos) / 1e9;
     return Math.round(lateSeconds * plan.sendsPerSecond()) * batch;
+  }
+
+  /** Each queue gets one, and the rest go where the traffic does. */
+  private void startWorkers() {
+    for (int i = 0; i < plan.receivesAtOnce(); i++) {
+      int worker = i * session.options.threads + number;
+      receiver.poll(worker < queues.size() ? worker : session.traffic.queueOf(worker));
+    }
   }
 
   private boolean hasRoom() {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>There are too many queues for each to hold a long poll, so polls follow the sends: for every
  * message expected in a queue, this asks that queue until it has one. It need not be the same one,
  * since all threads together ask for exactly as many as they sent.
+ *
+ * <p>With standing polls there are workers instead. Each polls one queue, deletes what it got in
+ * one call, and polls again.
  */
 final class Receiver {
   private static final String STALE_RECEIPT = "ReceiptHandleIsInvalid";
@@ -62,7 +65,21 @@ final class Receiver {
     return unasked.size() >= MAX_UNASKED;
   }
 
+  /** Starts a worker, or lets it go on. */
+  void poll(int queue) {
+    long askedNanos = System.nanoTime();
+    require(
+        queue,
+        requests.receive(queues.get(queue), Requests.MOST_RECEIVED, Requests.STANDING_POLL_SECONDS),
+        answer -> {
+          var deliveries = reader.apply(answer.body());
+          received(queue, deliveries.size(), askedNanos, deliveries);
+          if (deliveries.isEmpty()) poll(queue);
+        });
+  }
+
   void expect(int queue, long messages) {
+    if (session.options.standingPolls > 0) return;
     askLater(queue, messages);
     askWhileThereIsRoom();
   }
@@ -209,6 +226,7 @@ final class Receiver {
     }
     // A delivery that ended no message used up a poll that another message still needs.
     expect(queue, deliveries.size() - ended);
+    if (session.options.standingPolls > 0) poll(queue);
     finished.accept(ended);
   }
 

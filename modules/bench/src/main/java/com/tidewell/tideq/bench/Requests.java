@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the calls of the main job from templates. An instance belongs to one thread. */
@@ -17,7 +19,13 @@ final class Requests {
   /** Short, so that a poll sent to a node that then hangs is soon given up. */
   static final int POLL_SECONDS = 2;
 
+  static final int STANDING_POLL_SECONDS = 20;
+  static final int MOST_RECEIVED = 10;
+
   private static final int ROOM_FOR_MEMBERS = 1024;
+
+  private static final String ALL_ATTRIBUTES =
+      "\"MessageAttributeNames\":[\"All\"],\"MessageSystemAttributeNames\":[\"All\"],";
 
   private final Bodies bodies;
   private final int batch;
@@ -26,7 +34,9 @@ final class Requests {
   private final Duration pollTimeout;
   private final String sendTarget;
   private final String receiveTarget = Actions.sqs("ReceiveMessage");
-  private final String deleteTarget;
+  private final String deleteTarget = Actions.sqs("DeleteMessage");
+  private final String batchDeleteTarget = Actions.sqs("DeleteMessageBatch");
+  private final String attributes;
   private final ByteBuffer buffer;
   private final int fifoGroups;
   private final int delaySeconds;
@@ -40,10 +50,13 @@ final class Requests {
     query = options.query ? new QueryProtocol(bodies) : null;
     visibilitySeconds = options.visibilitySeconds;
     timeout = options.timeout;
-    pollTimeout = timeout.plusSeconds(POLL_SECONDS);
+    pollTimeout =
+        timeout.plusSeconds(options.standingPolls > 0 ? STANDING_POLL_SECONDS : POLL_SECONDS);
     sendTarget = Actions.sqs(batch == 1 ? "SendMessage" : "SendMessageBatch");
-    deleteTarget = Actions.sqs(batch == 1 ? "DeleteMessage" : "DeleteMessageBatch");
-    buffer = ByteBuffer.allocate(batch * bodies.maxEscapedBytes() + ROOM_FOR_MEMBERS);
+    attributes = attributes(options.attributes);
+    buffer =
+        ByteBuffer.allocate(
+            batch * (bodies.maxEscapedBytes() + attributes.length()) + ROOM_FOR_MEMBERS);
   }
 
   /** Sends a batch's worth of messages with consecutive IDs. */
@@ -62,9 +75,9 @@ final class Requests {
       put("\"DelaySeconds\":" + delaySeconds + ",");
     }
     for (int i = 0; i < batch; i++) {
-      put(entryOpening(i) + "\"MessageBody\":\"");
+      put(entryOpening(i, batch > 1) + attributes + "\"MessageBody\":\"");
       bodies.write(buffer, new Bodies.Label(firstId + i, dueMicros));
-      put(entryClosing(i, batch));
+      put(entryClosing(i, batch, batch > 1));
     }
     return call(queue, sendTarget, Arrays.copyOf(buffer.array(), buffer.position()), timeout);
   }
@@ -85,6 +98,7 @@ final class Requests {
     }
     String json =
         opening(queue)
+            + (attributes.isEmpty() ? "" : ALL_ATTRIBUTES)
             + "\"MaxNumberOfMessages\":"
             + messages
             + ",\"VisibilityTimeout\":"
@@ -101,27 +115,44 @@ final class Requests {
       return call(
           queue, Actions.QUERY, QueryProtocol.delete(queue, deliveries.getFirst()), timeout);
     }
+    boolean batched = batch > 1 || deliveries.size() > 1;
     String json = opening(queue);
     for (int i = 0; i < deliveries.size(); i++) {
       json +=
-          entryOpening(i)
+          entryOpening(i, batched)
               + "\"ReceiptHandle\":\""
               + deliveries.get(i).receipt()
-              + entryClosing(i, deliveries.size());
+              + entryClosing(i, deliveries.size(), batched);
     }
-    return call(queue, deleteTarget, json.getBytes(ISO_8859_1), timeout);
+    return call(
+        queue, batched ? batchDeleteTarget : deleteTarget, json.getBytes(ISO_8859_1), timeout);
   }
 
   private static String opening(BenchQueue queue) {
     return "{\"QueueUrl\":\"" + queue.url() + "\",";
   }
 
-  private String entryOpening(int index) {
-    return batch == 1 ? "" : (index == 0 ? "\"Entries\":[" : ",") + "{\"Id\":\"" + index + "\",";
+  /** The member that gives a message its attributes, with its comma. Every third is a number. */
+  private static String attributes(int count) {
+    if (count == 0) return "";
+    var members = new TreeMap<String, Map<String, String>>();
+    for (int i = 0; i < count; i++) {
+      members.put(
+          "attribute-" + i,
+          i % 3 == 2
+              ? Map.of("DataType", "Number", "StringValue", Long.toString(Seeds.mix(0, i)))
+              : Map.of(
+                  "DataType", "String", "StringValue", new UUID(Seeds.mix(0, i), i).toString()));
+    }
+    return "\"MessageAttributes\":" + Json.MAPPER.writeValueAsString(members) + ",";
   }
 
-  private String entryClosing(int index, int entries) {
-    return batch > 1 && index == entries - 1 ? "\"}]}" : "\"}";
+  private static String entryOpening(int index, boolean batched) {
+    return !batched ? "" : (index == 0 ? "\"Entries\":[" : ",") + "{\"Id\":\"" + index + "\",";
+  }
+
+  private static String entryClosing(int index, int entries, boolean batched) {
+    return batched && index == entries - 1 ? "\"}]}" : "\"}";
   }
 
   private void put(String text) {

@@ -50,7 +50,9 @@ class BenchCommandTest {
         "--rate 300",
         "--window 8 --size-spread 1",
         "--window 40 --batch 10 --body random",
-        "--rate 300 --batch 3 --receive-after-ack"
+        "--rate 300 --batch 3 --receive-after-ack",
+        "--window 40 --standing-polls 24",
+        "--window 8 --body utf8 --attributes 10"
       })
   void soundClusterPassesAndEndsEmpty(String options) {
     var result = bench("--json " + options + BRIEFLY);
