@@ -16,6 +16,14 @@ public interface CallContext {
    */
   String keyId();
 
+  /** The tenant in whose turn it goes, if it has to wait. 0 for the cluster's own call. */
+  long account();
+
+  /** Whether nobody waits for its outcome any more. It is asked only of a call that has waited. */
+  default boolean isAbandoned() {
+    return false;
+  }
+
   /** See {@link Queues#call(Queue, Part, Call, long, long)}. */
   long arrivedMillis();
 

@@ -25,4 +25,9 @@ public enum CallKind {
   FIND_ARRIVALS;
 
   static final CallKind[] ALL = values();
+
+  /** Whether it carries messages to be stored. */
+  public boolean hasPayload() {
+    return this == SEND || this == ADMIT;
+  }
 }

@@ -22,6 +22,11 @@ public interface Calls {
    */
   Ticket call(int shard, long subject, long version, Encodable call, CallContext context);
 
+  /** Whether this loop's calls have had to wait their turns for some time. */
+  default boolean isSaturated() {
+    return false;
+  }
+
   /**
    * The client endpoint of the node that this loop's calls to the shard go to, if it is another.
    */

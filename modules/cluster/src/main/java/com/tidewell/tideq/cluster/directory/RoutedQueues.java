@@ -64,6 +64,11 @@ record RoutedQueues(Loop loop, Calls calls, String keyId) implements Queues {
     }
 
     @Override
+    public long account() {
+      return queue.account();
+    }
+
+    @Override
     public long arrivedMillis() {
       return arrivedMillis;
     }

@@ -16,6 +16,11 @@ record OwnCall(long arrivedMillis, Consumer<Reply> done) implements CallContext 
   }
 
   @Override
+  public long account() {
+    return 0;
+  }
+
+  @Override
   public String keyId() {
     return "";
   }

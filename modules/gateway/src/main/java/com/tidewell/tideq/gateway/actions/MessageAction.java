@@ -160,6 +160,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   }
 
   @Override
+  public final long account() {
+    return exchange().account();
+  }
+
+  @Override
   public final long arrivedMillis() {
     return exchange().arrivedMillis();
   }
