@@ -160,3 +160,10 @@ The limit of 90 s stands. The scenario passed on `0ce8757`, with every retry sen
 | `damaged-moves` skips a file that the node has renamed | No assertion is weaker, **but a rename could still fall between reading and writing,** and a stray file be made. One handle now does both. |
 
 Two runs on lent machines failed for their ports: those of the harness lay in the range for outgoing connections. `TIDEQ_FAULTS_PORT=10000` avoids it, and `random --seed 9101` then passed.
+
+## Tests that failed only on slow machines
+
+| Test | Cause, and how it was shown | Now |
+|---|---|---|
+| `CommandLineTest`: `inspect` said `SOUND` | [The product](torn-tail-versus-damage.md#what-inspect---scan-got-wrong). 0.1.0 does the same if its node has run for 12 s. | The same assertions, after a kill and after an orderly stop. `DamageTest` asks for the bad batch's address, where it asked for its place in a list. |
+| `LocalDiskTest`: a read from a zeroed table did not throw | The test. Its settings are for no memory at all, so since `3970fb1` every changed page began a checkpoint. If one fell between the test's two pages, the small page was in an older file than the zeroed one. A pause of 300 ms there made it fail. | No assertion changed. The class has only the checkpoints that it asks for, and passes with that pause. A timed one could also have swallowed the record that its other tests expect to replay. |

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalDiskTest {
-  private static final StorageSettings SETTINGS = StorageSettings.of(0).withMaxDiskBytes(256 << 20);
+  private static final StorageSettings SETTINGS = checkpointingEvery(Duration.ofDays(1));
   private static final Bytes KEY = Bytes.utf8("key");
 
   @TempDir Path temp;
@@ -132,8 +133,7 @@ class LocalDiskTest {
   @Test
   void pageDamageMetWhileRunningIsRememberedThoughItDoesNotShowAgain() throws IOException {
     fill(SETTINGS);
-    var table =
-        files(data()).stream().filter(f -> f.toString().endsWith(".sst")).toList().getLast();
+    var table = newestTable();
     byte[] content = Files.readAllBytes(table);
     try (var node = new RealNode(data(), SETTINGS)) {
       // The large page before this key keeps it out of the blocks that opening has cached.
@@ -254,6 +254,33 @@ class LocalDiskTest {
     private Bytes body(int index) {
       return Bytes.utf8((id + ":" + index + " ").repeat(index % 1000));
     }
+  }
+
+  /**
+   * The tests know what each checkpoint holds, and what follows the last. So neither changed pages
+   * nor a slow machine may bring on one that they have not asked for.
+   */
+  private static StorageSettings checkpointingEvery(Duration interval) {
+    var small = StorageSettings.of(0).withMaxDiskBytes(256 << 20);
+    return new StorageSettings(
+        small.blockBytes(),
+        small.chunkBytes(),
+        small.logCacheBytes(),
+        small.pageCacheBytes(),
+        /* unsavedPageBytes= */ Long.MAX_VALUE,
+        small.segmentBytes(),
+        interval.toMillis(),
+        small.checkpointBytes(),
+        small.keepBytes(),
+        small.reserveBytes(),
+        small.maxDiskBytes(),
+        small.evacuateAfterMillis(),
+        small.readers(),
+        small.directWrites());
+  }
+
+  private Path newestTable() throws IOException {
+    return files(data()).stream().filter(f -> f.toString().endsWith(".sst")).toList().getLast();
   }
 
   private Path data() {
