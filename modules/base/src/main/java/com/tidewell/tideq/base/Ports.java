@@ -37,10 +37,6 @@ public final class Ports {
     return kind == shard(0) || kind == replies(0);
   }
 
-  public static boolean isForService(int port) {
-    return (port & 7) == CATALOG;
-  }
-
   private static int port(int kind, int index) {
     return index << 3 | kind;
   }

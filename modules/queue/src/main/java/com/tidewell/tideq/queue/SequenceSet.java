@@ -39,11 +39,6 @@ final class SequenceSet {
     return size == 0;
   }
 
-  /** Whether it takes memory beyond its own fields. */
-  boolean isFragmented() {
-    return chunks != null;
-  }
-
   /** An estimate, which takes constant time. */
   long heapBytes() {
     if (chunks == null) return 0;
