@@ -46,6 +46,16 @@ address, and that the node works afterwards. Jazzer ran 142,795 inputs in two mi
 nothing. Those harms do not repair checksums, so forged headers are not covered. `LocalDiskTest`
 harms each of RocksDB's files, and demands `DAMAGED` or intact data.
 
+## What `inspect --scan` got wrong
+
+It printed the condition that a start would find, and a start reads nothing below the checkpoint. So it said `SOUND` beside "has a bad batch" whenever a
+checkpoint had passed the damage. Its test killed the node at once, and failed only on a machine slow enough for that checkpoint to come first.
+The condition is now `DAMAGED` beside any problem, and the test also stops the node in order, which always takes a checkpoint.
+
+Reading it for that found two more faults. It took the last batch of *every* segment for one that may be torn, and did not see that batch at all if its header
+was gone. `LogScan` now uses what recovery does: a later header, the next segment's link, or the end of the log. Only a segment whose successor has been freed has no
+such witness for its last batch. The scrub and `shard verify` read its live bodies. Recovery itself had neither fault.
+
 ## A bug that the tests missed
 
 The directory lock did not hold. To learn whether the file system keeps birth times, we set the time

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tenant's daily work through {@code bin/tideq}, with only an endpoint and a key. */
 @ExtendWith(SharedCluster.class)
@@ -80,12 +82,15 @@ class CommandLineTest {
     assertThat(tenant.take(url).body()).isEqualTo("load 7");
   }
 
-  @Test
-  void inspectRefusesARunningNodeAndFindsDamageInAStoppedOne() throws Exception {
+  /** An orderly stop leaves the damage below a checkpoint, where a start does not look. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inspectRefusesARunningNodeAndFindsDamageInAStoppedOne(boolean orderly) throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
       String dir = cluster.nodeDir(1).toString();
       assertThat(tideq("inspect", dir).fails()).contains("in use");
-      cluster.kill(1);
+      if (orderly) cluster.stop(1);
+      else cluster.kill(1);
 
       var report = tideq("inspect", dir, "--scan", "--json").json();
       assertThat(report.path("condition").asString()).isEqualTo("SOUND");

@@ -15,6 +15,8 @@ public final class Inspector {
   /**
    * What a start would find.
    *
+   * @param condition the one that the node would start in. Harm below the checkpoint leaves it as
+   *     it is, since it makes no replica suspect.
    * @param problems the reasons for {@code DAMAGED}, and retained records whose segment is gone
    * @param logStart where replay begins
    */
@@ -32,14 +34,6 @@ public final class Inspector {
 
   public record GroupInfo(int group, long replayFrom, int recordsToReplay, long liveBytes) {}
 
-  /**
-   * One write to the log.
-   *
-   * @param sound whether its records pass their checksums, and no batch is missing between it and
-   *     the one before
-   */
-  public record BatchInfo(long address, boolean sound) {}
-
   private final Disk disk;
   private final @Nullable Identity identity;
   private final long logId;
@@ -50,11 +44,13 @@ public final class Inspector {
     this.logId = identity != null ? identity.logId() : Identity.logIdOfSegments(disk).orElse(0);
   }
 
-  /** Reads the checkpoint and the log after it. Older segments are checked by {@link #batches}. */
+  /** Reads the checkpoint and the log after it. Older segments are checked by {@link #scan}. */
   public Report report() {
     if (Recovery.isBlank(disk)) return withoutPages(Condition.EMPTY, List.of());
     var problems = new ArrayList<String>();
     if (identity == null) problems.add("the identity file is missing or fails its checksum");
+    else if (identity.condition() == Condition.DAMAGED)
+      problems.add("an earlier start found damage, and its repair has not finished");
     if (disk.hasPages()) {
       try (var pages = disk.openPages()) {
         return report(pages, problems);
@@ -67,22 +63,8 @@ public final class Inspector {
     return withoutPages(Condition.DAMAGED, problems);
   }
 
-  /** Reads and checks a whole segment. The last batch of a run may be torn, and so not sound. */
-  public List<BatchInfo> batches(long segment) {
-    var batches = new ArrayList<BatchInfo>();
-    try (var reader = new SegmentReader(disk, logId, segment)) {
-      long expected = Addresses.start(segment);
-      for (var header = reader.nextHeader(expected);
-          header != null;
-          header = reader.nextHeader(expected)) {
-
-        boolean whole = reader.visitRecords(header, _ -> {});
-        boolean sound = whole && header.address() == expected;
-        batches.add(new BatchInfo(header.address(), sound));
-        expected = header.end();
-      }
-    }
-    return batches;
+  public LogScan scan(Report report) {
+    return new LogScan(disk, logId, report);
   }
 
   private Report report(PageDatabase pages, List<String> problems) {

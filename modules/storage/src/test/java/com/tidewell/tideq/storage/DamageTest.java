@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
+import com.tidewell.tideq.storage.LogScan.BadBatch;
 import com.tidewell.tideq.storage.Storage.Condition;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamageTest {
   private final TestNode node = TestNode.started(1);
@@ -226,16 +230,65 @@ class DamageTest {
   @Test
   void inspectorPointsAtTheBadBatch() {
     node.commit(1, "a");
-    node.flipBitIn(node.commit(1, "b"));
+    var bad = node.commit(1, "b");
+    node.flipBitIn(bad);
     node.commit(1, "c");
 
     var inspector = new Inspector(node.mount());
 
     assertThat(inspector.report().condition()).isEqualTo(Condition.DAMAGED);
     assertThat(inspector.report().problems()).singleElement().asString().contains("goes on after");
-    assertThat(inspector.batches(1))
-        .map(Inspector.BatchInfo::sound)
-        .containsExactly(true, false, true);
+    assertThat(scan(bad)).containsExactly(new BadBatch(batchOf(bad), true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void scanDoesNotTakeASegmentsSyncedLastBatchForATornOne(boolean inHeader) {
+    retained("a");
+    var last = retained("b");
+    node.start();
+    node.commit(1, "c");
+    node.checkpoint(1);
+
+    if (inHeader) node.disk.flipBit(TestNode.file(last), Addresses.offset(batchOf(last)));
+    else node.flipBitIn(last);
+
+    assertThat(scan(last)).containsExactly(new BadBatch(batchOf(last), true));
+  }
+
+  @Test
+  void scanTakesATornTailForNoDamageEvenAfterALaterRun() {
+    retained("a");
+    var torn = node.commit(1, "b");
+    node.flipBitIn(torn);
+    assertThat(scan(torn)).containsExactly(new BadBatch(batchOf(torn), false));
+
+    node.start();
+    node.commit(1, "c");
+
+    assertThat(scan(torn)).containsExactly(new BadBatch(batchOf(torn), false));
+  }
+
+  @Test
+  void inspectorNamesDamageThatAnEarlierStartHasLeftBehind() {
+    node.flipBitIn(node.commit(1, "a"));
+    node.commit(1, "b");
+    node.start();
+    node.commit(1, "c");
+
+    var report = new Inspector(node.mount()).report();
+
+    assertThat(report.condition()).isEqualTo(Condition.DAMAGED);
+    assertThat(report.problems()).singleElement().asString().contains("an earlier start");
+  }
+
+  private List<BadBatch> scan(Location within) {
+    var inspector = new Inspector(node.mount());
+    return inspector.scan(inspector.report()).badBatches(Addresses.segment(within.address()));
+  }
+
+  private static long batchOf(Location onlyRecord) {
+    return onlyRecord.address() - BatchHeader.BYTES;
   }
 
   private Location retained(String head) {

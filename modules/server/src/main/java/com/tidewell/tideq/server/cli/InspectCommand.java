@@ -4,6 +4,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.UserException;
 import com.tidewell.tideq.storage.Inspector;
+import com.tidewell.tideq.storage.Storage.Condition;
 import com.tidewell.tideq.storage.local.LocalDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,32 +44,34 @@ final class InspectCommand implements Callable<Integer> {
       var report = inspector.report();
       var problems = new ArrayList<>(report.problems());
       if (scan) problems.addAll(scan(inspector, report));
+      var condition = problems.isEmpty() ? report.condition() : Condition.DAMAGED;
       var answer = JsonMapper.shared().valueToTree(report).asObject();
+      answer.put("condition", condition.name());
       problems.forEach(answer.putArray("problems")::add);
-      output.print(answer, _ -> describe(report, problems));
+      output.print(answer, _ -> describe(report, condition, problems));
       return problems.isEmpty() ? 0 : 1;
     }
   }
 
-  /** A crash may tear the last batch that it was writing, so that one is no proof of damage. */
   private List<String> scan(Inspector inspector, Inspector.Report report) {
     var problems = new ArrayList<String>();
+    var scan = inspector.scan(report);
     for (var segment : report.segments()) {
       output.note("Reading " + segment.file());
-      var batches = inspector.batches(segment.number());
-      for (int i = 0; i < batches.size(); i++) {
-        if (batches.get(i).sound()) continue;
-        String finding = segment.file() + " has a bad batch at address " + batches.get(i).address();
-        if (i < batches.size() - 1) problems.add(finding);
-        else output.note(finding + ". It is the segment's last, so a crash may have torn it.");
+      for (var batch : scan.badBatches(segment.number())) {
+        String finding = segment.file() + " has a bad batch at address " + batch.address();
+        if (batch.synced()) problems.add(finding);
+        else
+          output.note(finding + ". Nothing shows that it was synced, so a crash may have torn it.");
       }
     }
     return problems;
   }
 
-  private static String describe(Inspector.Report report, List<String> problems) {
+  private static String describe(
+      Inspector.Report report, Condition condition, List<String> problems) {
     var summary =
-        new Table("Condition", report.condition())
+        new Table("Condition", condition)
             .row("Checkpoint", report.checkpoint())
             .row("Page bytes", report.pagesBytes());
     problems.forEach(problem -> summary.row("Problem", problem));
