@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.state.StateStore;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * it adds this replica's own thoughts: what to deliver next, what is reserved, and what all that
  * costs. A standard queue with a few live messages is this one object, and a call touches no other.
  */
-final class QueueView extends CommittedView {
+final class QueueView extends CommittedView implements StateStore.Attachment {
   /** The most that one claim usually adds to a view. */
   private static final int CLAIM_BYTES = Attempts.ENTRY_BYTES + GroupOrder.GROUP_BYTES;
 
@@ -58,6 +59,12 @@ final class QueueView extends CommittedView {
   @Override
   @Nullable GroupOrder groups() {
     return groups;
+  }
+
+  /** A field from each of the cache lines that a view takes. */
+  @Override
+  public long prefetch() {
+    return tailAfter() + subject + floor() + pickFrom + (groups == null ? 0 : 1);
   }
 
   boolean isFifo() {

@@ -5,6 +5,9 @@ import com.tidewell.tideq.raft.Message.Reject;
 
 /** The follower's side of replication, within one term. */
 final class Following {
+  /** Entries wait to be applied only while they take less memory than this. */
+  private static final int GATHERED_BYTES = 128 << 10;
+
   private final Core<?> core;
   private final Group group;
   private final RaftLog log;
@@ -17,6 +20,10 @@ final class Following {
   private long agreedIndex;
 
   private long leaderCommit;
+
+  /** Entries up to here are applied as soon as they are in this log. */
+  private long dueIndex;
+
   private long round;
 
   /** Whether a round that it had answered has been repeated since the last tick. */
@@ -32,6 +39,7 @@ final class Following {
   void forgetAgreement() {
     agreedIndex = 0;
     leaderCommit = 0;
+    dueIndex = 0;
     round = 0;
     owesAck = false;
   }
@@ -81,7 +89,8 @@ final class Following {
     long commit = append.commit;
     if (wrote) core.puller.discard();
     else ackSoon.run();
-    learnCommit(commit);
+    leaderCommit = Math.max(leaderCommit, commit);
+    if (!wrote || !mayGather()) applyCommitted();
   }
 
   /** Takes it as known that this log equals the leader's up to that index. */
@@ -92,12 +101,28 @@ final class Following {
 
   void learnCommit(long index) {
     leaderCommit = Math.max(leaderCommit, index);
-    core.applyUpTo(Math.min(leaderCommit, agreedIndex));
+    dueIndex = Math.max(dueIndex, index);
+    applyCommitted();
   }
 
   /** A sync comes once a turn at most, so its acknowledgement need not wait for the turn's end. */
   void acknowledge() {
     if (core.leader() != 0 && core.leader() != group.self) group.send(core.leader(), ack());
+  }
+
+  /**
+   * Whether committed entries can wait for more, or for the next heartbeat. A run of them costs far
+   * less than each by itself, and a follower usually has nobody to answer.
+   */
+  private boolean mayGather() {
+    return dueIndex <= log.appliedIndex()
+        && leaderCommit - log.appliedIndex() < Upcoming.MAX_COMMANDS
+        && log.unappliedBytes() < GATHERED_BYTES
+        && core.proposals.isEmpty();
+  }
+
+  private void applyCommitted() {
+    group.scratch.upcoming.applyUpTo(core, Math.min(leaderCommit, agreedIndex));
   }
 
   private Ack ack() {

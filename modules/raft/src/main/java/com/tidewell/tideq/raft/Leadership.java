@@ -141,7 +141,7 @@ final class Leadership {
     if (log.appliedIndex() < log.lastIndex()) {
       long held = followers.reachedByMajority(log.syncedIndex(), follower -> follower.syncedIndex);
       // An entry of an earlier term can still be replaced, however many hold it (Raft, 5.4.2).
-      if (held >= firstIndex) core.applyUpTo(held);
+      if (held >= firstIndex) group.scratch.upcoming.applyUpTo(core, held);
       if (group.isClosed()) return;
     }
     replication.feedSoonIfOwed();

@@ -64,6 +64,10 @@ final class Proposals<W extends Waiter> {
     waiting.add(pending);
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
   /** Notes that the entry with that ticket is being applied, and gives its waiter. */
   @SuppressWarnings("unchecked") // The slots are shared with groups that have other waiters.
   @Nullable W applying(long ticket) {

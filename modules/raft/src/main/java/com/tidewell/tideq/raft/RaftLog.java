@@ -6,8 +6,8 @@ import com.tidewell.tideq.storage.Location;
 /**
  * A replica's log: which entries it has, and how many are synced and applied.
  *
- * <p>Invariant: base ≤ applied ≤ last. An entry is applied as soon as it is known to be committed,
- * so there is no separate commit index.
+ * <p>Invariant: base ≤ applied ≤ last. A leader applies an entry as soon as it is committed, so
+ * there is no separate commit index.
  */
 final class RaftLog {
   static final long NO_PIN = Long.MAX_VALUE;
@@ -123,6 +123,14 @@ final class RaftLog {
     lastTimeMillis = appliedTimeMillis;
     appliedMembership = point.membership();
     membership = appliedMembership;
+  }
+
+  /** Reads ahead what applying that many entries needs of this log. See {@link Upcoming}. */
+  long prefetch(int entries) {
+    long sum = 0;
+    for (int i = 0; i < entries; i++)
+      sum += unapplied.prefetch(i) + window.address(appliedIndex + 1 + i);
+    return sum;
   }
 
   /** Points the view at the next entry, and counts that as applied. The caller owns its array. */

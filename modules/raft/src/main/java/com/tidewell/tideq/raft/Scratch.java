@@ -25,6 +25,7 @@ final class Scratch {
 
   final Encoder entryHead = new Encoder(64);
   final CommandRun commands = new CommandRun();
+  final Upcoming upcoming = new Upcoming();
   final Append appendIn;
   final Append appendOut;
   final Ack ackIn = new Ack();

@@ -24,6 +24,16 @@ public interface StateMachine<W extends Waiter> {
   void apply(
       long index, long timeMillis, Decoder command, long address, int length, @Nullable W waiter);
 
+  /**
+   * Reads the memory that the next commands will need, in tight loops, so that the processor's
+   * cache misses overlap. It must change nothing. Replay may skip it.
+   *
+   * @return any sum of what was read, which keeps the compiler from dropping the reads
+   */
+  default long prefetch(Upcoming commands) {
+    return 0;
+  }
+
   /** Applies the start of an epoch, which comes before any command of its term. */
   default void begin(Epoch epoch) {}
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The encoded entries that wait to be applied, oldest first, in a ring that grows and shrinks. */
 final class UnappliedEntries {
   private static final int MIN_CAPACITY = 16;
+  private static final int PREFETCHED_BYTES = 64;
 
   private byte[] @Nullable [] ring = new byte[MIN_CAPACITY][];
   private int first;
@@ -21,6 +22,12 @@ final class UnappliedEntries {
   byte[] get(int position) {
     Invariant.check(position >= 0 && position < count, "no entry %d of %d", position, count);
     return Invariant.present(ring[slot(position)], "an unapplied entry");
+  }
+
+  /** Reads the start of an entry, where its head and the head of its command are. */
+  int prefetch(int position) {
+    byte[] encoded = get(position);
+    return encoded[0] + encoded[Math.min(PREFETCHED_BYTES, encoded.length - 1)];
   }
 
   void add(byte[] encoded) {

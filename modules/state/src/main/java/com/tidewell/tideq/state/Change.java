@@ -18,7 +18,7 @@ public final class Change {
   private long key;
   private long revision;
   private long revisionBefore;
-  private @Nullable Object attachment;
+  private StateStore.@Nullable Attachment attachment;
 
   Change() {}
 
@@ -50,7 +50,7 @@ public final class Change {
   }
 
   /** See {@link StateStore#attach}. */
-  public @Nullable Object attachment() {
+  public StateStore.@Nullable Attachment attachment() {
     return attachment;
   }
 

@@ -16,6 +16,7 @@ sealed class RecordPage permits Space {
   static final long NO_PAGE = -1;
 
   private static final int SLOT_BITS = 5;
+  private static final int USUAL_BYTES = 32;
   private static final byte[] NO_BYTES = {};
 
   long space;
@@ -92,6 +93,12 @@ sealed class RecordPage permits Space {
 
   final Decoder stored(Decoder into) {
     return into.borrow(array, 0, size);
+  }
+
+  /** Reads where the next write will probably be. */
+  final int prefetchRecords() {
+    int last = array.length - 1;
+    return last < 0 ? 0 : array[Math.min(hint, last)] + array[Math.min(size + USUAL_BYTES, last)];
   }
 
   final boolean contains(long key) {

@@ -190,7 +190,21 @@ final class Records {
     return space;
   }
 
-  void attach(long id, @Nullable Object attachment) {
+  /** Reads what writes to these spaces will need, one step of each chain of pointers at a time. */
+  long prefetch(long[] ids, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      var space = spaces.get(ids[i]);
+      if (space != null) sum += space.prefetchFields();
+    }
+    for (int i = 0; i < count; i++) {
+      var space = spaces.get(ids[i]);
+      if (space != null) sum += space.prefetchContents();
+    }
+    return sum;
+  }
+
+  void attach(long id, StateStore.@Nullable Attachment attachment) {
     var space = spaces.get(id);
     if (space != null) space.attachment = attachment;
   }

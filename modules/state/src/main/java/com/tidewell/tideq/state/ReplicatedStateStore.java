@@ -9,6 +9,7 @@ import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.raft.Upcoming;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -58,7 +59,7 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
-  public void attach(long space, @Nullable Object attachment) {
+  public void attach(long space, @Nullable Attachment attachment) {
     records().attach(space, attachment);
   }
 
@@ -201,6 +202,15 @@ public final class ReplicatedStateStore implements StateStore {
       outcomes.clear();
       WriteBatch.apply(command, timeMillis, records(), value, outcomes);
       if (waiting != null) waiting.applied(outcomes);
+    }
+
+    @Override
+    public long prefetch(Upcoming commands) {
+      long[] spaces = commands.work();
+      int count = 0;
+      for (int i = 0; i < commands.count(); i++)
+        count = WriteBatch.listSpaces(commands.command(i), spaces, count);
+      return records().prefetch(spaces, count);
     }
 
     @Override

@@ -34,7 +34,7 @@ final class Space extends RecordPage implements Encodable {
 
   boolean rowIsArchived;
 
-  @Nullable Object attachment;
+  StateStore.@Nullable Attachment attachment;
 
   Space(long id, Bitmaps bitmaps) {
     super(id);
@@ -74,6 +74,15 @@ final class Space extends RecordPage implements Encodable {
       retired.encodeBitmapNumbers(out);
       pages.encodeBitmapNumbers(out);
     }
+  }
+
+  /** They lie in two cache lines. */
+  long prefetchFields() {
+    return space + lastClosed + (attachment == null ? 0 : 1);
+  }
+
+  long prefetchContents() {
+    return prefetchRecords() + (attachment == null ? 0 : attachment.prefetch());
   }
 
   StateStore.Floor floor() {

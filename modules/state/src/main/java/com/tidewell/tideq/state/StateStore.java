@@ -34,6 +34,12 @@ public interface StateStore {
     void reloaded();
   }
 
+  /** See {@link #attach}. */
+  interface Attachment {
+    /** Reads the fields that a change will need, just before it. Returns any sum of them. */
+    long prefetch();
+  }
+
   Replica<?> replica();
 
   void listen(Listener listener);
@@ -42,7 +48,7 @@ public interface StateStore {
    * Gives a space an object that comes with each {@link Change} of it, which saves a listener a
    * look-up. It is lost whenever the space is not in memory.
    */
-  void attach(long space, @Nullable Object attachment);
+  void attach(long space, @Nullable Attachment attachment);
 
   /**
    * Replaces a record that is still at that revision, and is pinned or above the floor. Revision 0

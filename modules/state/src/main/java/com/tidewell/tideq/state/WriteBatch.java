@@ -42,6 +42,24 @@ final class WriteBatch implements Encodable {
     }
   }
 
+  /**
+   * Adds the spaces of an entry's first creates and swaps to the {@code count} that the array has,
+   * as far as it has room. Returns the new count.
+   */
+  static int listSpaces(Decoder in, long[] spaces, int count) {
+    if (in.remaining() > 0) in.number();
+    while (in.remaining() > 0 && count < spaces.length) {
+      in.number();
+      int kind = in.u8();
+      if (kind != CREATE && kind != SWAP) break;
+      spaces[count++] = in.number();
+      in.number();
+      if (kind == SWAP) in.number();
+      in.skip(in.smallNumber() + 1);
+    }
+    return count;
+  }
+
   void put(
       long space, long key, long revision, Encodable value, boolean pinned, long deadlineMillis) {
     encodedValue.clear();
