@@ -172,6 +172,14 @@ public final class Node {
   }
 
   /**
+   * While this is set, no lead is steered to this node, and it stands last in elections. It keeps
+   * the leads that it has, and takes those that no other node can.
+   */
+  public void declineLeads(boolean declines) {
+    hosting.declineLeads(declines);
+  }
+
+  /**
    * Prepares for a stop: the node turns unready and passes its leads on, for a few seconds at most.
    * It goes on serving calls. {@code done} runs on the first loop.
    */

@@ -40,13 +40,16 @@ class LaggingReplicaTest {
 
     cluster.kill(preferred);
     cluster.simulation.runFor(500);
+    assertThat(cluster.node(others.getFirst()).replicas().get(STATE).leader())
+        .isEqualTo(others.getFirst());
+    assertThat(cluster.node(others.getLast()).replicas().get(STREAM).leader())
+        .isEqualTo(others.getLast());
     cluster.start(preferred);
-    cluster.simulation.runFor(500);
-    assertThat(cluster.leaders(STATE)).containsExactly(others.getFirst());
-    assertThat(cluster.leaders(STREAM)).containsExactly(others.getLast());
 
-    cluster.send(preferred, queue, "served");
-    cluster.simulation.runFor(1_000);
+    var send = cluster.call(preferred, queue, cluster.sendOf("served"));
+    cluster.simulation.runUntil(1_000, send::isDone);
+    assertThat(send).isCompleted();
+    cluster.simulation.runFor(1_500);
     assertThat(cluster.leaders(STATE)).containsExactly(preferred);
     assertThat(cluster.leaders(STREAM)).containsExactly(preferred);
   }

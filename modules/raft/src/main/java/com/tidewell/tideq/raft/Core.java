@@ -23,6 +23,7 @@ final class Core<W extends Waiter> {
   final RaftLog log;
   final Suspicion suspicion;
   final Election election;
+  final Succession succession;
   final Following following;
   final SnapshotPuller puller;
   final Proposals<W> proposals;
@@ -61,6 +62,7 @@ final class Core<W extends Waiter> {
     log = new RaftLog(group, Membership.ofVoters(founders), this::synced);
     suspicion = new Suspicion(this);
     election = new Election(this);
+    succession = new Succession(this);
     following = new Following(this);
     puller = new SnapshotPuller(this);
     proposals = new Proposals<>(this);

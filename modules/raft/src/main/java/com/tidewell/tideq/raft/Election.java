@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.raft.Message.Heartbeat;
 import com.tidewell.tideq.raft.Message.Vote;
 import com.tidewell.tideq.raft.Message.VoteRequest;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ final class Election {
   private static final int HURRIED_TRIES = 3;
   private static final int MAX_BACKOFF_SHIFT = 2;
 
+  final LeaderWatch watch;
+
   private final Core<?> core;
   private final Group group;
   private final RaftLog log;
@@ -36,6 +39,9 @@ final class Election {
   private int patienceTicks;
   private int hurriedTries;
 
+  /** Whether the leader is to be replaced although it is heard. It is followed until then. */
+  private boolean deposing;
+
   /** Patience grows with it, so that an election ends even on disks slower than its timeout. */
   private int leaderlessTerms;
 
@@ -43,6 +49,7 @@ final class Election {
     this.core = core;
     group = core.group;
     log = core.log;
+    watch = new LeaderWatch(core);
     drawPatience();
   }
 
@@ -53,12 +60,25 @@ final class Election {
   }
 
   void tick() {
-    if (++silentTicks < patienceTicks) return;
-    if (core.leader() != 0) replaceLeader(group.settings.heartbeatMillis());
-    else canvass();
+    if (!hasLeader() && ++silentTicks >= patienceTicks) canvass();
+    if (core.leader() == 0) return;
+    watch.tick();
+    long leftMillis = watch.millisUntilSilent();
+    if (leftMillis <= 0) replaceIfSilent();
+    else if (leftMillis < group.settings.heartbeatMillis())
+      group.after(leftMillis, this::replaceIfSilent);
+  }
+
+  void onHeartbeat(Heartbeat heartbeat) {
+    watch.onHeartbeat(heartbeat);
+    if (deposing || !watch.isFailing(0)) return;
+    deposing = true;
+    awaitTurn(group.settings.heartbeatMillis());
   }
 
   void heardFromLeader() {
+    if (deposing && watch.isFailing(0)) return;
+    deposing = false;
     leaderlessTerms = 0;
     hurriedTries = 0;
     // The first tick of a silence comes at once, so it does not count.
@@ -69,6 +89,7 @@ final class Election {
 
   void termBegan() {
     standDown();
+    deposing = false;
     leaderlessTerms++;
     hurriedTries = 0;
     drawPatience();
@@ -83,20 +104,44 @@ final class Election {
     replaceLeader(0);
   }
 
+  /** For the log. */
+  String describe() {
+    if (!canLead())
+      return "cannot stand (voter: %b, %s, installing a snapshot: %b)"
+          .formatted(
+              log.membership().isVoter(group.self),
+              core.suspicion.trust(),
+              core.puller.isInstalling());
+    if (phase == Phase.IDLE) return "waits for another's campaign";
+    return "has of the voters %s only %s in its %s"
+        .formatted(log.membership().voters(), votes, phase);
+  }
+
+  private void replaceIfSilent() {
+    if (core.leader() != 0 && core.leadership() == null && watch.millisUntilSilent() <= 0)
+      replaceLeader(group.settings.heartbeatMillis());
+  }
+
+  private void replaceLeader(long spreadMillis) {
+    awaitTurn(spreadMillis);
+    deposing = false;
+    core.dropLeader();
+  }
+
   /**
    * The followers take turns in a fixed order, and so need no random wait.
    *
    * @param spreadMillis how far apart they may notice that the leader is gone
    */
-  private void replaceLeader(long spreadMillis) {
+  private void awaitTurn(long spreadMillis) {
     silentTicks = 0;
     var others = new ArrayList<>(log.membership().voters());
     others.remove(Integer.valueOf(core.leader()));
-    core.dropLeader();
     if (!others.contains(group.self)) return;
     // Turning the order by the group spreads a dead node's groups over the survivors. The two
     // groups of a shard are numbered 2n+1 and 2n+2, and turn alike.
     int rank = Math.floorMod(others.indexOf(group.self) + (group.id + 1) / 2, others.size());
+    if (core.succession.declines()) rank += others.size();
     long term = core.term();
     hurriedTries = HURRIED_TRIES;
     group.after(
@@ -116,7 +161,10 @@ final class Election {
             ? Long.compare(request.lastTerm(), log.lastTerm())
             : Long.compare(request.lastIndex(), log.lastIndex());
     // One that has lost data has no say. Its answer only shows that it has joined the election.
-    if (comparison < 0 && core.suspicion.trust() != Trust.LOST) return;
+    if (comparison < 0 && core.suspicion.trust() != Trust.LOST) {
+      standInstead();
+      return;
+    }
     var vote = new Vote(core.term(), request.nonce(), core.suspicion.trust());
     if (request.preliminary()) {
       if (hasLiveLeader()) return;
@@ -156,8 +204,22 @@ final class Election {
         && membership.hasMajority(node -> votes.get(node) == Trust.TRUSTED);
   }
 
+  /** A candidate with a shorter log has shown that an election is wanted, and cannot win it. */
+  private void standInstead() {
+    boolean awaitsWinner = leaderlessTerms > 0 && core.promises.state().vote() != 0;
+    if (!hasLiveLeader() && !awaitsWinner) canvass();
+  }
+
+  private boolean hasLeader() {
+    return core.leader() != 0 && !deposing;
+  }
+
   private boolean hasLiveLeader() {
-    return core.leader() != 0 && silentTicks < group.electionTicks() - 1;
+    if (core.leadership() != null) return true;
+    long marginMillis = group.settings.heartbeatMillis();
+    return hasLeader()
+        && watch.millisUntilSilent() > marginMillis
+        && !watch.isFailing(marginMillis);
   }
 
   private boolean canLead() {
@@ -168,7 +230,7 @@ final class Election {
   }
 
   private void canvassIfIdle() {
-    if (core.leader() == 0 && phase == Phase.IDLE) canvass();
+    if (!hasLeader() && phase == Phase.IDLE) canvass();
   }
 
   private void canvass() {

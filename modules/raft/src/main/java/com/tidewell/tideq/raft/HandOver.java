@@ -5,9 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes leadership on. Proposals go on while the successor catches up, and are refused only for
- * the last step, in which it gets the rest of the log and is told to campaign.
+ * the last step, in which it gets the rest of the log and is told to campaign. A successor that
+ * holds that step up is given less time than a caller would notice, and more at each further try.
  */
 final class HandOver {
+  private static final long FIRST_STEP_MILLIS = 40;
+
+  /** A campaign takes two syncs and a round trip more than the last step does. */
+  private static final int STEPS_PER_CAMPAIGN = 4;
+
   private final Core<?> core;
   private final Group group;
   private final RaftLog log;
@@ -16,6 +22,11 @@ final class HandOver {
   private long goalIndex;
   private int ticksLeft;
   private boolean closing;
+  private boolean told;
+  private long stepMillis = FIRST_STEP_MILLIS;
+
+  /** Tells the timers of the present step from those of earlier ones. */
+  private int steps;
 
   HandOver(Core<?> core, Followers followers) {
     this.core = core;
@@ -28,9 +39,15 @@ final class HandOver {
     return closing;
   }
 
+  /** Whether that node is a sound voter, with room. */
+  boolean accepts(int node) {
+    var follower = followers.find(node);
+    return follower != null && isFit(follower);
+  }
+
   void begin(int node) {
     var follower = followers.find(node);
-    if (closing || follower == null || !isFit(follower)) return;
+    if (closing || follower == null || follower.equals(successor) || !isFit(follower)) return;
     successor = follower;
     goalIndex = log.appliedIndex();
     ticksLeft = group.ticks(group.settings.requestMillis());
@@ -48,10 +65,7 @@ final class HandOver {
   }
 
   void tick() {
-    if (successor != null && (--ticksLeft <= 0 || !isFit(successor))) {
-      successor = null;
-      closing = false;
-    }
+    if (successor != null && ((--ticksLeft <= 0 && !closing) || !isFit(successor))) abandon();
     // A follower that is ahead of this disk shows that the stall is not everyone's.
     if (successor == null && group.isDiskStalled()) beginWithBest(log.syncedIndex());
     if (successor == null && isWorseOff(group.storage.roomBytes())) beginWithBest(0);
@@ -61,11 +75,41 @@ final class HandOver {
     if (successor == null || successor.syncedIndex < goalIndex) return;
     if (!closing) {
       closing = true;
-      ticksLeft = group.electionTicks();
+      reopenAfter(stepMillis);
     }
     if (Math.min(successor.syncedIndex, log.appliedIndex()) == log.lastIndex()) {
       group.sendUrgent(successor.node, new TakeOver(core.term()));
+      if (!told) reopenAfter(STEPS_PER_CAMPAIGN * stepMillis);
+      told = true;
     }
+  }
+
+  void linkLost(int node) {
+    if (successor != null && successor.node == node) abandon();
+  }
+
+  private void reopenAfter(long millis) {
+    int step = ++steps;
+    group.after(
+        Math.min(millis, group.settings.electionMillis()),
+        () -> {
+          if (step != steps) return;
+          stepMillis = Math.min(2 * stepMillis, group.settings.electionMillis());
+          // One that has stopped taking entries must not close the log again.
+          goalIndex = log.lastIndex() + (told ? 1 : 0);
+          reopen();
+        });
+  }
+
+  private void abandon() {
+    successor = null;
+    reopen();
+  }
+
+  private void reopen() {
+    steps++;
+    closing = false;
+    told = false;
   }
 
   private boolean isFit(Progress follower) {

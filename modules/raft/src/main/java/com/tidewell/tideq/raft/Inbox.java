@@ -14,6 +14,7 @@ import com.tidewell.tideq.raft.Message.ReadReply;
 import com.tidewell.tideq.raft.Message.Refusal;
 import com.tidewell.tideq.raft.Message.TakeOver;
 import com.tidewell.tideq.raft.Message.ToLeader;
+import com.tidewell.tideq.raft.Message.Vitals;
 import com.tidewell.tideq.raft.Message.Vote;
 import com.tidewell.tideq.raft.Message.VoteRequest;
 import com.tidewell.tideq.raft.Message.Vouch;
@@ -29,11 +30,13 @@ final class Inbox {
 
   private final Core<?> core;
   private final Group group;
+  private final StallLog stalls;
   private long minute;
 
   Inbox(Core<?> core) {
     this.core = core;
     group = core.group;
+    stalls = new StallLog(core);
     minute = Math.floorDiv(group.loop.nowMillis(), SAVE_TIME_MILLIS);
   }
 
@@ -50,14 +53,19 @@ final class Inbox {
     if (message.term() == core.term()) {
       dispatch(node, message);
     } else if (message instanceof Heartbeat || message instanceof VoteRequest) {
+      if (message instanceof Heartbeat) core.election.watch.heardDeposed(node);
       group.sendUrgent(node, new NewerTerm(core.term()));
     }
   }
 
   void linkLost(int node) {
     var leadership = core.leadership();
-    if (leadership != null) leadership.linkLost(node);
-    else if (node == core.leader()) core.election.leaderLinkLost();
+    if (leadership != null) {
+      leadership.linkLost(node);
+      leadership.handOver.linkLost(node);
+    } else if (node == core.leader()) {
+      core.election.leaderLinkLost();
+    }
   }
 
   void tick() {
@@ -75,6 +83,8 @@ final class Inbox {
       core.following.tick();
       core.election.tick();
     }
+    core.succession.tick();
+    stalls.tick();
   }
 
   private void dispatch(int node, Message message) {
@@ -86,6 +96,7 @@ final class Inbox {
       }
       case VoteRequest request -> core.election.onVoteRequest(node, request);
       case Vote vote -> core.election.onVote(node, vote);
+      case Vitals vitals -> core.succession.onVitals(node, vitals);
       case DigestRequest request -> core.verifier.onRequest(node, request);
       case Digest digest -> core.verifier.onDigest(node, digest);
       case NewerTerm _ -> {}
@@ -93,10 +104,15 @@ final class Inbox {
   }
 
   private void fromLeader(int leader, FromLeader message) {
+    core.election.watch.heard(leader);
     core.follow(leader);
     switch (message) {
       case Append append -> core.following.onAppend(leader, append);
-      case Heartbeat heartbeat -> core.following.onHeartbeat(leader, heartbeat);
+      case Heartbeat heartbeat -> {
+        core.election.onHeartbeat(heartbeat);
+        core.succession.onHeartbeat(heartbeat);
+        core.following.onHeartbeat(leader, heartbeat);
+      }
       case Commit commit -> core.following.learnCommit(commit.index());
       case ReadReply reply -> {
         core.following.learnCommit(reply.index());

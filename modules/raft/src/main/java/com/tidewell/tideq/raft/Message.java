@@ -38,13 +38,22 @@ sealed interface Message extends Encodable {
    * @param roomBytes see {@link Replica#roomBytes}
    */
   record Heartbeat(
-      long term, long round, long commit, long heldByAll, long timeMillis, long roomBytes)
+      long term,
+      long round,
+      long commit,
+      long heldByAll,
+      long timeMillis,
+      long roomBytes,
+      Trouble trouble)
       implements FromLeader {}
 
   record Commit(long term, long index) implements FromLeader {}
 
   /** The hint is the follower's newest entry that might match, or -1 to ask for a snapshot. */
   record Reject(long term, long previousIndex, long hintIndex, long hintTerm) implements ToLeader {}
+
+  /** A follower's word on its fitness to lead. */
+  record Vitals(long term, boolean declines, Delays delays) implements Message {}
 
   record TakeOver(long term) implements FromLeader {}
 
@@ -88,7 +97,8 @@ sealed interface Message extends Encodable {
               .number(m.commit)
               .number(m.heldByAll)
               .number(m.timeMillis)
-              .number(m.roomBytes);
+              .number(m.roomBytes)
+              .choice(m.trouble);
       case Append _, Ack _ -> throw Invariant.broken("it encodes itself");
       case Commit m -> begin(out, 6).number(m.index);
       case Reject m -> begin(out, 8).number(m.previousIndex).signed(m.hintIndex).number(m.hintTerm);
@@ -108,6 +118,7 @@ sealed interface Message extends Encodable {
       case Chunk m -> begin(out, 17).fixed64(m.snapshotId).value(m.point).value(m.batch);
       case DigestRequest m -> begin(out, 18).number(m.index);
       case Digest m -> begin(out, 19).number(m.index).bytes(m.hash);
+      case Vitals m -> begin(out, 20).bool(m.declines).value(m.delays);
     }
   }
 
@@ -120,7 +131,14 @@ sealed interface Message extends Encodable {
       case 2 -> new Vote(term, in.fixed64(), Trust.decode(in));
       case 3 -> new NewerTerm(term);
       case 4 ->
-          new Heartbeat(term, in.number(), in.number(), in.number(), in.number(), in.number());
+          new Heartbeat(
+              term,
+              in.number(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.choice(Trouble.ALL));
       case Append.KIND -> scratch.appendIn.read(term, in);
       case 6 -> new Commit(term, in.number());
       case Ack.KIND -> scratch.ackIn.read(term, in);
@@ -138,6 +156,7 @@ sealed interface Message extends Encodable {
       case 17 -> new Chunk(term, in.fixed64(), Point.decode(in), PageBatch.decode(in));
       case 18 -> new DigestRequest(term, in.number());
       case 19 -> new Digest(term, in.number(), in.bytes());
+      case 20 -> new Vitals(term, in.bool(), Delays.decode(in));
       default -> throw new MalformedException("unknown Raft message " + kind);
     };
   }

@@ -67,7 +67,8 @@ public final class RaftNode {
   }
 
   Ticker ticker(Loop loop) {
-    return tickers.computeIfAbsent(loop, _ -> new Ticker(loop, settings.heartbeatMillis()));
+    return tickers.computeIfAbsent(
+        loop, _ -> new Ticker(loop, storage, settings, tickers.values()));
   }
 
   Scratch scratch(Loop loop) {

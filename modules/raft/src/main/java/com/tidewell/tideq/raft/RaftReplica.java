@@ -113,6 +113,11 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public Succession succession() {
+    return core.succession;
+  }
+
+  @Override
   public void transferLeadership(int node) {
     var leadership = core.leadership();
     if (leadership != null) leadership.handOver.begin(node);

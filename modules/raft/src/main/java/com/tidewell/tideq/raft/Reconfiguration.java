@@ -17,7 +17,7 @@ final class Reconfiguration {
   private final Followers followers;
   private @Nullable Change change;
 
-  /** A learner that holds this much is at most two ticks behind. */
+  /** A member that holds this much is at most two ticks behind. */
   private long recentCommit;
 
   private long commitAtLastTick;
@@ -114,9 +114,9 @@ final class Reconfiguration {
     }
   }
 
-  private boolean hasCaughtUp(int node) {
-    var learner = followers.find(node);
-    return learner != null && followers.isSound(learner) && learner.syncedIndex >= recentCommit;
+  boolean hasCaughtUp(int node) {
+    var member = followers.find(node);
+    return member != null && followers.isSound(member) && member.syncedIndex >= recentCommit;
   }
 
   private boolean isSound(int node) {

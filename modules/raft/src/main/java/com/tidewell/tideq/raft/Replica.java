@@ -68,6 +68,9 @@ public interface Replica<W extends Waiter> {
   /** Adds a listener that runs when {@link #isLeader} or {@link #leader} changes. */
   void onLeaderChange(Runnable listener);
 
+  /** Who is fit to take over. */
+  Succession succession();
+
   /** Hands leadership to that voter once it has caught up. Ignored unless this replica leads. */
   void transferLeadership(int node);
 

@@ -31,6 +31,10 @@ final class Rounds {
   /** False while no round and no read is open, which spares each acknowledgement a count. */
   private boolean mayWait;
 
+  private long appliedAtTick;
+  private long lastAtTick;
+  private int stuckTicks;
+
   Rounds(Core<?> core, Followers followers) {
     this.core = core;
     this.followers = followers;
@@ -64,7 +68,25 @@ final class Rounds {
    * next tick, in a write that they make anyway.
    */
   void tick() {
+    boolean stuck = appliedAtTick < lastAtTick && core.log.appliedIndex() == appliedAtTick;
+    stuckTicks = stuck ? stuckTicks + 1 : 0;
+    appliedAtTick = core.log.appliedIndex();
+    lastAtTick = core.log.lastIndex();
     beat(!reads.isEmpty() || confirmed < begun || followers.anyIsSuspect());
+  }
+
+  /** For how many whole ticks entries have waited, and none has committed. */
+  int stuckTicks() {
+    return stuckTicks;
+  }
+
+  /** The first answer of a term takes as long as the network likes, and is not asked for here. */
+  private Trouble trouble() {
+    if (!followers.majority(follower -> follower.silentTicks <= 1 || follower.incarnation == 0))
+      return Trouble.UNANSWERED;
+    return stuckTicks > 0 && core.log.appliedIndex() == appliedAtTick
+        ? Trouble.STUCK
+        : Trouble.NONE;
   }
 
   private void beat(boolean awaited) {
@@ -76,7 +98,8 @@ final class Rounds {
     if (awaited || (roomBytes == 0) != (core.roomBytes == 0)) begun++;
     core.roomBytes = roomBytes;
     var heartbeat =
-        new Heartbeat(core.term(), begun, commit, heldByAll, core.clock.nowMillis(), roomBytes);
+        new Heartbeat(
+            core.term(), begun, commit, heldByAll, core.clock.nowMillis(), roomBytes, trouble());
     for (var follower : followers.all()) core.group.sendUrgent(follower.node, heartbeat);
     core.log.forgetUpTo(heldByAll);
     mayWait = true;

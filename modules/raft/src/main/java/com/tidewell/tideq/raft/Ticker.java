@@ -1,19 +1,46 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.storage.Storage;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One timer for all the groups of a loop, so that their heartbeats leave in one write a peer. */
+/**
+ * One timer for all the groups of a loop, so that their heartbeats leave in one write a peer. How
+ * late it fires is how the node knows that it is slow, or has been stalled.
+ */
 final class Ticker {
+  private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
+
+  final FailureDetector detector;
+
   private final Loop loop;
   private final long periodMillis;
+  private final DelayMeter meter;
+  private final Collection<Ticker> ofNode;
   private final List<Runnable> tasks = new CopyOnWriteArrayList<>();
   private boolean scheduled;
+  private long dueMillis;
+  private Delays nodeDelays = Delays.NONE;
 
-  Ticker(Loop loop, long periodMillis) {
+  /** Null while it does not tick. */
+  private volatile @Nullable Delays ownDelays;
+
+  Ticker(Loop loop, Storage storage, RaftSettings settings, Collection<Ticker> ofNode) {
     this.loop = loop;
-    this.periodMillis = periodMillis;
+    this.ofNode = ofNode;
+    periodMillis = settings.heartbeatMillis();
+    detector = new FailureDetector(loop, settings);
+    meter = new DelayMeter(loop, storage, periodMillis);
+  }
+
+  /** When {@link Loop#onNextBeat} is due. */
+  static long nextBeatMillis(Loop loop, long periodMillis) {
+    return (Math.floorDiv(loop.nowMillis(), periodMillis) + 1) * periodMillis;
   }
 
   /** Returns what ends the ticks. */
@@ -23,15 +50,37 @@ final class Ticker {
     return () -> tasks.remove(task);
   }
 
+  /** Those of the node's quickest loop: a hot shard slows its own loop wherever it is led. */
+  Delays nodeDelays() {
+    return nodeDelays;
+  }
+
   private void schedule() {
     if (scheduled || tasks.isEmpty()) return;
     scheduled = true;
+    dueMillis = nextBeatMillis(loop, periodMillis);
+    detector.expectTick(dueMillis);
     loop.onNextBeat(periodMillis, this::tick);
   }
 
   private void tick() {
     scheduled = false;
-    tasks.forEach(Runnable::run);
+    long lateMillis = Math.max(0, loop.nowMillis() - dueMillis);
+    if (lateMillis >= StallLog.STALL_MILLIS)
+      LOG.warn(
+          "A loop stood still for {} ms: the process was paused, or a turn ran long", lateMillis);
+    detector.tick(lateMillis);
+    measure(lateMillis);
     schedule();
+    tasks.forEach(Runnable::run);
+  }
+
+  private void measure(long lateMillis) {
+    nodeDelays = meter.tick(lateMillis);
+    ownDelays = tasks.isEmpty() ? null : nodeDelays;
+    for (var other : ofNode) {
+      var delays = other.ownDelays;
+      if (delays != null) nodeDelays = nodeDelays.min(delays);
+    }
   }
 }

@@ -36,7 +36,7 @@ class ScriptedPeersTest {
     puppets.say(2, append(1, 0, 0, 0, 10, 11));
     puppets.simulation.runFor(60);
     puppets.say(3, append(2, 0, 0, 0, 20));
-    puppets.say(3, new Heartbeat(2, 1, 0, 0, 0, Long.MAX_VALUE));
+    puppets.say(3, new Heartbeat(2, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE));
 
     puppets.simulation.runUntil(
         () -> puppets.heard(3, Ack.class).stream().anyMatch(ack -> ack.synced == 1));
@@ -49,11 +49,11 @@ class ScriptedPeersTest {
   @Story
   void newRoundIsAnsweredAtOnceAndRepeatsOnlyOnceATick(long seed) {
     var puppets = new Puppets(seed);
-    puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE));
+    puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE));
     assertThat(puppets.heard(2, Ack.class)).hasSize(1);
 
     for (int repeat = 0; repeat < 10; repeat++)
-      puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE));
+      puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE));
     puppets.simulation.runFor(300);
 
     assertThat(puppets.heard(2, Ack.class)).hasSizeBetween(2, 3);

@@ -112,6 +112,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public long stalledMillis() {
+    return buffer.stalledMillis();
+  }
+
+  @Override
   public long roomBytes() {
     return Math.max(0, room.bytes());
   }

@@ -32,6 +32,9 @@ public interface Storage {
   /** The address below which the log is synced. */
   long syncedAddress();
 
+  /** How long the oldest unsynced record has waited. */
+  long stalledMillis();
+
   /** What may still be stored, the reserve included. */
   long roomBytes();
 

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.control;
 
-import com.tidewell.tideq.cluster.hosting.Steering;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
@@ -35,7 +34,11 @@ final class Aligner {
     } else if (stray.isPresent()) {
       replica.remove(stray.get(), _ -> done.accept(false));
     } else if (joining != 0) {
-      replica.addLearner(joining, added -> done.accept(added && is(joining, Steering::keepsUp)));
+      replica.addLearner(
+          joining, added -> done.accept(added && replica.succession().keepsUp(joining)));
+    } else if (replica.leader() == placement.leaving()) {
+      // Steering takes the shard's two leads away together.
+      done.accept(false);
     } else if (placement.leaving() != 0 && mayLeave(placement.leaving())) {
       replica.remove(placement.leaving(), removed -> seatNext(() -> done.accept(removed)));
     } else {

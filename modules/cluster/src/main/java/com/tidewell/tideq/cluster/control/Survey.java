@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.cluster.catalog.Topology;
-import com.tidewell.tideq.cluster.hosting.Steering;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.stream.BodyHealth;
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The reports of the nodes that answered at about one moment. */
 final class Survey {
+  /** The most that a replica may lag and still make up a majority without a noticeable pause. */
+  private static final long CLOSE_ENTRIES = 1_000;
+
   private final Map<Integer, Report> byNode = new HashMap<>();
   private final Map<Integer, List<Report.Seen>> byGroup = new HashMap<>();
 
@@ -76,7 +78,7 @@ final class Survey {
         var left =
             leader.status().members().stream()
                 .filter(member -> member.voter() && member.node() != node)
-                .filter(member -> isUp(member.node()) && Steering.keepsUp(member))
+                .filter(member -> isUp(member.node()) && keepsUp(member))
                 .map(member -> member.node())
                 .filter(voter -> bodies(group, voter).isFullCopy())
                 .toList();
@@ -198,5 +200,9 @@ final class Survey {
 
   private long term(int group) {
     return replicas(group).stream().mapToLong(seen -> seen.status().term()).max().orElse(0);
+  }
+
+  private static boolean keepsUp(ReplicaStatus.Member member) {
+    return member.active() && !member.suspect() && member.lagEntries() <= CLOSE_ENTRIES;
   }
 }

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.raft.Replica;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +31,7 @@ final class Hosted {
   final @Nullable LocalShard local;
 
   private final int self;
-  private final @Nullable Steering steering;
+  private final Steering steering;
   private final Runnable stopAndDrop;
   private final Set<Integer> confirmed = new HashSet<>();
 
@@ -53,9 +55,11 @@ final class Hosted {
     this.local = local;
     this.stopAndDrop = stopAndDrop;
     steering =
-        local == null
-            ? null
-            : new Steering(self, local.shard(), local.stream().replica(), local.state().replica());
+        new Steering(
+            self,
+            Groups.shardOf(replicas.firstKey()),
+            replicas.firstEntry().getValue(),
+            replicas.lastEntry().getValue());
     ledMillis = nowMillis;
   }
 
@@ -81,10 +85,10 @@ final class Hosted {
     return leaderlessTicks > ELECTION_TICKS;
   }
 
-  void tick(int preferred, long now) {
+  void tick(Placement placement, boolean declines, long now) {
     watchLeaders(now);
     if (!caughtUp) catchUp();
-    if (steering != null) steering.tick(preferred, now);
+    steering.tick(placement, declines, now);
   }
 
   /**
@@ -92,16 +96,16 @@ final class Hosted {
    * comes back stays, since the others are leaving too.
    */
   boolean handOver() {
-    int heir = 0;
+    steering.leave();
     for (var entry : replicas.entrySet()) {
       var replica = entry.getValue();
       if (replica.leader() != self) continue;
       long term = replica.status().term();
       if (leftInTerm.computeIfAbsent(entry.getKey(), _ -> term) != term) continue;
-      if (heir == 0 || !Steering.isFit(replica, heir)) heir = Steering.fittest(replica, self);
-      if (heir != 0) replica.transferLeadership(heir);
+      // The state's lead follows the stream's.
+      if (steering.handOver(replica)) return true;
     }
-    return heir != 0;
+    return false;
   }
 
   void stopAndDrop() {

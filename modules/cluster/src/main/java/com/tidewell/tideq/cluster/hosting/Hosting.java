@@ -129,6 +129,11 @@ public final class Hosting {
     }
   }
 
+  /** See {@code Node#declineLeads}. Safe for any thread. */
+  public void declineLeads(boolean declines) {
+    lanes.forEach(lane -> lane.declinesLeads = declines);
+  }
+
   /** Passes this node's leads on. It gives up after a few seconds. Safe for any thread. */
   public void handOver(Runnable done) {
     leaving = true;

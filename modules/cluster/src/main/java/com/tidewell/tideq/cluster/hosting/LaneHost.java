@@ -35,6 +35,9 @@ public final class LaneHost {
   /** By shard. Other threads may look at what is here. */
   final SortedMap<Integer, Hosted> hosted = new ConcurrentSkipListMap<>();
 
+  /** Any thread may set it. */
+  volatile boolean declinesLeads;
+
   private boolean leaving;
 
   public LaneHost(
@@ -65,7 +68,7 @@ public final class LaneHost {
     if (leaving) return;
     long now = loop.nowMillis();
     hosted.forEach(
-        (shard, each) -> each.tick(catalog.topology().placement(shard).preferred(), now));
+        (shard, each) -> each.tick(catalog.topology().placement(shard), declinesLeads, now));
   }
 
   /** Stops steering, and passes leads on. Returns whether any is still to go. */

@@ -1,71 +1,67 @@
 package com.tidewell.tideq.cluster.hosting;
 
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
+import com.tidewell.tideq.raft.Succession.Fitness;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Brings the leaders of one shard's groups together, on its preferred node if that is fit to lead.
- * It runs on every replica, and only leaders act.
+ * Keeps the leads of one shard's groups together, on a node that is fit for them, and on its
+ * preferred node if that is. It runs on every replica, and only leaders act.
  *
- * <p>The state's leader serves the shard, and cannot while its own stream replica is behind. So the
- * state's lead never goes to a node ahead of the stream's, and leaves one that the stream's does
- * not come to.
+ * <p>The state's leader serves the shard, and cannot while its own stream replica is behind. So it
+ * is always the stream's lead that is sent somewhere, to a node that is fit in both groups, and the
+ * state's follows as soon as it has arrived. The catalog's one group plays both parts.
  */
-public final class Steering {
-  /** The most that a replica may lag and still take over without a noticeable pause. */
-  private static final long CLOSE_ENTRIES = 1_000;
+final class Steering {
+  private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
+
+  /** By then the state's lead would have come, if this node could take it. */
+  private static final long APART_MILLIS = 1_000;
+
+  /** Longer than an election takes. */
+  private static final long LEADERLESS_MILLIS = 200;
+
+  private static final long STALL_MILLIS = 700;
+
+  /** How long the preferred node must have kept up. */
+  private static final long TRIAL_MILLIS = 2_000;
 
   /**
-   * How long leaders may be apart before the stream's moves, and before the state's does instead.
-   */
-  private static final long FOLLOW_MILLIS = 200;
-
-  private static final long YIELD_MILLIS = 3_000;
-
-  /**
-   * How long the preferred node must stay fit. It doubles each time that the lead soon comes back.
-   */
-  private static final long LEAST_TRIAL_MILLIS = 2_000;
-
-  private static final long MOST_TRIAL_MILLIS = 300_000;
-  private static final long FORGIVE_MILLIS = 30_000;
-
-  /**
-   * Shards go back one after another, each in its slot. A node that has just started runs a
-   * leader's code slowly until it is compiled, and would stall under all its shards at once.
+   * Shards go back one after another, each in its slot, so that the node's delays show what it can
+   * carry before it is given more.
    */
   private static final long SLOT_MILLIS = 500;
 
   private static final int SLOTS = 16;
-
-  /** For how long a condition has held at every tick. */
-  private static final class Streak {
-    private boolean holds;
-    private long sinceMillis;
-
-    long update(boolean condition, long now) {
-      if (!holds) sinceMillis = now;
-      holds = condition;
-      return holds ? now - sinceMillis : -1;
-    }
-  }
 
   private final int self;
   private final int shard;
   private final Replica<?> stream;
   private final Replica<?> state;
   private final Streak apart = new Streak();
-  private final Streak preferredFit = new Streak();
-  private final Streak led = new Streak();
-  private long trialMillis = LEAST_TRIAL_MILLIS;
+  private final Streak streamLeaderless = new Streak();
+  private final Streak unable = new Streak();
+  private final Streak preferredKeepsUp = new Streak();
+  private final Backoff returns = new Backoff(4_000, 300_000, 30_000);
+  private final Backoff escapes = new Backoff(200, 5_000, 5_000);
 
-  /** The node that the state's lead follows the stream's to, once that has arrived; or 0. */
-  private int destination;
+  /** If it is the load that is slow, the next leader will be too. */
+  private final Backoff resignations = new Backoff(5_000, 300_000, 30_000);
 
-  /** The node that the state's lead was last offered to while the leaders have been apart, or 0. */
-  private int offeredTo;
+  /** Whether this node is stopping, or its replica is moving away. */
+  private boolean leaving;
+
+  /** Whether the stream replica here is behind, or has no leader. */
+  private boolean streamLags;
+
+  private boolean stallLogged;
 
   Steering(int self, int shard, Replica<?> stream, Replica<?> state) {
     this.self = self;
@@ -75,76 +71,117 @@ public final class Steering {
     stream.onLeaderChange(this::followStream);
   }
 
-  void tick(int preferred, long now) {
-    long apartMillis = apart.update(stream.isLeader() != state.isLeader(), now);
-    if (apartMillis < 0) offeredTo = 0;
-    if (stream.isLeader() && apartMillis >= FOLLOW_MILLIS) handTo(stream, state.leader());
-    // By now the stream's leader would have come, had this node's stream replica been current.
-    if (state.isLeader() && apartMillis >= YIELD_MILLIS) {
-      offeredTo = heirOfState();
-      handTo(state, offeredTo);
-      apart.update(false, now);
-    }
-
-    if (led.update(state.leader() == preferred, now) > FORGIVE_MILLIS)
-      trialMillis = LEAST_TRIAL_MILLIS;
-    boolean fit =
-        preferred != self
-            && stream.isLeader()
-            && state.isLeader()
-            && isFit(stream, preferred)
-            && isFit(state, preferred);
-    if (preferredFit.update(fit, now) >= trialMillis
-        && Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0) {
-      preferredFit.update(false, now);
-      trialMillis = Math.min(2 * trialMillis, MOST_TRIAL_MILLIS);
-      destination = preferred;
+  void tick(Placement placement, boolean declines, long now) {
+    leaving = !placement.replicas().contains(self);
+    streamLags =
+        shard != Groups.CATALOG_SHARD
+            && (streamLeaderless.update(stream.leader() == 0, now) >= LEADERLESS_MILLIS
+                || stream.succession().isBehind());
+    decline(declines || leaving);
+    logStall(now);
+    long apartMillis = apart.update(stream.isLeader() && !state.isLeader(), now);
+    int preferred = placement.preferred();
+    long trialMillis =
+        preferredKeepsUp.update(stream.isLeader() && fitness(preferred) != Fitness.BEHIND, now);
+    if (!stream.isLeader()) {
+      steerState(now);
+    } else if (leaving) {
+      stream.transferLeadership(heir(Fitness.RELUCTANT));
+    } else if (stream.succession().isSlow()) {
+      giveWay(now);
+    } else if (apartMillis >= APART_MILLIS) {
+      if (fitness(state.leader()) == Fitness.FIT) stream.transferLeadership(state.leader());
+    } else if (trialMillis >= TRIAL_MILLIS && mayReturnTo(preferred, now)) {
       stream.transferLeadership(preferred);
     }
   }
 
-  private void followStream() {
-    if (stream.leader() == 0) return;
-    if (stream.leader() == destination) handTo(state, destination);
-    destination = 0;
+  /** For a node that stops, in place of ticks. */
+  void leave() {
+    leaving = true;
+    decline(true);
   }
 
-  /** The stream's leader, unless its state replica is behind or has just failed to take over. */
-  private int heirOfState() {
-    int leader = stream.leader();
-    if (leader != offeredTo && isFit(state, leader)) return leader;
-    int third = fittest(state, node -> node != self && node != leader);
-    return third != 0 ? third : leader;
+  /** Returns whether another node can take that lead. */
+  boolean handOver(Replica<?> replica) {
+    int heir = heir(Fitness.RELUCTANT);
+    replica.transferLeadership(heir);
+    return heir != 0;
   }
 
-  /** The voter other than this node that is best placed to take the lead, or 0. */
-  static int fittest(Replica<?> replica, int self) {
-    return fittest(replica, node -> node != self);
+  private void decline(boolean declines) {
+    stream.succession().decline(declines);
+    state.succession().decline(declines || streamLags);
   }
 
-  private static int fittest(Replica<?> replica, IntPredicate eligible) {
-    return replica.status().members().stream()
-        .filter(member -> eligible.test(member.node()) && isFit(member))
-        .min(Comparator.comparingLong(member -> member.lagEntries()))
-        .map(member -> member.node())
+  private void steerState(long now) {
+    if (!state.isLeader() || followStream() || !(streamLags || leaving)) return;
+    int heir = heir(Fitness.RELUCTANT);
+    // If no replica has a current stream, the lead would go round and round.
+    if (heir != 0 && escapes.tryNow(now)) state.transferLeadership(heir);
+  }
+
+  private boolean followStream() {
+    var least = streamLags || leaving ? Fitness.RELUCTANT : Fitness.FIT;
+    if (!state.isLeader() || state.succession().fitness(stream.leader()).compareTo(least) < 0)
+      return false;
+    state.transferLeadership(stream.leader());
+    return true;
+  }
+
+  private void giveWay(long now) {
+    int heir = heir(Fitness.FIT);
+    if (heir == 0 || !resignations.tryNow(now)) return;
+    LOG.warn(
+        "This node is slow, and passes the lead of {} to node {}. Delays: {}",
+        Groups.describe(shard),
+        heir,
+        stream.succession().describeDelays());
+    stream.transferLeadership(heir);
+  }
+
+  private boolean mayReturnTo(int preferred, long now) {
+    return shard != Groups.CATALOG_SHARD
+        && state.isLeader()
+        && Math.floorMod(now / SLOT_MILLIS - shard, SLOTS) == 0
+        && fitness(preferred) == Fitness.FIT
+        && returns.tryNow(now);
+  }
+
+  /**
+   * The fittest member, or 0. Among equals it is the one that has the shard's other lead, or else
+   * they take turns by shard.
+   */
+  private int heir(Fitness least) {
+    var led = stream.isLeader() ? stream : state;
+    var nodes = new ArrayList<Integer>();
+    for (ReplicaStatus.Member member : led.status().members()) {
+      if (fitness(member.node()).compareTo(least) >= 0) nodes.add(member.node());
+    }
+    Collections.rotate(nodes, shard);
+    return nodes.stream()
+        .max(
+            Comparator.comparing(this::fitness)
+                .thenComparing(node -> node == stream.leader() || node == state.leader()))
         .orElse(0);
   }
 
-  private void handTo(Replica<?> replica, int node) {
-    if (node != self && isFit(replica, node)) replica.transferLeadership(node);
+  /** In the groups that this node leads. */
+  private Fitness fitness(int node) {
+    var inStream = stream.succession().fitness(node);
+    var inState = state.succession().fitness(node);
+    if (!stream.isLeader()) return inState;
+    return state.isLeader() && inState.compareTo(inStream) < 0 ? inState : inStream;
   }
 
-  static boolean isFit(Replica<?> replica, int node) {
-    return replica.status().members().stream()
-        .anyMatch(member -> member.node() == node && isFit(member));
-  }
-
-  private static boolean isFit(ReplicaStatus.Member member) {
-    return member.voter() && keepsUp(member);
-  }
-
-  /** Whether, as its leader sees it, the member is sound and close behind. */
-  public static boolean keepsUp(ReplicaStatus.Member member) {
-    return member.active() && !member.suspect() && member.lagEntries() <= CLOSE_ENTRIES;
+  private void logStall(long now) {
+    boolean stalled = unable.update(state.isLeader() && streamLags, now) >= STALL_MILLIS;
+    if (stalled && !stallLogged)
+      LOG.warn(
+          "This node cannot serve {}: it leads the state, but its stream is behind. Stream: {}. State: {}",
+          Groups.describe(shard),
+          stream.status(),
+          state.status());
+    stallLogged = stalled;
   }
 }

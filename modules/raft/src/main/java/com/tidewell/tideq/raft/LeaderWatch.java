@@ -1,0 +1,110 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.raft.Message.Heartbeat;
+
+/**
+ * A follower's judgement of its leader: silent, or heard but failing. All is timed on the {@link
+ * FailureDetector}'s clock, so a follower that was itself stalled blames nobody.
+ *
+ * <p>Each verdict takes a margin, by which a voter is quicker to agree than a candidate is to ask.
+ */
+final class LeaderWatch {
+  private static final long STUCK_MILLIS = 750;
+
+  /** If a new leader is stuck too, leaders are not to blame, and each gets twice the time. */
+  private static final int MAX_STUCK_SHIFT = 5;
+
+  private static final long FORGIVE_MILLIS = 30_000;
+
+  private final Core<?> core;
+  private final Group group;
+  private final FailureDetector detector;
+  private FailureDetector.Peer peer;
+  private int leader;
+  private long term;
+  private int silentTicks;
+  private Trouble trouble = Trouble.NONE;
+  private long troubleSinceMillis;
+  private long troubledMillis;
+  private long indexAtHeartbeat;
+  private int stuckShift;
+  private long stuckAtMillis;
+
+  LeaderWatch(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    detector = group.node.ticker(group.loop).detector;
+    peer = detector.peer(group.self);
+  }
+
+  void heard(int node) {
+    boolean known = node == leader && core.term() == term;
+    if (!known) beginTerm(node);
+    peer.heard(known);
+    silentTicks = 0;
+  }
+
+  /** It was replaced, and yet is alive: it deserves more patience next time. */
+  void heardDeposed(int node) {
+    detector.peer(node).heard(true);
+  }
+
+  void onHeartbeat(Heartbeat heartbeat) {
+    long now = detector.nowMillis();
+    boolean excused = heartbeat.trouble() == Trouble.STUCK && mayBeWaitedFor();
+    if (heartbeat.trouble() != trouble || excused) {
+      if (trouble == Trouble.UNANSWERED) peer.noteGap(now - troubleSinceMillis);
+      troubleSinceMillis = now;
+    }
+    trouble = heartbeat.trouble();
+    troubledMillis = now - troubleSinceMillis;
+    indexAtHeartbeat = core.log.lastIndex();
+  }
+
+  void tick() {
+    silentTicks++;
+  }
+
+  /** 0 or less once it is. A node that still leads other groups has longer for this one. */
+  long millisUntilSilent() {
+    long timeoutMillis = peer.timeoutMillis();
+    // The first tick of a silence comes at once, so it does not count.
+    long groupSilentMillis = (silentTicks - 1L) * group.settings.heartbeatMillis();
+    return Math.min(
+        timeoutMillis - peer.silentMillis(),
+        Math.max(timeoutMillis, group.settings.electionMillis()) - groupSilentMillis);
+  }
+
+  boolean isFailing(long marginMillis) {
+    return switch (trouble) {
+      case NONE -> false;
+      // It has gone unanswered for a tick or two before it says so.
+      case UNANSWERED ->
+          troubledMillis + marginMillis
+              >= peer.timeoutMillis() - 3L * group.settings.heartbeatMillis() / 2;
+      case STUCK -> troubledMillis + marginMillis >= STUCK_MILLIS << stuckShift;
+    };
+  }
+
+  /** Whether entries arrive here, or wait for this disk. */
+  private boolean mayBeWaitedFor() {
+    return core.log.lastIndex() != indexAtHeartbeat
+        || core.log.syncedIndex() < core.log.lastIndex()
+        || core.puller.isInstalling()
+        || group.storage.isExhausted();
+  }
+
+  private void beginTerm(int node) {
+    long now = detector.nowMillis();
+    if (trouble == Trouble.STUCK && isFailing(group.settings.heartbeatMillis())) {
+      stuckShift = Math.min(stuckShift + 1, MAX_STUCK_SHIFT);
+      stuckAtMillis = now;
+    } else if (now - stuckAtMillis > FORGIVE_MILLIS) {
+      stuckShift = 0;
+    }
+    leader = node;
+    term = core.term();
+    peer = detector.peer(node);
+    trouble = Trouble.NONE;
+  }
+}

@@ -1,0 +1,128 @@
+package com.tidewell.tideq.raft;
+
+import com.tidewell.tideq.raft.Message.Heartbeat;
+import com.tidewell.tideq.raft.Message.Vitals;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Who is fit to lead, for whoever steers a replica's lead. Followers tell their leader of their
+ * nodes' delays, and whether they decline. An idle and willing one says nothing.
+ */
+public final class Succession {
+  /** From worst to best. */
+  public enum Fitness {
+    /** It is no voter, is silent, suspect or full, or lacks what was committed two ticks ago. */
+    BEHIND,
+    /** It could take over at once, but declines, or is slower than this node. */
+    RELUCTANT,
+    FIT
+  }
+
+  /** The message that withdraws a report may be lost. */
+  private static final int REPORT_TICKS = 20;
+
+  private record Report(Vitals vitals, long tick) {}
+
+  private final Core<?> core;
+  private final Group group;
+  private final Ticker ticker;
+  private final Map<Integer, Report> reports = new TreeMap<>();
+  private long ticks;
+  private boolean declines;
+  private long reportedTerm;
+  private boolean reportStands;
+  private long toldCommit;
+  private long commitAtLastTick;
+  private long recentCommit;
+
+  Succession(Core<?> core) {
+    this.core = core;
+    group = core.group;
+    ticker = group.node.ticker(group.loop);
+  }
+
+  /** Whether this replica would rather not lead. It still does if a group needs it to. */
+  public void decline(boolean declines) {
+    if (this.declines == declines) return;
+    this.declines = declines;
+    report();
+  }
+
+  /** Whether this follower lacks what its leader had committed two ticks ago. */
+  public boolean isBehind() {
+    return core.leadership() == null && core.log.appliedIndex() < recentCommit;
+  }
+
+  /** Whether this replica leads, and that voter or learner is sound and close behind. */
+  public boolean keepsUp(int node) {
+    var leadership = core.leadership();
+    return leadership != null && leadership.reconfiguration.hasCaughtUp(node);
+  }
+
+  /** Only a leader can tell. To any other replica, all are behind. */
+  public Fitness fitness(int node) {
+    var leadership = core.leadership();
+    if (leadership == null || !leadership.handOver.accepts(node) || !keepsUp(node))
+      return Fitness.BEHIND;
+    var report = reports.get(node);
+    boolean reluctant =
+        report != null && (report.vitals.declines() || delays(node).isAbove(ticker.nodeDelays()));
+    return reluctant ? Fitness.RELUCTANT : Fitness.FIT;
+  }
+
+  /** Whether this replica leads, and its node is far slower than a majority of the voters'. */
+  public boolean isSlow() {
+    var own = ticker.nodeDelays();
+    return own.isFarAbove(Delays.NONE)
+        && core.log.membership().hasMajority(node -> keepsUp(node) && own.isFarAbove(delays(node)));
+  }
+
+  /** For the log: this node's delays, and those of each member that has reported any. */
+  public String describeDelays() {
+    var text = new StringBuilder("here ").append(ticker.nodeDelays());
+    for (int node : reports.keySet()) text.append("; on node %d %s".formatted(node, delays(node)));
+    return text.toString();
+  }
+
+  boolean declines() {
+    return declines;
+  }
+
+  void onHeartbeat(Heartbeat heartbeat) {
+    toldCommit = heartbeat.commit();
+    if (heartbeat.term() != reportedTerm) report();
+  }
+
+  void onVitals(int node, Vitals vitals) {
+    reports.put(node, new Report(vitals, ticks));
+  }
+
+  void tick() {
+    ticks++;
+    if (!reports.isEmpty())
+      reports
+          .values()
+          .removeIf(each -> each.tick < ticks - REPORT_TICKS || each.vitals.term() != core.term());
+    if (core.leadership() != null) toldCommit = 0;
+    recentCommit = commitAtLastTick;
+    commitAtLastTick = toldCommit;
+    report();
+  }
+
+  private Delays delays(int node) {
+    var report = reports.get(node);
+    return report == null ? Delays.NONE : report.vitals.delays();
+  }
+
+  private void report() {
+    int leader = core.leader();
+    if (leader == 0 || leader == group.self) return;
+    reportedTerm = core.term();
+    boolean reluctant = declines || group.peers.isCongested(leader);
+    boolean hasNews = reluctant || !ticker.nodeDelays().equals(Delays.NONE);
+    if (hasNews || reportStands)
+      group.sendUrgent(leader, new Vitals(core.term(), reluctant, ticker.nodeDelays()));
+    reportStands = hasNews;
+  }
+}
