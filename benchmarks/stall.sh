@@ -1,125 +1,108 @@
 #!/usr/bin/env bash
-# Kills, pauses or cuts off a node under load on a fresh cluster. Read "longest stall" in the result.
-# usage: benchmarks/stall.sh kill|pause|cut|restart --rate N [bench options]
+# Times faults under a fixed load: the slowest call after each fault and each return, and a timeline of the worst.
+# usage: benchmarks/stall.sh FAULT[,FAULT...] --rate N [bench options]
 #
-# The fault hits node $VICTIM (1) when measuring has run for $FAULT_AT (5) seconds. A killed node stays
-# dead. A paused one wakes after $PAUSE_FOR (5) seconds and catches up. It gets no calls from the
-# generator, as they would measure only the client's timeout. A restarted one is killed, and started
-# again after $PAUSE_FOR seconds. Its lag is then printed until no group's is above $CAUGHT_UP (2000).
+#   kill     SIGKILL, and a new start          wipe     the same with an empty disk
+#   stop     SIGTERM, for each node in turn    second   kill, and another node dies 3 s after the start
+#   pause    SIGSTOP and SIGCONT               power    SIGSTOP, then SIGKILL and a new start
+#   slow     it runs a tenth of the time       drain    drained and undrained; needs four nodes
+#   cut, cut-in, cut-out   its packets are dropped; needs root
+#   none     for a fault that something else brings about, such as a slow disk
 #
-# "cut" is like "pause", but the node runs on and its packets are dropped. That needs root, and takes
-# place in a network namespace of its own.
+# lib/schedule.sh has the switches for their timing. A victim that falls silent gets no calls from the generator.
+# With BYSTANDER=RATE a second generator uses one queue that the victim does not lead. The first cannot show
+# that, since calls for stalled shards take all its connections. RESULTS names a folder in which to keep the timelines.
 #
-# With BYSTANDER=RATE, a second generator uses one queue that the victim does not lead, and its lines
-# are printed too. The first generator cannot show that: calls for stalled shards take all its connections.
+# It starts a cluster on this machine, unless CLUSTER names a cluster.json. Then START is the time of the first
+# fault in seconds since 1970, at least a minute ahead, and each node's machine must run hosts/fault.sh.
 set -euo pipefail
-if [[ ${1:-} == cut && -z ${TIDEQ_OWN_NETWORK:-} ]]; then
+if [[ ${1:-} == *cut* && -z ${CLUSTER:-}${TIDEQ_OWN_NETWORK:-} ]]; then
+  # A build may need the network.
+  "$(dirname "$0")/../bin/tideq" --version >/dev/null
   TIDEQ_OWN_NETWORK=1 exec unshare --net "$0" "$@"
 fi
 source "$(dirname "$0")/lib/cluster.sh"
-
-fault=${1:-}
-[[ $fault =~ ^(kill|pause|cut|restart)$ ]] ||
-  die "usage: $0 kill|pause|cut|restart --rate N [bench options]"
+source "$root/benchmarks/lib/schedule.sh"
+(($# >= 3)) || die "usage: $0 FAULT[,FAULT...] --rate N [bench options]"
+faults=$1
 shift
-victim=${VICTIM:-1}
+schedule "$faults" 0 >/dev/null
+warmup=${WARMUP:-30}
+helpers=()
 
-# A replica that has not answered its leader yet has no meaningful lag, so the node must be up.
-watch_catch_up() {
-  local lag began=$SECONDS
-  until [[ -e $cluster_dir/load-ended ]]; do
-    lag=$(tideq status --json | jq --argjson node "$victim" 'select(.nodes[] | select(.id == $node).up)
-      | [.shards[] | .stream, .state | .replicas[] | select(.node == $node).lag] | max') || true
-    echo "node $victim after $((SECONDS - began)) s: longest lag ${lag:-unknown}" >&2
-    if [[ -n $lag ]] && ((lag <= ${CAUGHT_UP:-2000})); then
-      echo "node $victim caught up in $((SECONDS - began)) s" >&2
-      return
-    fi
-    sleep 1
+finish() {
+  local dir
+  kill "${helpers[@]}" 2>/dev/null || true
+  for dir in "$cluster_dir"/node*/; do
+    [[ ! -e $dir/node.pid ]] || cp "$dir/node.pid" "$cluster_dir/restarted-$(basename "$dir").pid"
   done
-  echo "node $victim did not catch up under load" >&2
+  stop_cluster
 }
 
-# Rules for loopback take effect only if they come before the look-up of local addresses.
-set_up_network() {
-  ip link set lo up
-  ip rule add pref 10 lookup local
-  ip rule del pref 0
-}
-
-# The victim's ports, and its connections both ways. Its end of one that it dialled is not enough:
-# other connections may use the same port.
-list_flows() {
-  ss -Htanp | awk "/pid=$victim_pid,/"' {
-    sub(/.*:/, "", $4); sub(/.*:/, "", $5)
-    if ($1 == "LISTEN") print "sport " $4 "\ndport " $4
-    else print "sport " $4 " dport " $5 "\nsport " $5 " dport " $4
-  }'
-}
-
-# usage: cut_rules add|del
-cut_rules() {
-  printf "rule $1 pref 1 ipproto tcp %s blackhole\n" "${victim_flows[@]}" | ip -batch -
-}
-
-bring_back() {
-  sleep "${PAUSE_FOR:-5}"
-  echo "node $victim returns" >&2
-  case $fault in
-    pause) kill -CONT "$victim_pid" ;;
-    cut) cut_rules del ;;
-    *) restart_node "$victim" ;;
-  esac
-  watch_catch_up
-}
-
-inject() {
-  echo "$fault node $victim" >&2
-  case $fault in
-    pause) kill -STOP "$victim_pid" ;;
-    cut)
-      mapfile -t victim_flows < <(list_flows)
-      cut_rules add
-      ;;
-    *) kill -KILL "$victim_pid" ;;
-  esac
-  [[ $fault == kill ]] || bring_back &
-}
-
-# Passes the generator's progress on. It writes a line a second, which begins "run" while it measures.
-inject_on_cue() {
-  local line seconds=0
-  while IFS= read -r line; do
-    echo "$line" >&2
-    if [[ $line == run* ]] && ((++seconds == ${FAULT_AT:-5})); then
-      inject
-    fi
+start_here() {
+  local id
+  [[ -z ${TIDEQ_OWN_NETWORK:-} ]] || ip link set lo up
+  start_cluster
+  START=$((EPOCHSECONDS + ${SET_UP:-30} + warmup + 5))
+  for id in $(jq '.nodes[].id' "$cluster_dir/cluster.json"); do
+    "$root/benchmarks/hosts/fault.sh" "$faults" "$START" "$(node_field "$id" dir)" "$(node_field "$id" pid)" >&2 &
+    helpers+=($!)
   done
-  touch "$cluster_dir/load-ended"
-  wait
-  ((seconds >= ${FAULT_AT:-5})) || die "the run ended before the fault."
+}
+
+drain_on_time() {
+  local fault victim begin back
+  while read -r fault victim begin back _; do
+    [[ $fault == drain ]] || continue
+    sleep_until "$begin"
+    tideq nodes drain "$victim" >&2
+    sleep_until "$back"
+    tideq nodes undrain "$victim" >&2
+  done <"$results/schedule"
 }
 
 # Tries one name after another, until the tenant's queue lands on a shard that another node leads.
-start_bystander() {
+be_a_bystander() {
   local tries=0 tenant shard leader=$victim options
+  sleep_until $((START - 15))
   while ((leader == victim)); do
-    options=(--name "bystander$((++tries))" --queues 1 --tenants 1 --threads 1 --rate "$BYSTANDER" --via "$others")
-    bench "${options[@]}" --warmup 0s --duration 1s >/dev/null 2>&1
-    tenant=$(tideq tenant list --json | jq -r ".tenants[].name | select(startswith(\"bystander$tries-\"))")
+    options=(--name "bystander$START-$((++tries))" --queues 1 --tenants 1 --threads 1 --rate "$BYSTANDER" --via "$others" --warmup 0s)
+    bench "${options[@]}" --duration 1ms >/dev/null 2>&1
+    tenant=$(tideq tenant list --json | jq -r ".tenants[].name | select(startswith(\"bystander$START-$tries-\"))")
     shard=$(tideq queue info "$tenant/queue-0" --json | jq '.shards[0]')
     leader=$(tideq status --json | jq ".shards[] | select(.shard == $shard).state.leader")
   done
-  "$root/bin/tideq" --cluster "$cluster_dir/cluster.json" bench --keys-dir "$cluster_dir/keys" "${options[@]}" \
-    --warmup 0s --duration 3600s 2> >(sed -u 's/^run /bystander/' >&2) &
-  bystander_pid=$!
-  trap 'kill "$bystander_pid"; stop_cluster' EXIT
+  bench "${options[@]}" --duration $((end - EPOCHSECONDS))s --timeline "$results/bystander.jsonl" >/dev/null 2>&1
 }
 
-[[ $fault != cut ]] || set_up_network
-start_cluster
-victim_pid=$(node_field "$victim" pid) || die "there is no node $victim."
+trap finish EXIT
+if [[ -z ${CLUSTER:-} ]]; then
+  start_here
+else
+  cluster_dir=$(mktemp -d)
+  cp "$CLUSTER" "$cluster_dir/cluster.json"
+  ln -s "$(realpath -m "$(dirname "$CLUSTER")")" "$cluster_dir/keys"
+fi
+results=${RESULTS:-$cluster_dir}
+mkdir -p "$results"
+schedule "$faults" "${START:?must be the time of the first fault}" >"$results/schedule"
+jq '.nodes | map({(.endpoint): .id}) | add' "$cluster_dir/cluster.json" >"$results/nodes.json"
+end=$(awk 'END { print $5 }' "$results/schedule")
+victim=${VICTIM:-1}
 others=$(jq -r "[.nodes[].id | select(. != $victim)] | join(\",\")" "$cluster_dir/cluster.json")
-[[ $fault == kill || $fault == restart ]] || set -- --via "$others" "$@"
-[[ -z ${BYSTANDER:-} ]] || start_bystander
-{ bench "${main_job[@]}" "$@" 2>&1 >&3 | inject_on_cue; } 3>&1
+for fault in ${faults//,/ }; do
+  ! is_silent "$fault" || set -- --via "$others" "$@"
+done
+
+drain_on_time &
+helpers+=($!)
+if [[ -n ${BYSTANDER:-} ]]; then
+  be_a_bystander &
+  helpers+=($!)
+fi
+status=0
+bench "${main_job[@]}" --start-at "$(date -u -d @$((START - 5 - warmup)) +%FT%TZ)" --warmup "${warmup}s" \
+  --duration $((end - START + 5))s --timeline "$results/timeline.jsonl" "$@" 2>"$results/progress" || status=$?
+((status == 0)) || tail -n 3 "$results/progress" >&2
+python3 "$root/benchmarks/lib/stalls.py" "$results"
+exit "$status"

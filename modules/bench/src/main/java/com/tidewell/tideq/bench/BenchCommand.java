@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.client.ClusterSource;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Print the result as JSON. Progress goes to stderr either way.")
   private boolean json;
 
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Write a line of JSON there for each tenth of a second.")
+  private @Nullable Path timelineFile;
+
   /** The last of a repeated option wins, so that a script's defaults can be overridden. */
   @Spec
   void attach(CommandSpec command) {
@@ -57,7 +64,9 @@ public final class BenchCommand implements Callable<Integer> {
       throw new ParameterException(command, e.getMessage(), e);
     }
     Report report;
-    try (var session = new Session(options, requireNonNull(parent).cluster(), command.getErr())) {
+    try (var timeline = timelineFile == null ? null : new Timeline(timelineFile);
+        var session =
+            new Session(options, requireNonNull(parent).cluster(), command.getErr(), timeline)) {
       report = run(session);
     } catch (BenchException e) {
       command.getErr().println("tideq bench: " + e.getMessage());

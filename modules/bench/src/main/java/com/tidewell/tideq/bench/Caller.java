@@ -31,6 +31,8 @@ final class Caller {
   /** Endpoints by queue URL, shared by all threads. Null unless leaders are followed. */
   private final @Nullable Map<String, String> leaders;
 
+  private final @Nullable Timeline timeline;
+
   private int active;
 
   Caller(
@@ -38,7 +40,9 @@ final class Caller {
       NodePool nodes,
       int capacity,
       Troubles troubles,
-      @Nullable Map<String, String> leaders) {
+      @Nullable Map<String, String> leaders,
+      @Nullable Timeline timeline) {
+    this.timeline = timeline;
     this.leaders = leaders;
     this.loop = loop;
     this.nodes = nodes;
@@ -82,6 +86,7 @@ final class Caller {
             outcome -> {
               nodes.giveBack(lease, outcome instanceof Outcome.Answered);
               if (outcome instanceof Outcome.Answered answer && isFinal(call, answer)) {
+                if (timeline != null) timeline.servedBy(serverOf(answer, lease));
                 finish(answer, done);
               } else if (System.nanoTime() - startNanos > RETRY_NANOS) {
                 troubles.abandon(call, outcome);
@@ -92,6 +97,10 @@ final class Caller {
                     () -> attempt(call.nextAttempt(), nodes.take(lease.node()), startNanos, done));
               }
             });
+  }
+
+  private static String serverOf(Outcome.Answered answer, NodePool.Lease lease) {
+    return answer.leader() != null ? answer.leader() : lease.connection().endpoint().toString();
   }
 
   /** A batch is retried whole: its invocation ID keeps the entries that succeeded from doubling. */

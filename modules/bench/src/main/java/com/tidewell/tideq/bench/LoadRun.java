@@ -51,6 +51,7 @@ final class LoadRun {
           case DRAIN -> drain();
           default -> flow();
         };
+    if (session.timeline != null) session.timeline.write(tally, done(), failedAttempts());
     return report(span, check(expected));
   }
 
@@ -168,6 +169,8 @@ final class LoadRun {
 
   private void watchUntil(String phase, BooleanSupplier condition) {
     session.await(() -> {
+      var timeline = session.timeline;
+      if (timeline != null && timeline.isDue()) timeline.write(tally, done(), failedAttempts());
       if (System.nanoTime() - lastLineNanos >= SECOND_NANOS) {
         serverCpu.poll();
         showProgress(phase);
@@ -179,8 +182,6 @@ final class LoadRun {
   private void showProgress(String phase) {
     long now = System.nanoTime();
     long done = done();
-    long failed =
-        session.troubles.failedAttempts().values().stream().mapToLong(Long::longValue).sum();
     long wrong = tally.duplicated.sum() + tally.changed.sum();
     session.say(
         "%-7s %4d s %,9.0f messages/s   p99 send %7.1f ms, to receive %7.1f ms   backlog %,7d   failed attempts %,d%s"
@@ -191,10 +192,14 @@ final class LoadRun {
                 tally.send.lap().p99(),
                 tally.sendToReceive.lap().p99(),
                 sent() - done + unsent(),
-                failed,
+                failedAttempts(),
                 wrong == 0 ? "" : "   WRONG MESSAGES " + wrong));
     lastLineNanos = now;
     lastLineDone = done;
+  }
+
+  private long failedAttempts() {
+    return session.troubles.failedAttempts().values().stream().mapToLong(Long::longValue).sum();
   }
 
   private long sent() {

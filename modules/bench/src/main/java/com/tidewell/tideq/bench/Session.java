@@ -21,6 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** What every mode works with: the cluster, the client's threads and the progress output. */
@@ -33,13 +34,15 @@ final class Session implements AutoCloseable {
   final Traffic traffic;
   final Client client;
   final Troubles troubles = new Troubles();
+  final @Nullable Timeline timeline;
 
   private final PrintWriter progress;
   private final List<URI> gateways;
   private final Map<String, String> leaders = new ConcurrentHashMap<>();
   private final Caller bulk;
 
-  Session(Options options, ClusterFile cluster, PrintWriter progress) {
+  Session(Options options, ClusterFile cluster, PrintWriter progress, @Nullable Timeline timeline) {
+    this.timeline = timeline;
     this.options = options;
     this.cluster = cluster;
     this.progress = progress;
@@ -79,7 +82,8 @@ final class Session implements AutoCloseable {
         new NodePool(gateways, capacity, endpoint -> client.connection(endpoint, loop)),
         capacity,
         troubles,
-        options.followLeaders ? leaders : null);
+        options.followLeaders ? leaders : null,
+        timeline);
   }
 
   /**

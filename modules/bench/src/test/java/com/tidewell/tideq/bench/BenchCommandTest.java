@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.bench.FakeQueues.Fault;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.ClusterSource;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -243,6 +245,21 @@ class BenchCommandTest {
 
     assertThat(result.exitCode()).isEqualTo(exitCode);
     assertThat(result.err()).contains(explanation);
+  }
+
+  @Test
+  void timelineTellsWhenMessagesEndedAndWhichNodeServedThem() throws IOException {
+    var timeline = keysDir.resolve("timeline");
+
+    var result = bench("--json --rate 300 --warmup 0 --duration 700ms --timeline " + timeline);
+
+    var rows = Files.readAllLines(timeline).stream().map(Json.MAPPER::readTree).toList();
+    assertThat(rows).isNotEmpty();
+    assertThat(rows.stream().mapToLong(row -> row.required("messages").asLong()).sum())
+        .isEqualTo(result.number("/counts/messages"));
+    assertThat(rows.getLast().required("served").propertyNames())
+        .isNotEmpty()
+        .isSubsetOf(file.endpoints().stream().map(Object::toString).toList());
   }
 
   private List<String> requested(String pointer) {

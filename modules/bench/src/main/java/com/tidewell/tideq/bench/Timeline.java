@@ -1,0 +1,74 @@
+package com.tidewell.tideq.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Writes what ended in each tenth of a second as a line of JSON, to show where a stall went. */
+final class Timeline implements AutoCloseable {
+  private static final long STEP_NANOS = 100_000_000;
+
+  /**
+   * One step.
+   *
+   * @param atMillis the time of day at its end
+   * @param served calls by the endpoint of the node whose shard answered them
+   */
+  private record Row(
+      long atMillis,
+      long messages,
+      long failedAttempts,
+      Percentiles send,
+      Percentiles sendToReceive,
+      Percentiles delete,
+      SortedMap<String, Long> served) {}
+
+  private final PrintWriter out;
+  private final Map<String, LongAdder> served = new ConcurrentHashMap<>();
+  private long lastNanos = System.nanoTime();
+  private long lastDone;
+  private long lastFailed;
+
+  Timeline(Path file) throws IOException {
+    out = new PrintWriter(Files.newBufferedWriter(file), /* autoFlush= */ true);
+  }
+
+  /** Any thread may call. */
+  void servedBy(String endpoint) {
+    served.computeIfAbsent(endpoint, _ -> new LongAdder()).increment();
+  }
+
+  boolean isDue() {
+    return System.nanoTime() - lastNanos >= STEP_NANOS;
+  }
+
+  /** Takes the totals of messages and of failed attempts. */
+  void write(Tally tally, long done, long failed) {
+    var calls = new TreeMap<String, Long>();
+    served.forEach((endpoint, count) -> calls.put(endpoint, count.sumThenReset()));
+    var row =
+        new Row(
+            System.currentTimeMillis(),
+            done - lastDone,
+            failed - lastFailed,
+            tally.send.step(),
+            tally.sendToReceive.step(),
+            tally.delete.step(),
+            calls);
+    out.println(Json.MAPPER.writeValueAsString(row));
+    lastNanos = System.nanoTime();
+    lastDone = done;
+    lastFailed = failed;
+  }
+
+  @Override
+  public void close() {
+    out.close();
+  }
+}
