@@ -9,10 +9,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order of a FIFO queue: a group's messages are delivered from its oldest on, up to the first
- * that is in flight.
+ * that is in flight. A receive is filled from one group before it takes the next, since each group
+ * that it touches is closed to other workers.
  *
  * <p>The stream's tags are searched only as far as receives have needed, so a group is known here
  * only while it has a record or the search has passed one of its messages. A group remembers a few
@@ -21,6 +23,12 @@ import java.util.TreeSet;
 final class GroupOrder {
   private static final int REMEMBERED_PER_GROUP = 32;
   private static final int SEARCH_STEPS = 8192;
+
+  /**
+   * A search for more of one group stops once this many wait. That bounds their memory, and leaves
+   * work for as many workers.
+   */
+  private static final int WAITING_GROUPS = 128;
 
   /** A group, its list without the members, and its places in the table and the tree. */
   static final int GROUP_BYTES = 176;
@@ -88,6 +96,12 @@ final class GroupOrder {
   private int wanted;
   private boolean moreToSearch;
 
+  /** The group whose messages a search wants, or null if any that can be delivered will do. */
+  private @Nullable Group filling;
+
+  /** While one is being filled, how many groups may be unblocked. */
+  private int mostUnblocked;
+
   GroupOrder(QueueView view, Stream stream) {
     this.view = view;
     this.stream = stream;
@@ -154,22 +168,52 @@ final class GroupOrder {
     picked.clear();
     if (unblocked.isEmpty()) return;
     var groupsLeft = unblocked.iterator();
+    int passed = 0;
     while (picked.size() < max && groupsLeft.hasNext()) {
       var group = groupsLeft.next();
-      boolean headUnknown =
-          group.members.isEmpty() || group.members.getLong(0) > group.knownThrough;
-      if (headUnknown && stepsLeft > 0 && group.hasRoom()) {
-        searchAgain(group);
+      passed++;
+      if (takeKnown(group, max, picked) && searchForMore(group, max - picked.size(), passed)) {
         picked.clear();
         groupsLeft = unblocked.iterator();
-        continue;
-      }
-      long knownThrough = Math.min(group.knownThrough, searchedThrough);
-      for (long member : group.members) {
-        if (picked.size() == max || member > knownThrough || !isFree(member)) break;
-        picked.add(member);
+        passed = 0;
       }
     }
+  }
+
+  /** Returns whether the list has room for a message of the group that is not known yet. */
+  private boolean takeKnown(Group group, int max, LongList picked) {
+    long knownThrough = Math.min(group.knownThrough, searchedThrough);
+    for (int i = 0; i < group.members.size() && picked.size() < max; i++) {
+      long member = group.members.getLong(i);
+      if (member > knownThrough) break;
+      if (!isFree(member)) return false;
+      picked.add(member);
+    }
+    return picked.size() < max;
+  }
+
+  /**
+   * Returns whether it has searched, which may have changed the groups' order.
+   *
+   * @param passed how many unblocked groups this receive or an earlier one has taken
+   */
+  private boolean searchForMore(Group group, int missing, int passed) {
+    if (stepsLeft <= 0 || !group.hasRoom()) return false;
+    if (group.hasForgotten()) {
+      searchAgain(group);
+      return true;
+    }
+    long from = searchedThrough;
+    wanted = missing;
+    mostUnblocked = passed + WAITING_GROUPS;
+    filling = group;
+    if (wantsMore()) search(view.lastSequence(), true);
+    filling = null;
+    return searchedThrough > from;
+  }
+
+  private boolean wantsMore() {
+    return wanted > 0 && (filling == null || unblocked.size() < mostUnblocked);
   }
 
   /** For a pick it stops once it has what is wanted, or at the first message that is delayed. */
@@ -183,7 +227,7 @@ final class GroupOrder {
         (sequence, _, tag, _) -> {
           if (sequence > through) return false;
           boolean delayed = view.isDelayed(sequence);
-          if ((forPick && (wanted <= 0 || delayed)) || --stepsLeft < 0) {
+          if ((forPick && (!wantsMore() || delayed)) || --stepsLeft < 0) {
             searchedThrough = sequence - 1;
             return false;
           }
@@ -201,7 +245,7 @@ final class GroupOrder {
     }
     group.add(sequence);
     rank(group);
-    if (isFree(group.members.getLong(0))) wanted--;
+    if (filling == null ? isFree(group.members.getLong(0)) : group.id == filling.id) wanted--;
   }
 
   /** Finds the group's next messages, and those of every other group that it can on the way. */

@@ -41,6 +41,55 @@ class FifoQueueTest {
     assertThat(bodies(wait.getFirst().messages())).containsExactly("a3");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10, 100})
+  void eachWorkerGetsOneGroupOfThoseThatWereSentInTurn(int groups) {
+    sendInTurn(groups, 70);
+
+    // A group remembers 32 messages, so later rounds must search for it again.
+    for (int round = 0; round < 7; round++) {
+      var batches = new ArrayList<List<Message>>();
+      for (int group = 1; group <= groups; group++) {
+        batches.add(queue.receive(10, 600));
+        assertThat(bodies(batches.getLast()))
+            .isEqualTo(numbered(group + ":", 70).subList(10 * round, 10 * round + 10));
+      }
+      batches.forEach(batch -> batch.forEach(queue::delete));
+      if (round == 4) shards.failOver(0);
+    }
+  }
+
+  @Test
+  void workersThatAskAtOnceAllGetWork() {
+    sendInTurn(30, 10);
+    var replies = new ArrayList<Reply>();
+    for (int i = 0; i < 30; i++) queue.start(queue.receiveCall(10, 30, 0), replies::add);
+    simulation.runUntil(5_000, () -> replies.size() == 30);
+
+    assertThat(replies)
+        .allSatisfy(reply ->
+            assertThat(reply)
+                .isInstanceOfSatisfying(
+                    Reply.Messages.class, got -> assertThat(got.messages()).hasSize(10)));
+  }
+
+  @Test
+  void receiveGoesOnToTheNextGroupWhenOneHasNoMore() {
+    queue.sendToGroup(1, List.of("a1"));
+    queue.sendToGroup(2, List.of("b1", "b2"));
+    queue.sendToGroup(1, List.of("a2"));
+
+    assertThat(bodies(queue.receive(3, 30))).containsExactly("a1", "a2", "b1");
+  }
+
+  @Test
+  void searchForMoreOfAGroupRemembersFewOthers() {
+    sendInTurn(5_000, 1);
+    assertThat(queue.receive(10, 30)).hasSize(10);
+
+    assertThat(shards.chargedBytes()).isLessThan(500L * GroupOrder.GROUP_BYTES);
+  }
+
   @Test
   void releasedHeadComesAgainWhileItsSuccessorIsInFlight() {
     queue.sendToGroup(1, List.of("1", "2", "3"));
@@ -153,5 +202,14 @@ class FifoQueueTest {
       }
     }
     assertThat(jobs.tally()).isEqualTo(Tally.EMPTY);
+  }
+
+  private void sendInTurn(int groups, int each) {
+    var messages = new ArrayList<Call.Outgoing>();
+    for (int i = 0; i < each; i++) {
+      for (int group = 1; group <= groups; group++)
+        messages.add(queue.outgoing(group + ":" + i, 0, group));
+    }
+    queue.sendAll(messages);
   }
 }
