@@ -6,9 +6,10 @@ import java.util.List;
  * A shard's queues in figures, for monitoring only: no quorum has confirmed them.
  *
  * @param queues those that hold messages or have had a mishap; none unless this replica leads
- * @param lapsedLeases like {@code refusedReceipts}, all that this engine has seen as the leader
+ * @param lapsedLeases like the next two, all that this engine has seen as the leader
  */
-public record Census(List<Figures> queues, long lapsedLeases, long refusedReceipts) {
+public record Census(
+    List<Figures> queues, long lapsedLeases, long refusedReceipts, long expiredMessages) {
   /**
    * One queue's part on this shard.
    *
@@ -23,5 +24,6 @@ public record Census(List<Figures> queues, long lapsedLeases, long refusedReceip
       long oldestAgeMillis,
       long nearingRetention,
       long lapsedLeases,
-      long refusedReceipts) {}
+      long refusedReceipts,
+      long expiredMessages) {}
 }

@@ -30,7 +30,12 @@ final class CensusTaker {
     }
     if (next < subjects.length) stores.loop().schedule(1, this::proceed);
     else
-      done.accept(new Census(found, mishaps.lapsedLeases.total(), mishaps.refusedReceipts.total()));
+      done.accept(
+          new Census(
+              found,
+              mishaps.lapsedLeases.total(),
+              mishaps.refusedReceipts.total(),
+              mishaps.expiredMessages.total()));
   }
 
   private void count(QueueView view, Mishaps mishaps) {
@@ -39,8 +44,9 @@ final class CensusTaker {
     long sent = view.lastSequence();
     long lapsed = mishaps.lapsedLeases.of(subject);
     long refused = mishaps.refusedReceipts.of(subject);
+    long expired = mishaps.expiredMessages.of(subject);
     var oldest = view.oldest() > sent ? null : stores.entry(subject, view.oldest());
-    if (oldest == null && lapsed + refused == 0) return;
+    if (oldest == null && lapsed + refused + expired == 0) return;
     long ageMillis = oldest == null ? 0 : Math.max(0, stores.streamMillis() - oldest.timeMillis());
     found.add(
         new Census.Figures(
@@ -52,7 +58,8 @@ final class CensusTaker {
             ageMillis,
             nearingRetention(view, ageMillis),
             lapsed,
-            refused));
+            refused,
+            expired));
   }
 
   private long nearingRetention(QueueView view, long oldestAgeMillis) {

@@ -14,6 +14,9 @@ final class Chores {
   /** The queue's appointment in the agenda, on the loop's clock. */
   long appointmentMillis = NEVER;
 
+  /** The highest floor that retention has asked for, which tells an expiry from a purge. */
+  long expiredThrough;
+
   /** Where a search for records to retire goes on, or 0 if none is under way. */
   long retireAfter;
 

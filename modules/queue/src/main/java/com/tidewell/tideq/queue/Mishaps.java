@@ -13,8 +13,12 @@ final class Mishaps {
     private long total;
 
     void count(long subject) {
-      bySubject.addTo(subject, 1);
-      total++;
+      add(subject, 1);
+    }
+
+    void add(long subject, long count) {
+      bySubject.addTo(subject, count);
+      total += count;
     }
 
     long of(long subject) {
@@ -28,9 +32,11 @@ final class Mishaps {
 
   final Tally lapsedLeases = new Tally();
   final Tally refusedReceipts = new Tally();
+  final Tally expiredMessages = new Tally();
 
   void forget(long subject) {
     lapsedLeases.bySubject.remove(subject);
     refusedReceipts.bySubject.remove(subject);
+    expiredMessages.bySubject.remove(subject);
   }
 }

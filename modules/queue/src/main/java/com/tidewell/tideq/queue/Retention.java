@@ -39,8 +39,23 @@ final class Retention {
   void enforce(QueueView view, Consumer<Boolean> done) {
     long cutOffMillis =
         Math.floorDiv(stores.streamMillis() - retentionMillis(view), STEP_MILLIS) * STEP_MILLIS;
-    stores.raiseFloor(
-        view.subject(), stores.stream().lastBefore(view.subject(), cutOffMillis), done);
+    long last = stores.stream().lastBefore(view.subject(), cutOffMillis);
+    view.chores().expiredThrough = Math.max(view.chores().expiredThrough, last);
+    stores.raiseFloor(view.subject(), last, done);
+  }
+
+  /** Tells the view of its new floor, and counts the messages that have expired under it. */
+  static void floorRaised(QueueView view, long to) {
+    var stores = view.context.stores;
+    boolean expires = to <= view.chores().expiredThrough && stores.isLeader();
+    long held = expires ? held(view) : 0;
+    view.onFloorRaised(to);
+    if (expires && held > held(view))
+      stores.mishaps().expiredMessages.add(view.subject(), held - held(view));
+  }
+
+  private static long held(QueueView view) {
+    return view.visibleCount() + view.inFlightCount() + view.delayedCount();
   }
 
   private static long retentionMillis(QueueView view) {

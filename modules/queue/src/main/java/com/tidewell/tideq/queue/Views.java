@@ -163,7 +163,7 @@ final class Views implements Stream.Listener, StateStore.Listener {
     if (loader != null) loader.view().onFloorRaised(to);
     var view = loadedBefore(Spaces.subject(space));
     if (view == null) return;
-    view.onFloorRaised(to);
+    Retention.floorRaised(view, to);
     observer.changed(view);
   }
 

@@ -24,8 +24,8 @@ class CensusTest {
 
     var census = census(shards.leader(0));
     assertThat(census.queues())
-        .containsExactly(new Census.Figures(slow.part.subject(), 1, 0, 0, 0, 0, 0, 1, 1));
-    assertThat(census(shards.leader(0) % 3 + 1)).isEqualTo(new Census(List.of(), 0, 0));
+        .containsExactly(new Census.Figures(slow.part.subject(), 1, 0, 0, 0, 0, 0, 1, 1, 0));
+    assertThat(census(shards.leader(0) % 3 + 1)).isEqualTo(new Census(List.of(), 0, 0, 0));
   }
 
   @Test
@@ -40,6 +40,22 @@ class CensusTest {
 
     shards.simulation.runFor(15_000);
     assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(2);
+  }
+
+  @Test
+  void messagesThatExpireAreCountedAndThoseDeletedOrPurgedAreNot() {
+    var queue = shards.queueOn(0, new Rules(false, 60, 1_000, null));
+    queue.send("held", "done", "waiting");
+    queue.receiveOne(600);
+    queue.delete(queue.receiveOne(600));
+    shards.simulation.runFor(40_000);
+    queue.send("purged");
+    shards.simulation.runFor(30_000);
+    queue.purge();
+
+    var census = census(shards.leader(0));
+    assertThat(census.expiredMessages()).isEqualTo(2);
+    assertThat(census.queues().getFirst().expiredMessages()).isEqualTo(2);
   }
 
   @Test
