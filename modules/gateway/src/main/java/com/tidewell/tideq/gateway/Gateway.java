@@ -69,6 +69,11 @@ public final class Gateway {
     return CompletableFuture.allOf(emptied.toArray(CompletableFuture<?>[]::new));
   }
 
+  /** Each tenant's calls, by account. Safe for any thread. */
+  public Map<Long, Usage.Totals> callsByTenant() {
+    return usage.totals();
+  }
+
   /** The credentials that sign admin actions, until they are rotated. */
   public static AccessKey adminKey(Bytes clusterSecret) {
     return Credentials.founding(clusterSecret);

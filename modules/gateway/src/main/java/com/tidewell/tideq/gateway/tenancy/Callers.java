@@ -116,6 +116,6 @@ public final class Callers {
   }
 
   private Share shareOf(long account) {
-    return shares.computeIfAbsent(account, _ -> new Share(account, usage.meterOf(account)));
+    return shares.computeIfAbsent(account, usage::newShare);
   }
 }

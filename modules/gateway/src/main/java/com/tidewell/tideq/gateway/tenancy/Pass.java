@@ -51,6 +51,8 @@ public final class Pass {
   void reset(Caller arriving, long nowMillis) {
     Invariant.check(!busy && !metered && endWait == null, "a pass was reused before its end");
     caller = arriving;
+    arriving.share.calls++;
+    arriving.share.requestBytes += applicant.bodyBytes();
     serial++;
     parked = false;
     timed = false;

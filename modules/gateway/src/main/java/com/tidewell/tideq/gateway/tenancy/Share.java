@@ -15,6 +15,11 @@ final class Share {
   final Usage.Meter meter;
   final Habit habit = new Habit();
 
+  /** All that have arrived, and their bodies. Monitoring reads them from another thread. */
+  long calls;
+
+  long requestBytes;
+
   /** The weight of its calls under way. */
   int busy;
 

@@ -1,14 +1,25 @@
 package com.tidewell.tideq.gateway.tenancy;
 
 import com.tidewell.tideq.gateway.http.ConnectionCount;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /** What tenants are using of one node. Safe for any thread. */
 public final class Usage {
+  /** One tenant's signed calls since the node started, refused ones too. */
+  public record Totals(long calls, long requestBytes) {
+    public Totals plus(Totals other) {
+      return new Totals(calls + other.calls, requestBytes + other.requestBytes);
+    }
+  }
+
+  private final Queue<Share> shares = new ConcurrentLinkedQueue<>();
   private final Map<Long, Meter> meters = new ConcurrentHashMap<>();
   private final AtomicLong waitingBytes = new AtomicLong();
   private final long maxWaitingBytes;
@@ -18,8 +29,19 @@ public final class Usage {
     this.maxWaitingBytes = maxWaitingBytes;
   }
 
-  Meter meterOf(long account) {
-    return meters.computeIfAbsent(account, _ -> new Meter());
+  /** By account. They may lack the last moment's calls, since the loops count without a fence. */
+  public Map<Long, Totals> totals() {
+    var totals = new HashMap<Long, Totals>();
+    for (var share : shares)
+      totals.merge(share.account, new Totals(share.calls, share.requestBytes), Totals::plus);
+    return totals;
+  }
+
+  /** For a loop that meets the tenant for the first time. */
+  Share newShare(long account) {
+    var share = new Share(account, meters.computeIfAbsent(account, _ -> new Meter()));
+    shares.add(share);
+    return share;
   }
 
   boolean hasRoomToWait() {
