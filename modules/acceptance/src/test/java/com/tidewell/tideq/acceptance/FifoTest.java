@@ -118,7 +118,7 @@ class FifoTest {
             .build();
     var bad = SendMessageBatchRequestEntry.builder().id("bad").messageBody("b").build();
     assertRefused(
-        "MissingParameter",
+        "InvalidParameterValue",
         () -> tenant.sqs().sendMessageBatch(r -> r.queueUrl(url).entries(good, bad)));
     tenant.set(url, "ContentBasedDeduplication", "false");
     assertRefused("InvalidParameterValue", () -> send("a", "no dedup ID"));

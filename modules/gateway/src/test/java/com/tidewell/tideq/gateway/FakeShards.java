@@ -30,6 +30,9 @@ final class FakeShards implements Queues {
   /** Whether calls are left in {@link #held}, unanswered. */
   boolean holding;
 
+  /** The same for counts, which precede a purge or a deletion for its audit line. */
+  boolean holdingCounts;
+
   /** What every call throws. */
   @Nullable Error failure;
 
@@ -86,7 +89,7 @@ final class FakeShards implements Queues {
     var reply = new CompletableFuture<Reply>();
     if (call instanceof Call.Receive receive && receive.isWatch()) {
       watches.put(part, reply);
-    } else if (holding) {
+    } else if (call instanceof Call.Count ? holdingCounts : holding) {
       held.add(reply);
     } else {
       reply.complete(answer(part, call, stored.computeIfAbsent(part, _ -> new ArrayList<>())));

@@ -146,6 +146,15 @@ class RepeatedCallTest {
     assertThat(socket.read().status()).isEqualTo(503);
   }
 
+  @Test
+  void aQueueWhoseShardDoesNotAnswerItsCountIsStillDeleted() {
+    node.shards.holdingCounts = true;
+    var socket = node.connect().write(node.request("DeleteQueue", "{'QueueUrl':'jobs'}"));
+    node.loop.runFor(1_000);
+
+    assertThat(socket.read().status()).isEqualTo(200);
+  }
+
   private TestNode.Socket hold(String action, String json, int attempt) {
     node.shards.holding = true;
     return node.connect().write(node.request(action, json, sdk(attempt)));

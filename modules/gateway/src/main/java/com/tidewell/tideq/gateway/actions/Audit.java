@@ -1,35 +1,60 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.RejectedException;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.TenantKey;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Writes a line of JSON before and after each action that changes the cluster or its tenants, or
- * that destroys messages. The first is there in case the node stops between them.
+ * that can destroy messages or share them. The first is there in case the node stops between them.
  */
 final class Audit {
+  static final String POLICY = "Policy";
+
+  /** The queue attributes that decide how long messages last, and who can reach them. */
+  static final List<String> ATTRIBUTES =
+      List.of("MessageRetentionPeriod", POLICY, "RedrivePolicy", "RedriveAllowPolicy");
+
   private static final Logger LOG = LoggerFactory.getLogger("audit");
   private static final int MAX_TEXT_CHARACTERS = 300;
+
+  /** As much as a policy can hold, so that no grant can hide behind the cut. */
+  private static final int MAX_GRANT_CHARACTERS = 8_192;
+
+  private static final long COUNT_PATIENCE_MILLIS = 1_000;
 
   /** Only these are ever written, so a secret that a later action takes cannot end up in a log. */
   private static final List<String> PARAMETERS =
       List.of(
           "QueueUrl",
+          "QueueName",
+          "SourceArn",
+          "DestinationArn",
+          "Label",
           "name",
           "tenant",
           "accountId",
           "accessKey",
-          "rights",
           "prefix",
           "graceSeconds",
           "requestsPerSecond",
@@ -39,8 +64,23 @@ final class Audit {
           "id",
           "peer",
           "endpoint",
-          "shard",
-          "goneNodes");
+          "shard");
+
+  private static final List<String> LISTS =
+      List.of("rights", "goneNodes", "AWSAccountIds", "Actions");
+
+  /** An answer, and how many messages its queue held just before. */
+  private record Counted(Result answer, long messages) implements Result {
+    @Override
+    public void write(Output out) {
+      answer.write(out);
+    }
+
+    @Override
+    public boolean isNone() {
+      return answer.isNone();
+    }
+  }
 
   private Audit() {}
 
@@ -49,12 +89,53 @@ final class Audit {
       String facts = facts(exchange);
       write(facts, "started");
       try {
-        return action.run(exchange).whenComplete((_, failure) -> write(facts, outcome(failure)));
+        return action
+            .run(exchange)
+            .whenComplete((answer, failure) ->
+                write(
+                    answer instanceof Counted counted
+                        ? facts + ",\"messages\":" + counted.messages()
+                        : facts,
+                    outcome(failure)));
       } catch (RuntimeException failure) {
         write(facts, outcome(failure));
         throw failure;
       }
     };
+  }
+
+  /** Audits only the calls that set one of these queue attributes. */
+  static Action ifItSets(List<String> attributes, Action action) {
+    var audited = of(action);
+    return exchange ->
+        (Collections.disjoint(attributes(exchange.params()).keySet(), attributes)
+                ? action
+                : audited)
+            .run(exchange);
+  }
+
+  /**
+   * Counts the messages that are about to be destroyed. A count that is slow or fails is left out.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  static CompletableFuture<Result> withCount(
+      Exchange exchange, Queue queue, Supplier<CompletableFuture<Result>> destroy) {
+    var counted = new CompletableFuture<Optional<Reply.Counts>>();
+    WideCalls.count(exchange, queue)
+        .whenComplete((counts, _) -> counted.complete(Optional.ofNullable(counts)));
+    exchange
+        .context()
+        .backend()
+        .loop()
+        .schedule(COUNT_PATIENCE_MILLIS, () -> counted.complete(Optional.empty()));
+    return counted.thenCompose(counts ->
+        destroy
+            .get()
+            .thenApply(answer ->
+                counts
+                    .<Result>map(held ->
+                        new Counted(answer, held.visible() + held.inFlight() + held.delayed()))
+                    .orElse(answer)));
   }
 
   /** For what only an answer shows. */
@@ -69,9 +150,13 @@ final class Audit {
 
   /** A JSON string in printable ASCII, so that no text can start a line or drive a terminal. */
   static String quote(String text) {
+    return quote(text, MAX_TEXT_CHARACTERS);
+  }
+
+  private static String quote(String text, int maxCharacters) {
     var quoted = new StringBuilder("\"");
     text.chars()
-        .limit(MAX_TEXT_CHARACTERS)
+        .limit(maxCharacters)
         .forEach(c -> {
           if (c < ' ' || c > '~' || c == '"' || c == '\\') {
             quoted.append("\\u").append(HexFormat.of().toHexDigits((char) c));
@@ -91,24 +176,43 @@ final class Audit {
     var facts = new StringBuilder("\"action\":").append(quote(exchange.action()));
     facts.append(",\"requestId\":").append(quote(exchange.requestId()));
     facts.append(",\"byKey\":").append(quote(caller.keyId()));
+    facts.append(",\"from\":").append(quote(exchange.clientAddress()));
+    if (exchange.headers().has(Header.X_FORWARDED_FOR))
+      add(facts, "forwardedFor", quote(exchange.headers().get(Header.X_FORWARDED_FOR)));
     if (!caller.isAdmin()) {
       facts.append(",\"byTenant\":").append(quote(caller.tenantName()));
       facts.append(",\"path\":").append(quote(exchange.path()));
     }
+    var params = exchange.params();
     for (String name : PARAMETERS) {
-      if (exchange.params().has(name))
-        facts
-            .append(',')
-            .append(quote(name))
-            .append(':')
-            .append(quote(text(exchange.params(), name)));
+      if (params.has(name)) add(facts, name, quote(text(params, name)));
     }
+    for (String name : LISTS) {
+      if (params.has(name)) add(facts, name, quote(text(params, name), MAX_GRANT_CHARACTERS));
+    }
+    attributes(params)
+        .forEach((name, value) -> {
+          if (ATTRIBUTES.contains(name)) add(facts, name, quote(value, MAX_GRANT_CHARACTERS));
+        });
     return facts.toString();
+  }
+
+  private static void add(StringBuilder facts, String name, String quoted) {
+    facts.append(',').append(quote(name)).append(':').append(quoted);
+  }
+
+  /** None if they cannot be read. The action then fails for the same reason. */
+  private static Map<String, String> attributes(Params params) {
+    try {
+      return params.textMap("Attributes");
+    } catch (SqsException _) {
+      return Map.of();
+    }
   }
 
   private static String text(Params params, String name) {
     try {
-      return name.equals("rights") || name.equals("goneNodes")
+      return LISTS.contains(name)
           ? String.join(",", params.texts(name))
           : params.bytesOrEmpty(name).toString();
     } catch (SqsException _) {

@@ -24,6 +24,7 @@ import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.AnswerCharge;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
+import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -246,6 +247,14 @@ public final class Exchange implements Queues, Encodable {
 
   String path() {
     return http.path();
+  }
+
+  RequestHead headers() {
+    return http.headers();
+  }
+
+  String clientAddress() {
+    return http.clientAddress();
   }
 
   /** Throws if the key is limited to queues with other names. */

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -20,7 +21,10 @@ final class Guards {
           "ListQueueTags",
           "ListDeadLetterSourceQueues");
 
-  private static final Set<String> DESTROYING = Set.of("PurgeQueue", "DeleteQueue");
+  /** These destroy messages, move them, or change who can reach them. */
+  private static final Set<String> AUDITED =
+      Set.of(
+          "PurgeQueue", "DeleteQueue", "StartMessageMoveTask", "AddPermission", "RemovePermission");
 
   /** The other admin actions that change nothing. The rest are audited. */
   private static final Set<String> READING =
@@ -63,7 +67,11 @@ final class Guards {
               if (LOOKING.contains(name)) return action;
               if (RECEIVING.contains(name)) return needing(Scope.Right.RECEIVE, action);
               var managing = needing(Scope.Right.MANAGE, action);
-              return DESTROYING.contains(name) ? Audit.of(managing) : managing;
+              return switch (name) {
+                case "CreateQueue" -> Audit.ifItSets(List.of(Audit.POLICY), managing);
+                case "SetQueueAttributes" -> Audit.ifItSets(Audit.ATTRIBUTES, managing);
+                default -> AUDITED.contains(name) ? Audit.of(managing) : managing;
+              };
             }));
   }
 

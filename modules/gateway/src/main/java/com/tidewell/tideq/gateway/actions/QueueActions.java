@@ -41,14 +41,12 @@ final class QueueActions {
                 .create(
                     name.account(), name.name(), editor.deadLetter(rule.orElse(null)).settings()))
         .thenApply(queue -> {
-          if (!new SettingsEditor(name, queue.settings())
-              .set(attributes)
-              .settings()
-              .equals(queue.settings())) {
-            throw SqsError.QUEUE_NAME_EXISTS.because(
-                "A queue with this name exists already, and has different attributes.");
-          }
-          return result;
+          String differing = new SettingsEditor(name, queue.settings()).firstToDiffer(attributes);
+          if (differing == null) return result;
+          throw SqsError.QUEUE_NAME_EXISTS.because(
+              "A queue already exists with the same name and a different value for attribute "
+                  + differing
+                  + ".");
         });
   }
 
@@ -65,25 +63,34 @@ final class QueueActions {
         queue -> exchange.confirmed(queue, urlOf(exchange, name)));
   }
 
-  /** A purge has a dedup key, so that a late retry of it cannot take newer sends. */
   static OnRoute<Result> purge(Exchange exchange) {
-    return queue -> {
-      var key = exchange.context().keys().purge(queue, exchange.invocation());
-      var purged =
-          mayHaveMetFormerQueue(exchange, queue)
-              ? WideCalls.finishPurge(exchange, queue, key)
-              : WideCalls.purge(exchange, queue, key);
-      return purged
-          .thenApply(_ -> Result.NONE)
-          .exceptionallyCompose(failure ->
-              Refusals.is(failure, Refusal.MAY_BE_RETRY)
-                  ? refuseUnlessEmpty(exchange, queue)
-                  : failedFuture(failure));
-    };
+    return queue -> Audit.withCount(exchange, queue, () -> purge(exchange, queue));
   }
 
   static CompletableFuture<Result> delete(Exchange exchange) {
     var name = exchange.ownQueueName();
+    var queue = exchange.knownQueue(name);
+    return queue == null
+        ? delete(exchange, name)
+        : Audit.withCount(exchange, queue, () -> delete(exchange, name));
+  }
+
+  /** A purge has a dedup key, so that a late retry of it cannot take newer sends. */
+  private static CompletableFuture<Result> purge(Exchange exchange, Queue queue) {
+    var key = exchange.context().keys().purge(queue, exchange.invocation());
+    var purged =
+        mayHaveMetFormerQueue(exchange, queue)
+            ? WideCalls.finishPurge(exchange, queue, key)
+            : WideCalls.purge(exchange, queue, key);
+    return purged
+        .thenApply(_ -> Result.NONE)
+        .exceptionallyCompose(failure ->
+            Refusals.is(failure, Refusal.MAY_BE_RETRY)
+                ? refuseUnlessEmpty(exchange, queue)
+                : failedFuture(failure));
+  }
+
+  private static CompletableFuture<Result> delete(Exchange exchange, QueueName name) {
     return exchange
         .directory()
         .delete(name.account(), name.name(), exchange.stamp(name.name(), ""))

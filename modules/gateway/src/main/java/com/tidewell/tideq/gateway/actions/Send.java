@@ -9,10 +9,12 @@ import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.message.SendKey;
 import com.tidewell.tideq.gateway.settings.QueueAttributes;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,12 +35,17 @@ final class Send extends EntryAction<SendEntry> {
   @Override
   void read(SendEntry entry, Params params) {
     entry.read(params);
+    var head = exchange().headers();
+    if (head.has(Header.X_AMZN_TRACE_ID)) entry.inheritTrace(head);
   }
 
   @Override
   void checkForBatch(SendEntry entry, QueueRoute route) {
     if (!route.isFifo()) return;
-    if (entry.payload.groupId.isEmpty()) throw Params.missing("MessageGroupId");
+    if (entry.payload.groupId.isEmpty()) {
+      var missing = Params.missing("MessageGroupId");
+      throw type().isBatch ? SqsError.INVALID_PARAMETER.because(missing.getMessage()) : missing;
+    }
     if (!entry.hasGivenDedupId && !dedupsByContent(route)) {
       throw Params.invalid(
           "MessageDeduplicationId",
@@ -51,9 +58,8 @@ final class Send extends EntryAction<SendEntry> {
     if (entry.sizeBytes > route.maxMessageBytes()) {
       throw Params.invalid(
           "MessageBody",
-          "With its attributes, a message must be no longer than "
-              + route.maxMessageBytes()
-              + " bytes.");
+          "Message must be shorter than %d bytes, or just as long, with its attributes."
+              .formatted(route.maxMessageBytes()));
     }
     var exchange = exchange();
     var keys = exchange.context().keys();

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.Hex;
+import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Md5;
 import com.tidewell.tideq.gateway.message.Payload;
@@ -59,6 +61,17 @@ final class SendEntry extends Entry {
     workspace.attributes.digest(payload.attributes.set(attributes), Attributes.ALL, attributesMd5);
     readTraceHeader(params);
     payload.bodyMd5.set(workspace.md5.finish(body.array(), body.start(), body.length()));
+  }
+
+  /** Takes the request's trace unless it has its own. One that cannot be stored fails no send. */
+  void inheritTrace(RequestHead head) {
+    int start = head.start(Header.X_AMZN_TRACE_ID);
+    int end = head.end(Header.X_AMZN_TRACE_ID);
+    if (!payload.traceHeader.isEmpty() || end - start > MAX_TRACE_HEADER_BYTES) return;
+    for (int at = start; at < end; at++) {
+      if (head.array()[at] < ' ') return;
+    }
+    payload.traceHeader.set(head.array(), start, end - start);
   }
 
   /** Makes a dedup ID from the body, or none, unless the sender gave one. */

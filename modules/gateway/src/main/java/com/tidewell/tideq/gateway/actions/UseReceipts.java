@@ -20,6 +20,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** DeleteMessage, ChangeMessageVisibility and their batches. */
 final class UseReceipts extends EntryAction<ReceiptEntry> {
+  /** Heartbeat code looks for these words of SQS, to tell a harmless race from a fault. */
+  private static final String GONE =
+      "Message does not exist or is not available for visibility timeout change";
+
   UseReceipts(Workspace workspace) {
     super(workspace);
   }
@@ -38,7 +42,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
     var fields = exchange().context().handles().open(Handles.Kind.RECEIPT, handle);
     if (fields == null)
       throw SqsError.INVALID_RECEIPT.because(
-          "That is not a receipt handle. Give the whole ReceiptHandle from a receive, not the MessageId.");
+          "That is not a valid receipt handle. Give the whole ReceiptHandle from a receive, not the MessageId.");
     entry.subject = fields.number();
     entry.sequence = fields.number();
     entry.claim = fields.number();
@@ -123,7 +127,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
     return new Receipt(entry.sequence, entry.claim);
   }
 
-  private static SqsException explain(Reply.Verdict verdict) {
+  private SqsException explain(Reply.Verdict verdict) {
     return switch (verdict) {
       case OK -> throw Invariant.broken("a success needs no explaining");
       case UNKNOWN ->
@@ -132,8 +136,13 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
               .afterUnansweredAttempt();
       case STALE_RECEIPT, FORGOTTEN ->
           SqsError.INVALID_RECEIPT.because(
-              "The receipt handle is stale: the message has since been received again, moved, purged or has expired.");
-      case ALREADY_DELETED -> Params.invalid("ReceiptHandle", "The message has been deleted.");
+              verdict == Reply.Verdict.FORGOTTEN && !deletes()
+                  ? GONE
+                  : "The receipt handle is stale: the message has since been received again, moved, purged or has expired.");
+      case ALREADY_DELETED ->
+          type().isBatch
+              ? SqsError.INVALID_RECEIPT.because(GONE)
+              : Params.invalid("ReceiptHandle", GONE + ".");
       case LAPSED -> Params.invalid("ReceiptHandle", "The receipt handle has expired.");
       case PAST_LIMIT ->
           Params.invalid(

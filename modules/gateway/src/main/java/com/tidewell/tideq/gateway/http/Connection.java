@@ -15,8 +15,10 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: reads a request, waits for its answer, writes that, and starts again. */
@@ -122,6 +124,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     close();
     if (!(cause instanceof IOException)) context.fireExceptionCaught(cause);
+  }
+
+  String remoteAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address)
+        : "";
   }
 
   void respond(HttpCall answered, Response response) {

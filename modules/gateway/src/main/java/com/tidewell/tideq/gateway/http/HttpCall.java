@@ -92,6 +92,11 @@ public final class HttpCall {
         : head.text(head.queryStart(), head.queryEnd());
   }
 
+  /** The far end of its connection. Empty once the client has gone. */
+  public String clientAddress() {
+    return connection == null ? "" : connection.remoteAddress();
+  }
+
   /** Whether the call came over TLS. */
   public boolean isEncrypted() {
     return encrypted;

@@ -22,6 +22,7 @@ public final class SettingsEditor {
   static final String SCOPE_CHANGED = "DeduplicationScopeChanged";
 
   static final String WIDTH = "Width";
+  private static final String FIFO = "FifoQueue";
   private static final Map<String, String> FIFO_DEFAULTS =
       Map.of(CONTENT_DEDUP, "false", DEDUP_SCOPE, "queue", THROUGHPUT_LIMIT, "perQueue");
   private static final int DEFAULT_VISIBILITY_SECONDS = 30;
@@ -34,6 +35,7 @@ public final class SettingsEditor {
   private final QueueName queue;
   private final boolean fifo;
   private final QueueSettings.Draft draft;
+  private boolean typeWasNamed;
 
   public SettingsEditor(QueueName queue, QueueSettings current) {
     this.queue = queue;
@@ -57,6 +59,16 @@ public final class SettingsEditor {
     return this;
   }
 
+  /** The first of these attributes that has another value now, or null. */
+  public @Nullable String firstToDiffer(Map<String, String> attributes) {
+    var before = settings();
+    for (var attribute : attributes.entrySet()) {
+      set(attribute.getKey(), attribute.getValue());
+      if (!settings().equals(before)) return attribute.getKey();
+    }
+    return null;
+  }
+
   /**
    * Gives a new RedrivePolicy its effect, once its target has been looked up. Null does nothing.
    */
@@ -67,6 +79,7 @@ public final class SettingsEditor {
 
   /** For attributes that are set on a queue which may hold messages. */
   public SettingsEditor replacing(QueueSettings current) {
+    if (typeWasNamed && !fifo) throw onlyForFifo(FIFO);
     if (draft.width < current.width())
       throw Documents.invalid(WIDTH, "It can only be raised, and is " + current.width() + ".");
     if (!Objects.equals(draft.documents.get(DEDUP_SCOPE), current.documents().get(DEDUP_SCOPE)))
@@ -111,7 +124,7 @@ public final class SettingsEditor {
       case Policy.ATTRIBUTE, RedrivePolicy.ATTRIBUTE, RedriveAllowPolicy.ATTRIBUTE ->
           setDocument(name, value);
       case WIDTH -> setWidth(value);
-      case "FifoQueue" -> checkFifo(name, value);
+      case FIFO -> checkFifo(name, value);
       case CONTENT_DEDUP -> setFifoChoice(name, Ascii.toLowerCase(value), "true", "false");
       case DEDUP_SCOPE -> setFifoChoice(name, value, "queue", "messageGroup");
       case THROUGHPUT_LIMIT -> setFifoChoice(name, value, "perQueue", "perMessageGroupId");
@@ -152,6 +165,7 @@ public final class SettingsEditor {
   }
 
   private void checkFifo(String name, String value) {
+    typeWasNamed = true;
     if (bool(name, value) == fifo) return;
     throw fifo ? Documents.invalid(name, "A queue's type cannot be changed.") : onlyForFifo(name);
   }

@@ -206,9 +206,12 @@ public final class Params {
         "The request must contain the parameter " + name + ".");
   }
 
+  /**
+   * Worded as by SQS, since libraries match the words. The value may be private, so it is left out.
+   */
   public static SqsException invalid(String name, String reason) {
     return SqsError.INVALID_PARAMETER.because(
-        "The value of the parameter " + name + " is invalid. " + reason);
+        "Value for parameter " + name + " is invalid. Reason: " + reason);
   }
 
   public static SqsException wrongType(String name) {

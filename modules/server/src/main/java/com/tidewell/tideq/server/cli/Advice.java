@@ -11,7 +11,7 @@ import picocli.CommandLine.Model.CommandSpec;
 final class Advice {
   private static final Pattern INVALID =
       Pattern.compile(
-          "The value of the parameter (\\w+) is invalid|Invalid value for the attribute (\\w+)");
+          "Value for parameter (\\w+) is invalid|Invalid value for the attribute (\\w+)");
   private static final Pattern MISSING =
       Pattern.compile("The request must contain the parameter (\\w+)");
 
@@ -44,7 +44,8 @@ final class Advice {
         INVALID
             .matcher(answer.errorMessage())
             .replaceFirst(match ->
-                option(match.group(match.group(1) != null ? 1 : 2), command) + " is invalid");
+                option(match.group(match.group(1) != null ? 1 : 2), command) + " is invalid")
+            .replace(" Reason: ", " ");
     text =
         MISSING
             .matcher(text)

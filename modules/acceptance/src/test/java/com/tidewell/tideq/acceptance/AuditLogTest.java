@@ -1,0 +1,57 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@ExtendWith(SharedCluster.class)
+class AuditLogTest {
+  @Test
+  void whatShortensOrSharesMessagesIsRecordedWithItsCaller(DevCluster cluster, Tenant tenant)
+      throws Exception {
+    var sqs = tenant.sqs(1);
+    String url = sqs.createQueue(r -> r.queueName("jobs")).queueUrl();
+    sqs.setQueueAttributes(r -> r.queueUrl(url).attributesWithStrings(Map.of("DelaySeconds", "1")));
+    sqs.setQueueAttributes(r ->
+        r.queueUrl(url)
+            .attributesWithStrings(Map.of("MessageRetentionPeriod", "60"))
+            .overrideConfiguration(c -> c.putHeader("X-Forwarded-For", "192.0.2.7")));
+    sqs.addPermission(
+        r -> r.queueUrl(url).label("partner").awsAccountIds("123456789012").actions("SendMessage"));
+    String policy = tenant.attributes(url).get("Policy").replace(":jobs", ":more");
+    sqs.removePermission(r -> r.queueUrl(url).label("partner"));
+    sqs.createQueue(r -> r.queueName("more").attributesWithStrings(Map.of("Policy", policy)));
+
+    DevCluster.await("the last line is written", () -> done(cluster, tenant).size() >= 4);
+    var done = done(cluster, tenant);
+    assertThat(done)
+        .extracting(line -> line.path("action").asString())
+        .containsExactly("SetQueueAttributes", "AddPermission", "RemovePermission", "CreateQueue");
+    assertThat(done).allMatch(line -> line.path("from").asString().startsWith("127.0.0.1:"));
+    assertThat(done.get(0).path("MessageRetentionPeriod").asString()).isEqualTo("60");
+    assertThat(done.get(0).path("forwardedFor").asString()).isEqualTo("192.0.2.7");
+    assertThat(done.get(1).path("AWSAccountIds").asString()).isEqualTo("123456789012");
+    assertThat(done.get(3).path("Policy").asString()).isEqualTo(policy);
+  }
+
+  /** The lines of the tenant's calls that node 1 has carried out. */
+  private static List<JsonNode> done(DevCluster cluster, Tenant tenant) {
+    try {
+      return Files.readAllLines(cluster.nodeDir(1).resolve("node.log")).stream()
+          .filter(line -> line.contains("\"byKey\":\"" + tenant.credentials().accessKey()))
+          .filter(line -> line.endsWith("\"outcome\":\"ok\"}"))
+          .map(line -> JsonMapper.shared().readTree(line.substring(line.indexOf('{'))))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
