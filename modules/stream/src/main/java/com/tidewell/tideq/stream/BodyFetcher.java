@@ -50,6 +50,7 @@ final class BodyFetcher {
     if (context.index().isReleased(ref.subject(), ref.sequence())) return false;
     var store = context.bodies();
     boolean repairs = store.gaps().has(ref.subject(), ref.sequence());
+    if (ref.sequence() > context.index().subject(ref.subject()).last) store.expectAhead();
     if (store.lacks(ref)) store.copy(ref.subject(), ref.sequence(), body);
     // A lost segment means thousands of repairs, so only the 1st, 2nd, 4th and so on are logged.
     if (repairs && Long.bitCount(store.gaps().filledCount()) == 1) {

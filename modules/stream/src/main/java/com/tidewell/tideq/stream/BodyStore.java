@@ -32,6 +32,12 @@ final class BodyStore {
   private final Decoder cachedRecord = new Decoder();
   private final CRC32C crc = new CRC32C();
 
+  /** Whether no body lies beyond its subject's last message, so that a new page has no row yet. */
+  private boolean noneAhead;
+
+  private boolean savedNoneAhead;
+  private boolean aheadSincePruningBegan;
+
   BodyStore(GroupStorage storage, Pages table, long cacheBytes) {
     this.storage = storage;
     this.table = table;
@@ -40,6 +46,8 @@ final class BodyStore {
     gaps = new Gaps(table);
     cells = new ArrayPool(cacheBytes / 8);
     rows = new RowWriter(table);
+    savedNoneAhead = table.get(RowKind.NONE_AHEAD.key()) != null;
+    noneAhead = savedNoneAhead || pagesFrom(RowKind.LOCATIONS.key(), 1).isEmpty();
   }
 
   Gaps gaps() {
@@ -55,6 +63,36 @@ final class BodyStore {
     var page = pages.get(subject, PageId.numberOf(sequence));
     int slot = PageId.slotOf(sequence);
     return page.has(slot) ? page.location(slot) : null;
+  }
+
+  /** As {@link #place}, for a subject's newest message. It spares a new page the look on disk. */
+  void placeLast(long subject, long sequence, long address, int length) {
+    if (noneAhead && (PageId.slotOf(sequence) == 0 || sequence == 1)) {
+      var id = PageId.of(subject, sequence);
+      if (pages.cached(subject, id.number()) == null)
+        pages.add(subject, id.number(), LocationPage.decode(id, null));
+    }
+    place(subject, sequence, address, length);
+  }
+
+  /** Must be called before a body is placed whose message the index has yet to reach. */
+  void expectAhead() {
+    aheadSincePruningBegan = true;
+    noneAhead = false;
+  }
+
+  /** A snapshot has replaced the index. Every body that it does not list is about to be dropped. */
+  void pruningBegins() {
+    aheadSincePruningBegan = false;
+    noneAhead = false;
+  }
+
+  void pruningEnded() {
+    noneAhead = !aheadSincePruningBegan;
+  }
+
+  @Nullable LocationPage cachedPage(long subject, long sequence) {
+    return pages.cached(subject, PageId.numberOf(sequence));
   }
 
   /** Records where a body is, and lets go of any earlier copy. */
@@ -160,6 +198,10 @@ final class BodyStore {
   void save() {
     pages.writeBack();
     manifest.save();
+    if (noneAhead == savedNoneAhead) return;
+    if (noneAhead) table.put(RowKind.NONE_AHEAD.key(), Bytes.EMPTY);
+    else table.delete(RowKind.NONE_AHEAD.key());
+    savedNoneAhead = noneAhead;
   }
 
   /** A record that was moved and freed during its read is no sign of damage. */

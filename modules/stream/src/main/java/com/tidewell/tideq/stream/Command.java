@@ -108,6 +108,13 @@ sealed interface Command extends Encodable
     };
   }
 
+  /** Reads the command into the one given, unless it is of another kind, or empty. */
+  static boolean decodeIfAppend(Decoder in, Append reused) {
+    if (in.remaining() == 0 || in.choice(Kind.ALL) != Kind.APPEND) return false;
+    var _ = reused.readCommand(Kind.APPEND, in);
+    return true;
+  }
+
   private static void encodeRange(Encoder out, Range range) {
     out.number(range.subject()).number(range.first()).number(range.last() - range.first());
   }

@@ -52,7 +52,7 @@ final class DedupSlice {
     memory.putInt((long) slot * Integer.BYTES, ((int) hash & ~rowMask) | row);
   }
 
-  /** The first slot that a search reads, which is 0 if the search would find nothing. */
+  /** The first slot that a search reads. */
   int firstSlot(long hash) {
     return read(home(hash));
   }

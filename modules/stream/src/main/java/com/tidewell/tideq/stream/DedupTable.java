@@ -89,6 +89,22 @@ final class DedupTable {
         });
   }
 
+  static long hashOf(Append append) {
+    return hash(
+        scopedHigh(append.subject, append.keyHigh),
+        scopedLow(Use.APPEND, append.subject, append.keyLow));
+  }
+
+  /** See {@link Prefetcher}. */
+  long prefetch(long[] hashes, int from, int count) {
+    long sum = 0;
+    for (int i = 0; i < slices.size(); i++) {
+      var slice = slices.get(i);
+      for (int at = from; at < from + count; at++) sum += slice.firstSlot(hashes[at]);
+    }
+    return sum;
+  }
+
   /**
    * Adds an append's key if the index alone shows that it is new, as it does for nearly all. If
    * not, {@link #find} must decide.
@@ -191,10 +207,6 @@ final class DedupTable {
 
   /** Lists the rows that may hold a key with this hash, and says whether there are any. */
   private boolean findSuspectRows(long hash) {
-    // Each slice costs a cache miss. With no branch between these reads, the misses overlap.
-    int anything = 0;
-    for (int i = 0; i < slices.size(); i++) anything |= slices.get(i).firstSlot(hash);
-    if (anything == 0) return false;
     suspectRows.clear();
     for (int i = 0; i < slices.size(); i++) slices.get(i).rowsOf(hash, suspectRows);
     return !suspectRows.isEmpty();

@@ -54,6 +54,10 @@ final class MessageIndex {
     return subjects.get(id, 0);
   }
 
+  @Nullable Subject cachedSubject(long id) {
+    return subjects.cached(id, 0);
+  }
+
   /** Returns the new message's sequence number. */
   long append(Subject subject, long timeMillis, long tag, int bodyBytes, int checksum) {
     long sequence = ++subject.last;

@@ -31,6 +31,7 @@ final class Pruner {
 
   void start() {
     context.localTable().put(RowKind.PRUNING_OWED.key(), Bytes.EMPTY);
+    context.bodies().pruningBegins();
     if (position == null) context.cleanUpLater(0, this::step);
     position = RowKind.LOCATIONS.key();
   }
@@ -50,6 +51,7 @@ final class Pruner {
       context.cleanUpLater(1, this::step);
     } else {
       context.localTable().delete(RowKind.PRUNING_OWED.key());
+      context.bodies().pruningEnded();
     }
   }
 }

@@ -124,7 +124,8 @@ final class RowCache<V extends RowCache.Row> {
     remove(row);
   }
 
-  private @Nullable V cached(long first, long second) {
+  /** The row, if it is in memory. This does not count as a use. */
+  @Nullable V cached(long first, long second) {
     V row = rows.get(hash(first, second));
     Row state = row;
     return state != null && state.first == first && state.second == second ? row : null;

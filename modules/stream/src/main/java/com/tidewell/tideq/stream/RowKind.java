@@ -16,6 +16,7 @@ enum RowKind {
   RELIED_ON('R'),
 
   // In the node-local table.
+  NONE_AHEAD('a'),
   SCRUB_CURSOR('c'),
   GAPS('g'),
   LOCATIONS('l'),

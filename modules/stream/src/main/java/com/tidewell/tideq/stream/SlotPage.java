@@ -10,13 +10,14 @@ import java.nio.ByteOrder;
 
 /**
  * A few numbers for each of up to 64 consecutive messages. Memory covers only the span of the slots
- * that are filled, so the page of a quiet subject is small. An emptied page gives its memory to a
- * pool, where the next page to be filled finds it still in the processor's cache.
+ * that are filled, so the page of a quiet subject is small. An emptied page keeps the smallest
+ * array for its next message, and gives any larger one to a pool.
  */
 abstract class SlotPage extends RowCache.Row implements Encodable {
   private static final VarHandle CELLS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final byte[] NO_CELLS = {};
+  private static final int KEPT_BYTES = ArrayPool.capacityFor(1);
 
   final long subject;
   final long number;
@@ -47,13 +48,18 @@ abstract class SlotPage extends RowCache.Row implements Encodable {
     return (filled >>> slot & 1) != 0;
   }
 
+  /** See {@link Prefetcher}. */
+  final long prefetch() {
+    return cells.length == 0 ? 0 : cells[cells.length / 4];
+  }
+
   final int lastSlot() {
     return lastOf(filled);
   }
 
   final void clear(long slots, ArrayPool pool) {
     filled &= ~slots;
-    if (filled == 0) replaceCells(NO_CELLS, pool);
+    if (filled == 0 && cells.length > KEPT_BYTES) replaceCells(NO_CELLS, pool);
   }
 
   /** The filled slots, then their cells, each as its difference from the slot before. */

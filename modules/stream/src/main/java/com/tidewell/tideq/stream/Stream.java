@@ -102,6 +102,14 @@ public interface Stream {
   interface Listener {
     void appended(long subject, long sequence, long timeMillis, long tag, int bodyBytes);
 
+    /**
+     * Messages are about to be appended to the first {@code count} of these subjects. See {@link
+     * com.tidewell.tideq.raft.StateMachine#prefetch}.
+     */
+    default long prefetch(long[] subjects, int count) {
+      return 0;
+    }
+
     /** A snapshot has replaced everything. */
     void reloaded();
   }

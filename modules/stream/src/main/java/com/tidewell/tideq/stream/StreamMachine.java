@@ -3,6 +3,7 @@ package com.tidewell.tideq.stream;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.StateMachine;
+import com.tidewell.tideq.raft.Upcoming;
 import com.tidewell.tideq.storage.Pages;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,11 @@ final class StreamMachine implements StateMachine<PendingWrite> {
     if (waiter == null) return;
     if (outcome == null) waiter.stored(context.index().subject(append.subject).last, false);
     else waiter.decided(outcome);
+  }
+
+  @Override
+  public long prefetch(Upcoming commands) {
+    return context.state().prefetcher().appends(commands, append, listeners);
   }
 
   @Override

@@ -21,6 +21,11 @@ final class StreamState {
   private final MessageIndex index;
   private final DedupTable dedup;
   private final MessageIndex.ReleaseListener dropBodies;
+  private final Prefetcher prefetcher;
+
+  @SuppressWarnings("UnusedVariable") // See Prefetcher.
+  private long prefetched;
+
   private long reliedOn;
   private long savedReliedOn;
 
@@ -39,6 +44,7 @@ final class StreamState {
     dropBodies = bodies::drop;
     index = new MessageIndex(table, cacheBytes);
     this.dedup = dedup;
+    prefetcher = new Prefetcher(index, bodies, dedup);
     var row = table.get(RowKind.RELIED_ON.key());
     reliedOn = row == null ? 0 : new Decoder(row).number();
     savedReliedOn = reliedOn;
@@ -56,6 +62,10 @@ final class StreamState {
 
   DedupTable dedup() {
     return dedup;
+  }
+
+  Prefetcher prefetcher() {
+    return prefetcher;
   }
 
   long reliedOn() {
@@ -80,6 +90,7 @@ final class StreamState {
         yield new Done(subject.last, false);
       }
       case Command.Release release -> {
+        prefetched = prefetcher.releases(release.ranges());
         for (var range : release.ranges()) index.release(range, dropBodies);
         reliedOn = Math.max(reliedOn, release.reliesOn());
         yield new Done(0, false);
@@ -191,7 +202,7 @@ final class StreamState {
       int length) {
     subject.useSerialBase(serialBase, timeMillis);
     long sequence = index.append(subject, timeMillis, tag, bodyBytes, checksum);
-    bodies.place(subject.id, sequence, address, length);
+    bodies.placeLast(subject.id, sequence, address, length);
     for (int i = 0; i < listeners.size(); i++)
       listeners.get(i).appended(subject.id, sequence, timeMillis, tag, bodyBytes);
   }
