@@ -194,6 +194,28 @@ class RepairTest {
   }
 
   @Test
+  void newPagesAreLookedUpOnlyWhileASnapshotsBodiesMayLieAheadOfTheIndex() {
+    int away = cluster.follower();
+    assertThat(cluster.localRows(away, RowKind.NONE_AHEAD)).hasSize(1);
+    leave(away);
+    cluster.appendAll(ORDERS, 1, 2_000);
+    var faults = cluster.faults(away);
+    faults.backedUpAfterCopies = 500;
+    cluster.nodes.restart(away);
+    cluster.simulation.runUntil(() -> faults.copies >= 500);
+    assertThat(cluster.localRows(away, RowKind.NONE_AHEAD)).isEmpty();
+
+    cluster.nodes.powerCut(away);
+    cluster.nodes.restart(away);
+    assertThat(cluster.localRows(away, RowKind.NONE_AHEAD)).isEmpty();
+
+    faults.backedUpAfterCopies = Long.MAX_VALUE;
+    cluster.assertHoldsIntact(away, ORDERS, 2_000);
+    cluster.simulation.runFor(1_000);
+    assertThat(cluster.localRows(away, RowKind.NONE_AHEAD)).hasSize(1);
+  }
+
+  @Test
   void aSnapshotFromADamagedDonorTakesItsBodiesFromTheThirdReplica() {
     cluster.appendAll(ORDERS, 1, 1_000);
     int wiped = cluster.follower();
