@@ -48,8 +48,7 @@ class RetriedChangeTest {
     assertThat(cluster.drain(3, cluster.lookUp(3, "jobs"))).containsExactly("newer");
     assertThat(cluster.node(3).backend(0).directory().deletedSeconds(ACCOUNT, "jobs")).isPositive();
     cluster.finish(delete(3, unique(2)));
-    assertThat(cluster.refusal(1, node -> node.directory().queue(ACCOUNT, "jobs")))
-        .isEqualTo(Refusal.NO_SUCH_QUEUE);
+    assertGoneOnEveryNode();
   }
 
   @Test
@@ -226,6 +225,20 @@ class RetriedChangeTest {
         route = cluster.lookUp(node, "jobs");
       }
       assertThat(route.settings().rules().retentionSeconds()).isEqualTo(seconds);
+    }
+  }
+
+  /** Likewise. */
+  private void assertGoneOnEveryNode() {
+    for (int id = 1; id <= 3; id++) {
+      var route = cluster.<Queue>begin(id, node -> node.directory().queue(ACCOUNT, "jobs"));
+      cluster.simulation.runUntil(route::isDone);
+      if (!route.isCompletedExceptionally()) {
+        assertThat(cluster.refusal(cluster.call(id, route.join(), new Call.Check())))
+            .isEqualTo(Refusal.STALE_ROUTE);
+        route = cluster.begin(id, node -> node.directory().queue(ACCOUNT, "jobs"));
+      }
+      assertThat(cluster.refusal(route)).isEqualTo(Refusal.NO_SUCH_QUEUE);
     }
   }
 
