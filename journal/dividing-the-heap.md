@@ -63,3 +63,10 @@ The next start had the plain 88 MB, and served too. It then began to remove the 
 ## What is left
 
 A deleted queue's marker stays on disk for ever. It [takes no heap, and is charged to its tenant](markers-of-deleted-queues.md).
+
+## A ceiling that did not fall
+
+On a busy machine an orderly stop sometimes kept the old ceiling. We guessed that its checkpoint had missed its 5 s, but in 16 runs under load every stop took under half a second.
+They measured 48 to 53 MB of live data in 14 runs, 60 in one and 89 in another, against a limit of 66. The 38 MB more are the size of the checkpoint's own pages: it told the stopping thread
+that it was durable before the groups' loops had let go of them. It now waits for each loop. We put the 60 down to dead objects that the serial collector leaves in place
+in three of four full collections, which was not verified. A node now collects up to four times before it keeps its ceiling.

@@ -167,3 +167,5 @@ Two runs on lent machines failed for their ports: those of the harness lay in th
 |---|---|---|
 | `CommandLineTest`: `inspect` said `SOUND` | [The product](torn-tail-versus-damage.md#what-inspect---scan-got-wrong). 0.1.0 does the same if its node has run for 12 s. | The same assertions, after a kill and after an orderly stop. `DamageTest` asks for the bad batch's address, where it asked for its place in a list. |
 | `LocalDiskTest`: a read from a zeroed table did not throw | The test. Its settings are for no memory at all, so since `3970fb1` every changed page began a checkpoint. If one fell between the test's two pages, the small page was in an older file than the zeroed one. A pause of 300 ms there made it fail. | No assertion changed. The class has only the checkpoints that it asks for, and passes with that pause. A timed one could also have swallowed the record that its other tests expect to replay. |
+| `FullCatalogTest`: the heap's ceiling stayed at 2,048 MB | [The product](dividing-the-heap.md#a-ceiling-that-did-not-fall). | Unchanged. |
+| `RetriedChangeTest`: a deleted queue's name was still in one node's copy of the catalog | The test. A change of the simulated timing showed it. A copy may be behind, and only the shard's refusal is promised. | It asks all three nodes, not one. Each must know no such queue, or have its route refused as stale and then know none. |

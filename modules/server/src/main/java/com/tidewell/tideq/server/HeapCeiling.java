@@ -20,6 +20,9 @@ final class HeapCeiling {
   private static final Logger LOG = LoggerFactory.getLogger(HeapCeiling.class);
   private static final String FILE = "heap-mb";
 
+  /** Only every fourth full collection of the serial collector leaves no dead objects in place. */
+  private static final int COLLECTIONS = 4;
+
   private final Path nodeDir;
   private final long ownMb;
   private final long ceilingMb;
@@ -46,11 +49,24 @@ final class HeapCeiling {
   /** Call it once the node serves no more and has no log to replay, as it pauses the process. */
   void lowerIfDataFits() {
     if (ceilingMb <= ownMb) return;
+    for (int i = 1; ; i++) {
+      long liveMb = collectMb();
+      if (liveMb <= ownMb * 3 / 4) {
+        record(ownMb);
+        return;
+      }
+      if (i == COLLECTIONS) {
+        LOG.warn("The data takes {} MB, too much for a heap of {} MB", liveMb, ownMb);
+        return;
+      }
+    }
+  }
+
+  /** What a full collection leaves. */
+  private static long collectMb() {
     var runtime = Runtime.getRuntime();
     runtime.gc();
-    long liveMb = (runtime.totalMemory() - runtime.freeMemory()) >> 20;
-    if (liveMb <= ownMb * 3 / 4) record(ownMb);
-    else LOG.warn("The data takes {} MB, too much for a heap of {} MB", liveMb, ownMb);
+    return (runtime.totalMemory() - runtime.freeMemory()) >> 20;
   }
 
   /** A node must start on a full disk too. */

@@ -6,6 +6,7 @@ import com.tidewell.tideq.storage.Storage.Condition;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node's storage on a {@link Disk}. It has no orderly shutdown: every start is a recovery. */
 public final class NodeStorage implements Storage, AutoCloseable {
@@ -162,9 +163,13 @@ public final class NodeStorage implements Storage, AutoCloseable {
         reclaimer.damagedSegments());
   }
 
-  /** Runs the task once a checkpoint that begins after this call is durable. */
+  /**
+   * Runs the task once a checkpoint that begins after this call is durable, and its pages have left
+   * the heap.
+   */
   public void checkpoint(Runnable done) {
-    housekeeper.execute(() -> checkpointer.force(done));
+    housekeeper.execute(
+        () -> checkpointer.force(() -> afterATaskOnEach(List.copyOf(loopLogs.keySet()), done)));
   }
 
   /** Closes the disk. Stop the groups' loops first. What is not yet synced may be lost. */
@@ -182,6 +187,16 @@ public final class NodeStorage implements Storage, AutoCloseable {
           writer.afterEachSync(log.syncWaits::wakeLoopIfDue);
           return log;
         });
+  }
+
+  /** Each group lets go of its pages in a task on its own loop, and the housekeeper is one too. */
+  private static void afterATaskOnEach(List<Loop> loops, Runnable done) {
+    var left = new AtomicInteger(loops.size());
+    for (var loop : loops) {
+      loop.execute(() -> {
+        if (left.decrementAndGet() == 0) done.run();
+      });
+    }
   }
 
   private void tick() {

@@ -13,6 +13,19 @@ import org.junit.jupiter.api.Test;
 class LogTest {
   private final TestNode node = TestNode.started(1);
 
+  /** A stopping node measures its heap then. */
+  @Test
+  void aNodesCheckpointEndsOnlyAfterItsGroupsHaveHeardOfIt() {
+    var order = new ArrayList<String>();
+    node.group(1).pages(16).put(Bytes.EMPTY, Bytes.utf8("a page"));
+
+    node.storage.checkpoint(() -> order.add("node"));
+    node.group(1).checkpoint(() -> order.add("group"));
+    node.simulation.runUntil(() -> order.size() == 2);
+
+    assertThat(order).containsExactly("group", "node");
+  }
+
   @Test
   void eachGroupReplaysItsOwnSyncedRecordsInOrder() {
     node.commit(1, "a");
