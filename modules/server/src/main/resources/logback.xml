@@ -1,5 +1,6 @@
 <configuration>
   <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
+    <filter class="com.tidewell.tideq.server.warmup.ScratchLogFilter"/>
     <encoder class="ch.qos.logback.core.encoder.LayoutWrappingEncoder">
       <layout class="com.tidewell.tideq.server.monitor.LogLines"><format>${TIDEQ_LOG_FORMAT:-text}</format></layout>
     </encoder>

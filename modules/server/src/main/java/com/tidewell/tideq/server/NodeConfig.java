@@ -37,11 +37,13 @@ public record NodeConfig(
     @Nullable Long maxDiskMb,
     boolean bufferedWrites,
     @Nullable Integer replaceAfterSeconds,
+    @Nullable Integer warmUpSeconds,
     List<Member> founders) {
 
   private static final int SECRET_BYTES = 32;
   private static final int MIN_MEMORY_MB = 256;
   private static final int DEFAULT_MEMORY_MB = 4096;
+  private static final int DEFAULT_WARM_UP_SECONDS = 25;
   private static final int MAX_DEFAULT_THREADS = 8;
 
   /** A node's report on all its replicas must fit in one message. */
@@ -91,6 +93,8 @@ public record NodeConfig(
     UserException.require(
         replaceAfterSeconds == null || replaceAfterSeconds > 0,
         "replaceAfterSeconds must be 1 or more");
+    UserException.require(
+        warmUpSeconds == null || warmUpSeconds >= 0, "warmUpSeconds must be 0 or more");
     UserException.require(
         (certificateFile == null) == (keyFile == null),
         "certificateFile and keyFile must be given together");
@@ -149,7 +153,7 @@ public record NodeConfig(
     return !behindTlsProxy && (certificateFile != null || needsTls(clientListen));
   }
 
-  boolean usesPeerTls() {
+  public boolean usesPeerTls() {
     return needsTls(peerListen);
   }
 
@@ -177,7 +181,12 @@ public record NodeConfig(
         : replaceAfterSeconds * 1000L;
   }
 
-  int totalMemoryMb() {
+  /** How long after the start of the process a warm-up may last. */
+  public long warmUpMillis() {
+    return 1000L * Objects.requireNonNullElse(warmUpSeconds, DEFAULT_WARM_UP_SECONDS);
+  }
+
+  public int totalMemoryMb() {
     return Objects.requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB);
   }
 

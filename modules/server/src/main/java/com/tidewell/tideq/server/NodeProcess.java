@@ -1,39 +1,20 @@
 package com.tidewell.tideq.server;
 
-import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.NodeMemory;
-import com.tidewell.tideq.base.NodeMemory.Share;
-import com.tidewell.tideq.cluster.Network;
 import com.tidewell.tideq.cluster.Node;
-import com.tidewell.tideq.cluster.NodeSpec;
-import com.tidewell.tideq.cluster.hosting.ShardSizes;
-import com.tidewell.tideq.cluster.placement.Weighing;
-import com.tidewell.tideq.gateway.Gateway;
-import com.tidewell.tideq.gateway.GatewaySettings;
-import com.tidewell.tideq.gateway.tenancy.Admins;
-import com.tidewell.tideq.server.monitor.Monitor;
+import com.tidewell.tideq.server.warmup.WarmUp;
 import com.tidewell.tideq.storage.NodeStorage;
-import com.tidewell.tideq.storage.StorageSettings;
-import com.tidewell.tideq.storage.local.LocalDisk;
-import com.tidewell.tideq.transport.Acceptor;
-import com.tidewell.tideq.transport.ConnectionLimit;
-import com.tidewell.tideq.transport.LoopGroup;
-import com.tidewell.tideq.transport.Mesh;
 import io.netty.channel.Channel;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running node. */
+/** The node that a process runs, from its start to its stop. */
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long HAND_OVER_SECONDS = 5;
@@ -42,73 +23,21 @@ public final class NodeProcess {
   private static final int EXIT_FAILED = 70;
 
   private final NodeConfig config;
-  private final OpenFiles files = OpenFiles.ofThisProcess();
-  private final NodeTls tls;
   private final HeapCeiling heapCeiling;
-  private final LoopGroup loopGroup;
-  private final List<Loop> loops;
+  private final NodeServer server;
   private final Node node;
-  private final NodeStorage storage;
-  private final Monitor monitor;
-  private final Gateway gateway;
   private final CompletableFuture<Boolean> removed = new CompletableFuture<>();
   private @Nullable Channel clientListener;
 
   private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
     this.config = config;
-    tls = new NodeTls(config, nodeDir);
-    long memoryBytes = config.memoryBytes();
-    var settings = storageSettings(config);
-    var disk = LocalDisk.open(NodeConfig.dataDir(nodeDir), settings, NodeProcess::fail);
-    heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(memoryBytes).heapBytes());
-    storage = NodeStorage.open(disk, settings);
-    loopGroup = new LoopGroup(config.loopCount(), NodeProcess::fail);
-    loops = loopGroup.loops();
-    LOG.info(
-        "Node {} starts with {} loops; its data is {}",
-        config.id(),
-        loops.size(),
-        storage.condition());
-
-    var founders = config.founders().stream().map(NodeConfig.Member::toFounder).toList();
-    var spec =
-        new NodeSpec(
-            config.id(),
-            config.shards(),
-            founders,
-            NodeProcess::cpuMillis,
-            memoryBytes,
-            config.replaceAfterMillis(),
-            Weighing.DEFAULT);
-    var raftSettings = ShardSizes.raft(spec);
+    var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail);
+    heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()).heapBytes());
     var addresses = new PeerAddresses();
-    var mesh = new CompletableFuture<Mesh>();
-    var security = tls.linkSecurity();
-    Network network =
-        greeter -> {
-          mesh.complete(new Mesh(security, config.id(), loopGroup, greeter, addresses));
-          return mesh.join()::peers;
-        };
-    node = on(loops.getFirst(), () -> Node.start(spec, raftSettings, storage, loops, network));
-    monitor =
-        new Monitor(
-            node,
-            config.shards(),
-            storage,
-            loopGroup,
-            new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()));
-    gateway =
-        new Gateway(
-            new GatewaySettings(
-                config.secretBytes(),
-                config.publicUrl(),
-                spec.memory().bytes(Share.REQUESTS),
-                spec.memory().bytes(Share.CONNECTIONS),
-                files.clientConnections()),
-            monitor,
-            monitor::watch);
+    server = new NodeServer(config, nodeDir, disk, addresses, NodeProcess::fail);
+    node = server.node();
     addresses.learnFrom(node);
-    mesh.join().listen(socketAddress("peerListen", config.peerListen()), files.forStrangers());
+    var _ = server.servePeers();
   }
 
   /** Makes the directory of a node that has never run. */
@@ -116,8 +45,7 @@ public final class NodeProcess {
     UserException.require(
         !Files.exists(NodeConfig.file(nodeDir)), nodeDir + " already holds a node");
     Files.createDirectories(nodeDir);
-    try (var disk =
-        LocalDisk.open(NodeConfig.dataDir(nodeDir), storageSettings(config), NodeProcess::fail)) {
+    try (var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail)) {
       NodeStorage.format(disk);
     }
     HeapCeiling.create(nodeDir);
@@ -137,7 +65,9 @@ public final class NodeProcess {
     var calm = new CompletableFuture<Boolean>();
     process.node.afterFirstRush(() -> calm.complete(true));
     process.node.whenRemoved(() -> process.removed.complete(true));
-    CompletableFuture.anyOf(calm, process.removed).join();
+    var rush = CompletableFuture.anyOf(calm, process.removed);
+    new WarmUp(config, nodeDir, process.node).run(rush);
+    rush.join();
     if (!process.removed.isDone()) process.serveClients();
     return process;
   }
@@ -154,7 +84,11 @@ public final class NodeProcess {
   public void stop() {
     var _ = handOver();
     if (clientListener != null) clientListener.close().awaitUninterruptibly();
-    gateway.windDown().completeOnTimeout(null, WIND_DOWN_MILLIS, TimeUnit.MILLISECONDS).join();
+    server
+        .gateway()
+        .windDown()
+        .completeOnTimeout(null, WIND_DOWN_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
     // A lead may have been steered back here meanwhile.
     boolean handedOver = handOver();
     if (checkpoint()) heapCeiling.lowerIfDataFits();
@@ -165,7 +99,7 @@ public final class NodeProcess {
   /** What a start replays waits on the heap, and the next start may have a smaller one. */
   private boolean checkpoint() {
     var saved = new CompletableFuture<Boolean>();
-    storage.checkpoint(() -> saved.complete(true));
+    server.storage().checkpoint(() -> saved.complete(true));
     return saved.completeOnTimeout(false, CHECKPOINT_SECONDS, TimeUnit.SECONDS).join();
   }
 
@@ -176,55 +110,9 @@ public final class NodeProcess {
   }
 
   private void serveClients() throws IOException {
-    for (int i = 0; i < loops.size(); i++) {
-      int lane = i;
-      loops.get(lane).execute(() -> gateway.attach(node.backend(lane)));
-    }
-    clientListener =
-        Acceptor.listen(
-            socketAddress("clientListen", config.clientListen()),
-            loopGroup,
-            new ConnectionLimit(files.forClientPort()),
-            tls.securing(this::serveClient, loops));
+    clientListener = server.serveClients();
     HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
-    tls.followRenewals();
-    LOG.info(
-        "Node {} listens for clients on {}, {}",
-        config.id(),
-        config.clientListen(),
-        config.usesClientTls() ? "with TLS" : "in plain text");
-    LOG.info(
-        "A limit of {} open files allows {} client connections",
-        files.limit(),
-        files.clientConnections());
-  }
-
-  private void serveClient(Channel channel, int lane) {
-    gateway.serve(
-        channel, node.backend(lane), () -> loopGroup.moveClient(channel, lane, this::serveClient));
-  }
-
-  private static StorageSettings storageSettings(NodeConfig config) {
-    var settings =
-        StorageSettings.of(config.memoryBytes()).withDirectWrites(!config.bufferedWrites());
-    return config.maxDiskMb() == null
-        ? settings
-        : settings.withMaxDiskBytes(config.maxDiskMb() << 20);
-  }
-
-  private static InetSocketAddress socketAddress(String setting, String value) {
-    var address = NodeConfig.address(setting, value);
-    return new InetSocketAddress(address.getHost(), address.getPort());
-  }
-
-  private static <T> T on(Loop loop, Supplier<T> task) {
-    var result = new CompletableFuture<T>();
-    loop.execute(() -> result.complete(task.get()));
-    return result.join();
-  }
-
-  private static long cpuMillis() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+    server.tls().followRenewals();
   }
 
   /** Skips shutdown hooks: after a failed sync or a broken invariant, nothing more may be said. */

@@ -12,7 +12,7 @@ import com.tidewell.tideq.transport.tls.PeerTls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +22,7 @@ public final class NodeTls {
   private static final long REFRESH_SECONDS = 2;
 
   private final NodeConfig config;
+  private final ExecutorService handshakes;
   private final @Nullable ClientTls clients;
   private final @Nullable PeerTls peers;
 
@@ -34,12 +35,12 @@ public final class NodeTls {
       certificate = nodeDir.resolve(config.certificateFile());
       key = nodeDir.resolve(requireNonNull(config.keyFile()));
     }
-    clients =
-        config.usesClientTls() ? new ClientTls(certificate, key, handshakeThreads(config)) : null;
+    handshakes = handshakeThreads(config);
+    clients = config.usesClientTls() ? new ClientTls(certificate, key, handshakes) : null;
   }
 
   /** Fewer than the loops, so that on busy cores those get most of the time. */
-  private static Executor handshakeThreads(NodeConfig config) {
+  private static ExecutorService handshakeThreads(NodeConfig config) {
     return Executors.newFixedThreadPool(
         Math.ceilDiv(config.loopCount(), 2),
         Thread.ofPlatform().name("handshakes-", 0).daemon().factory());
@@ -86,6 +87,11 @@ public final class NodeTls {
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("certificates").daemon().factory())
             .scheduleWithFixedDelay(refresh, REFRESH_SECONDS, REFRESH_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Call it once the loops have ended. */
+  void close() {
+    handshakes.shutdown();
   }
 
   private static Path authorityFile(Path nodeDir) {

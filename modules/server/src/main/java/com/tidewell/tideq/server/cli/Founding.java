@@ -91,6 +91,7 @@ record Founding(
         host.maxDiskMb(),
         /* bufferedWrites= */ false,
         /* replaceAfterSeconds= */ null,
+        /* warmUpSeconds= */ null,
         founders);
   }
 

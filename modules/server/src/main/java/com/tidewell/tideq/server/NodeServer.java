@@ -1,0 +1,199 @@
+package com.tidewell.tideq.server;
+
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.NodeMemory.Share;
+import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.cluster.Network;
+import com.tidewell.tideq.cluster.Node;
+import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.cluster.hosting.ShardSizes;
+import com.tidewell.tideq.cluster.placement.Weighing;
+import com.tidewell.tideq.gateway.Gateway;
+import com.tidewell.tideq.gateway.GatewaySettings;
+import com.tidewell.tideq.gateway.tenancy.Admins;
+import com.tidewell.tideq.server.monitor.Monitor;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.StorageSettings;
+import com.tidewell.tideq.storage.local.LocalDisk;
+import com.tidewell.tideq.transport.Acceptor;
+import com.tidewell.tideq.transport.ConnectionLimit;
+import com.tidewell.tideq.transport.LoopGroup;
+import com.tidewell.tideq.transport.Mesh;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts a node together with its storage, threads, links and gateway. A process may have several.
+ */
+public final class NodeServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+
+  private final NodeConfig config;
+  private final OpenFiles files = OpenFiles.ofThisProcess();
+  private final NodeTls tls;
+  private final LoopGroup loopGroup;
+  private final List<Loop> loops;
+  private final Node node;
+  private final NodeStorage storage;
+  private final Mesh mesh;
+  private final Gateway gateway;
+
+  /**
+   * Takes the disk over, and starts the node. It listens on neither port yet.
+   *
+   * @param onFailure takes whatever a loop's task throws
+   */
+  public NodeServer(
+      NodeConfig config,
+      Path nodeDir,
+      Disk disk,
+      Mesh.AddressBook addresses,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    this.config = config;
+    tls = new NodeTls(config, nodeDir);
+    storage = NodeStorage.open(disk, storageSettings(config));
+    loopGroup = new LoopGroup(config.loopCount(), onFailure);
+    loops = loopGroup.loops();
+    LOG.info(
+        "Node {} starts with {} loops; its data is {}",
+        config.id(),
+        loops.size(),
+        storage.condition());
+
+    var founders = config.founders().stream().map(NodeConfig.Member::toFounder).toList();
+    var spec =
+        new NodeSpec(
+            config.id(),
+            config.shards(),
+            founders,
+            NodeServer::cpuMillis,
+            config.memoryBytes(),
+            config.replaceAfterMillis(),
+            Weighing.DEFAULT);
+    var raftSettings = ShardSizes.raft(spec);
+    var joined = new CompletableFuture<Mesh>();
+    var security = tls.linkSecurity();
+    Network network =
+        greeter -> {
+          joined.complete(new Mesh(security, config.id(), loopGroup, greeter, addresses));
+          return joined.join()::peers;
+        };
+    node = on(loops.getFirst(), () -> Node.start(spec, raftSettings, storage, loops, network));
+    mesh = joined.join();
+    var monitor =
+        new Monitor(
+            node,
+            config.shards(),
+            storage,
+            loopGroup,
+            new Admins(node.backend(0).tenants().adminKeys(), config.secretBytes()));
+    gateway =
+        new Gateway(
+            new GatewaySettings(
+                config.secretBytes(),
+                config.publicUrl(),
+                spec.memory().bytes(Share.REQUESTS),
+                spec.memory().bytes(Share.CONNECTIONS),
+                files.clientConnections()),
+            monitor,
+            monitor::watch);
+  }
+
+  /** Opens and locks a node's data directory. */
+  public static LocalDisk openDisk(Path nodeDir, NodeConfig config, Consumer<Throwable> onFailure) {
+    return LocalDisk.open(NodeConfig.dataDir(nodeDir), storageSettings(config), onFailure);
+  }
+
+  public Node node() {
+    return node;
+  }
+
+  NodeStorage storage() {
+    return storage;
+  }
+
+  Gateway gateway() {
+    return gateway;
+  }
+
+  NodeTls tls() {
+    return tls;
+  }
+
+  /** Returns the listening channel. */
+  public Channel servePeers() throws IOException {
+    return mesh.listen(socketAddress("peerListen", config.peerListen()), files.forStrangers());
+  }
+
+  /** Returns the listening channel. */
+  public Channel serveClients() throws IOException {
+    for (int i = 0; i < loops.size(); i++) {
+      int lane = i;
+      loops.get(lane).execute(() -> gateway.attach(node.backend(lane)));
+    }
+    var listener =
+        Acceptor.listen(
+            socketAddress("clientListen", config.clientListen()),
+            loopGroup,
+            new ConnectionLimit(files.forClientPort()),
+            tls.securing(this::serveClient, loops));
+    LOG.info(
+        "Node {} listens for clients on {}, {}",
+        config.id(),
+        config.clientListen(),
+        config.usesClientTls() ? "with TLS" : "in plain text");
+    LOG.info(
+        "A limit of {} open files allows {} client connections",
+        files.limit(),
+        files.clientConnections());
+    return listener;
+  }
+
+  /** Ends the node as a crash would, and frees its threads, files and memory. */
+  @Override
+  public void close() {
+    loopGroup.close();
+    tls.close();
+    // Their dedup keys are off the heap.
+    node.shards().forEach(shard -> shard.stream().close());
+    storage.close();
+  }
+
+  private void serveClient(Channel channel, int lane) {
+    gateway.serve(
+        channel, node.backend(lane), () -> loopGroup.moveClient(channel, lane, this::serveClient));
+  }
+
+  private static StorageSettings storageSettings(NodeConfig config) {
+    var settings =
+        StorageSettings.of(config.memoryBytes()).withDirectWrites(!config.bufferedWrites());
+    return config.maxDiskMb() == null
+        ? settings
+        : settings.withMaxDiskBytes(config.maxDiskMb() << 20);
+  }
+
+  private static InetSocketAddress socketAddress(String setting, String value) {
+    var address = NodeConfig.address(setting, value);
+    return new InetSocketAddress(address.getHost(), address.getPort());
+  }
+
+  private static <T> T on(Loop loop, Supplier<T> task) {
+    var result = new CompletableFuture<T>();
+    loop.execute(() -> result.complete(task.get()));
+    return result.join();
+  }
+
+  private static long cpuMillis() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+  }
+}

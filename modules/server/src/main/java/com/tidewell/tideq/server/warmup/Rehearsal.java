@@ -1,0 +1,116 @@
+package com.tidewell.tideq.server.warmup;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.server.NodeConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Carries messages through a scratch cluster until the compiler has little left to do. One of its
+ * nodes crashes and returns early on, so that those branches are known before the code is compiled.
+ */
+final class Rehearsal {
+  /** All threads that the rehearsal starts are in it, and those that they start. */
+  static final ThreadGroup THREADS = new ThreadGroup("warm-up");
+
+  static final int MESSAGES_PER_ACT = 2_000;
+
+  /** A method is compiled for good after some 5,000 to 15,000 calls. */
+  private static final int LEAST_MESSAGES = 25_000;
+
+  /** The compiler's time is counted only as each method is done, which may take a second. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
+
+  private static final double QUIET_CORES = 0.25;
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final NodeConfig model;
+  private final Path dir;
+  private final AtomicLong messages = new AtomicLong();
+
+  /** Completed by a stop, or by a failure in the scratch cluster. */
+  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+
+  /** The scratch nodes use TLS where the model does. The directory must not exist. */
+  Rehearsal(NodeConfig model, Path dir) {
+    this.model = model;
+    this.dir = dir;
+  }
+
+  /** Removes what a rehearsal has left, if the process ended during it. */
+  static void clear(Path dir) throws IOException {
+    if (Files.exists(dir, LinkOption.NOFOLLOW_LINKS))
+      MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** The future ends once all is cleared away. */
+  CompletableFuture<Boolean> start() {
+    var ended = new CompletableFuture<Boolean>();
+    Runnable run =
+        () -> {
+          try {
+            play();
+            ended.complete(over.getNow(true));
+          } catch (IOException | RuntimeException e) {
+            ended.completeExceptionally(e);
+          }
+        };
+    Thread.ofPlatform().group(THREADS).name("warm-up").daemon().start(run);
+    return ended;
+  }
+
+  void stop() {
+    over.complete(true);
+  }
+
+  long messages() {
+    return messages.get();
+  }
+
+  private void play() throws IOException {
+    try (var cluster = new ScratchCluster(model, dir, over::completeExceptionally)) {
+      for (int id = 1; id <= ScratchCluster.NODES && !over.isDone(); id++) cluster.start(id);
+      if (over.isDone()) return;
+      try (var load = new ScratchLoad(cluster, messages, over::completeExceptionally)) {
+        load.start();
+        if (!awaitMessages(MESSAGES_PER_ACT)) return;
+        cluster.crash(1);
+        if (!awaitMessages(2 * MESSAGES_PER_ACT)) return;
+        cluster.start(1);
+        if (awaitMessages(LEAST_MESSAGES)) awaitQuietCompiler();
+      }
+    } finally {
+      clear(dir);
+    }
+  }
+
+  /** Returns false if the rehearsal is over first. */
+  private boolean awaitMessages(long count) {
+    while (!over.isDone() && messages() < count) Uninterruptibles.sleepUninterruptibly(POLL);
+    return !over.isDone();
+  }
+
+  private void awaitQuietCompiler() {
+    var compiler = ManagementFactory.getCompilationMXBean();
+    long quietSinceNanos = System.nanoTime();
+    long spentMillis = 0;
+    while (compiler != null
+        && !over.isDone()
+        && System.nanoTime() - quietSinceNanos < QUIET_PERIOD.toNanos()) {
+      if (compiler.getTotalCompilationTime() - spentMillis
+          > QUIET_CORES * QUIET_PERIOD.toMillis()) {
+        spentMillis = compiler.getTotalCompilationTime();
+        quietSinceNanos = System.nanoTime();
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+  }
+}

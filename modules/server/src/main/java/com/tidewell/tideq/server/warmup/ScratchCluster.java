@@ -1,0 +1,134 @@
+package com.tidewell.tideq.server.warmup;
+
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Trust;
+import com.tidewell.tideq.gateway.Gateway;
+import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.NodeServer;
+import com.tidewell.tideq.server.NodeTls;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.transport.tls.Authority;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Three small nodes in this process, on loopback ports that the system picks. */
+final class ScratchCluster implements AutoCloseable {
+  static final int NODES = 3;
+
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final String ANY_PORT = LOOPBACK + ":0";
+  private static final int SHARDS = 6;
+  private static final int MEMORY_MB = 384;
+  private static final int THREADS = 2;
+  private static final long DISK_MB = 384;
+
+  private final NodeConfig model;
+  private final Path dir;
+  private final Consumer<Throwable> onFailure;
+  private final String secret = NodeConfig.newSecret();
+  private final @Nullable Authority authority;
+  private final Map<Integer, NodeServer> servers = new HashMap<>();
+  private final Map<Integer, InetSocketAddress> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, URI> endpoints = new ConcurrentHashMap<>();
+
+  ScratchCluster(NodeConfig model, Path dir, Consumer<Throwable> onFailure) throws IOException {
+    this.model = model;
+    this.dir = dir;
+    this.onFailure = onFailure;
+    authority = model.usesPeerTls() || model.usesClientTls() ? Authority.create() : null;
+  }
+
+  Credentials admin() {
+    var key = Gateway.adminKey(config(1).secretBytes());
+    return new Credentials(key.id(), key.secret());
+  }
+
+  Trust trust() {
+    return new Trust(authority == null ? null : authority.identity().certificate());
+  }
+
+  /** Of the nodes that run now. Safe for any thread. */
+  List<URI> endpoints() {
+    return List.copyOf(endpoints.values());
+  }
+
+  void start(int id) throws IOException {
+    var config = config(id);
+    var nodeDir = dir.resolve("node" + id);
+    boolean isNew = Files.notExists(nodeDir);
+    var disk = NodeServer.openDisk(nodeDir, config, onFailure);
+    NodeServer server;
+    try {
+      if (isNew) NodeStorage.format(disk);
+      if (isNew && authority != null)
+        NodeTls.create(
+            nodeDir, authority.identity().certificate(), authority.issue(id, List.of(LOOPBACK)));
+      server = new NodeServer(config, nodeDir, disk, peers::get, onFailure);
+    } catch (IOException | RuntimeException e) {
+      disk.close();
+      throw e;
+    }
+    servers.put(id, server);
+    peers.put(id, addressOf(server.servePeers()));
+    endpoints.put(id, URI.create(endpoint(addressOf(server.serveClients()).getPort())));
+  }
+
+  /** Its ports are forgotten first, since another program may take them. */
+  void crash(int id) {
+    peers.remove(id);
+    endpoints.remove(id);
+    var server = servers.remove(id);
+    if (server != null) server.close();
+  }
+
+  @Override
+  public void close() {
+    peers.clear();
+    List.copyOf(servers.keySet()).forEach(this::crash);
+  }
+
+  private NodeConfig config(int id) {
+    var founders =
+        IntStream.rangeClosed(1, NODES)
+            .mapToObj(each -> new NodeConfig.Member(each, ANY_PORT, endpoint(0), null, null))
+            .toList();
+    return new NodeConfig(
+        id,
+        secret,
+        SHARDS,
+        ANY_PORT,
+        ANY_PORT,
+        model.publicUrl() != null ? endpoint(0) : null,
+        /* tlsOnLoopback= */ authority != null,
+        /* behindTlsProxy= */ model.behindTlsProxy(),
+        /* certificateFile= */ null,
+        /* keyFile= */ null,
+        MEMORY_MB,
+        THREADS,
+        DISK_MB,
+        model.bufferedWrites(),
+        /* replaceAfterSeconds= */ null,
+        /* warmUpSeconds= */ 0,
+        founders);
+  }
+
+  private String endpoint(int port) {
+    boolean tls = authority != null && !model.behindTlsProxy();
+    return (tls ? "https://" : "http://") + LOOPBACK + ":" + port;
+  }
+
+  private static InetSocketAddress addressOf(Channel listener) {
+    return (InetSocketAddress) listener.localAddress();
+  }
+}

@@ -1,0 +1,137 @@
+package com.tidewell.tideq.server.warmup;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.tidewell.tideq.cluster.Node;
+import com.tidewell.tideq.server.NodeConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a node that has just started rehearses, and for how long. It replicates and votes
+ * all the while.
+ */
+public final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  /** The scratch cluster lives in the heap's shares for clients, which are smaller below this. */
+  private static final int LEAST_MEMORY_MB = 1024;
+
+  private static final long LEAST_DISK_BYTES = 2L << 30;
+  private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+  private static final Duration ASK_EVERY = Duration.ofMillis(250);
+
+  /** A follower on a busy node lags now and then, and that is no reason to stop. */
+  private static final long NEEDED_AFTER_MILLIS = 1_000;
+
+  private static final long CLEAR_AWAY_SECONDS = 2;
+
+  private final NodeConfig config;
+  private final Path nodeDir;
+  private final Node node;
+
+  public WarmUp(NodeConfig config, Path nodeDir, Node node) {
+    this.config = config;
+    this.nodeDir = nodeDir;
+    this.node = node;
+  }
+
+  /**
+   * Returns once the node should take clients. Nothing that goes wrong here keeps it from that.
+   *
+   * @param rush ends once the node has caught up, or has waited long enough for that
+   */
+  public void run(Future<?> rush) {
+    var scratchDir = nodeDir.resolve("warm-up");
+    try {
+      Rehearsal.clear(scratchDir);
+      if (config.totalMemoryMb() < LEAST_MEMORY_MB || !awaitSignsOfLoad(rush)) return;
+      if (Files.getFileStore(nodeDir).getUsableSpace() < LEAST_DISK_BYTES) {
+        LOG.warn("Node {} does not warm up, since its disk is nearly full", config.id());
+        return;
+      }
+    } catch (IOException e) {
+      LOG.warn("Node {} cannot warm up: {}", config.id(), e.toString());
+      return;
+    }
+    node.declineLeads(true);
+    LOG.info("Node {} warms up, since its shards are busy", config.id());
+    var rehearsal = new Rehearsal(config, scratchDir);
+    String reason = watch(rehearsal);
+    node.declineLeads(false);
+    LOG.info(
+        "Node {} ends its warm-up after {} messages: {}",
+        config.id(),
+        rehearsal.messages(),
+        reason);
+  }
+
+  /** Code that is not compiled serves a quiet cluster well enough. */
+  private boolean awaitSignsOfLoad(Future<?> rush) {
+    var rate = new SendRate();
+    while (hasTime()) {
+      boolean lastLook = rush.isDone();
+      var readings =
+          node.shards().stream()
+              .map(shard -> CompletableFuture.supplyAsync(() -> SendRate.read(shard), shard.loop()))
+              .toList()
+              .stream()
+              .map(CompletableFuture::join)
+              .toList();
+      readings.forEach(rate::add);
+      if (rate.isHigh()) return true;
+      // A node that is still being rebuilt has seen no traffic, but has time.
+      if (lastLook) return readings.stream().anyMatch(SendRate.Reading::beingRebuilt);
+      Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
+    }
+    return false;
+  }
+
+  /** Ends the rehearsal, and says why. */
+  private String watch(Rehearsal rehearsal) {
+    var ended = rehearsal.start();
+    long sparedMillis = uptimeMillis();
+    var obstacles = askForObstacles();
+    while (!ended.isDone() && hasTime()) {
+      Uninterruptibles.sleepUninterruptibly(ASK_EVERY);
+      if (!obstacles.isDone()) continue;
+      if (obstacles.join().isEmpty()) {
+        sparedMillis = uptimeMillis();
+      } else if (uptimeMillis() - sparedMillis > NEEDED_AFTER_MILLIS) {
+        rehearsal.stop();
+        return "it is needed. " + obstacles.join().getFirst();
+      }
+      obstacles = askForObstacles();
+    }
+    String outcome = ended.isDone() ? "its code is compiled" : "its time is up";
+    rehearsal.stop();
+    return ended
+        .handle((_, failure) -> failure == null ? outcome : "it failed with " + failure)
+        .completeOnTimeout(outcome, CLEAR_AWAY_SECONDS, TimeUnit.SECONDS)
+        .join();
+  }
+
+  /** What would keep this node from being stopped also keeps it from standing aside. */
+  private CompletableFuture<List<String>> askForObstacles() {
+    var backend = node.backend(0);
+    return CompletableFuture.supplyAsync(backend::admin, backend.loop())
+        .thenComposeAsync(admin -> admin.obstaclesToStop(config.id()), backend.loop())
+        .exceptionally(failure -> List.of(failure.toString()));
+  }
+
+  private boolean hasTime() {
+    return uptimeMillis() < config.warmUpMillis();
+  }
+
+  private static long uptimeMillis() {
+    return ManagementFactory.getRuntimeMXBean().getUptime();
+  }
+}

@@ -1,0 +1,110 @@
+package com.tidewell.tideq.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import ch.qos.logback.core.spi.FilterReply;
+import com.tidewell.tideq.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(600)
+class RehearsalTest {
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "plain", "",
+          "tls", "tlsOnLoopback: true",
+          "proxy", "tlsOnLoopback: true\nbehindTlsProxy: true\npublicUrl: https://localhost");
+
+  @TempDir private Path dir;
+
+  @Test
+  void messagesFlowAfterTheCrashAndTheReturnAndNothingIsLeft() throws Exception {
+    rehearse("tls", 2 * Rehearsal.MESSAGES_PER_ACT + 1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "proxy"})
+  void aStopWithCallsUnderWayLeavesNothing(String kind) throws Exception {
+    rehearse(kind, 100);
+  }
+
+  @Test
+  void aStopAtOnceLeavesNothing() throws Exception {
+    rehearse("tls", 0);
+  }
+
+  @Test
+  void aDirectoryThatCannotBeMadeEndsOnlyTheRehearsal() throws IOException {
+    var file = Files.createFile(dir.resolve("file"));
+    var rehearsal = new Rehearsal(model("plain"), file.resolve("warm-up"));
+
+    assertThatThrownBy(rehearsal.start()::join).hasMessageContaining(file.toString());
+  }
+
+  @Test
+  void clearingFollowsNoLink() throws IOException {
+    var data = Files.createFile(Files.createDirectory(dir.resolve("data")).resolve("log"));
+    var link = Files.createSymbolicLink(dir.resolve("warm-up"), data.getParent());
+
+    Rehearsal.clear(link);
+
+    assertThat(link).doesNotExist();
+    assertThat(data).exists();
+  }
+
+  @Test
+  void onlyTheScratchClustersThreadsAreKeptFromTheLog() {
+    var filter = new ScratchLogFilter();
+    var reply = new CompletableFuture<FilterReply>();
+    Runnable startChild = () -> new Thread(() -> reply.complete(filter.decide(null))).start();
+
+    new Thread(Rehearsal.THREADS, startChild).start();
+
+    assertThat(reply.join()).isEqualTo(FilterReply.DENY);
+    assertThat(filter.decide(null)).isEqualTo(FilterReply.NEUTRAL);
+  }
+
+  private void rehearse(String kind, int messages) throws Exception {
+    var scratch = dir.resolve("warm-up");
+    var rehearsal = new Rehearsal(model(kind), scratch);
+    var ended = rehearsal.start();
+    await(() -> ended.isDone() || rehearsal.messages() >= messages);
+
+    rehearsal.stop();
+    ended.join();
+
+    assertThat(rehearsal.messages()).isGreaterThanOrEqualTo(messages);
+    assertThat(scratch).doesNotExist();
+    await(() -> Rehearsal.THREADS.activeCount() == 0);
+  }
+
+  private NodeConfig model(String kind) throws IOException {
+    Files.writeString(
+        NodeConfig.file(dir),
+        """
+        id: 1
+        secret: %s
+        shards: 32
+        clientListen: 127.0.0.1:1
+        peerListen: 127.0.0.1:2
+        founders: [{id: 1, peer: "127.0.0.1:2", endpoint: "http://127.0.0.1:1"}]
+        %s
+        """
+            .formatted(NodeConfig.newSecret(), SETTINGS.get(kind)));
+    return NodeConfig.read(dir);
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) Thread.sleep(10);
+  }
+}
