@@ -9,6 +9,9 @@ public final class Payloads {
   /** The first byte of a payload whose body is its length, and then an LZ4 block. */
   public static final int COMPRESSED = 2;
 
+  /** The same, where what was compressed is the body with the escapes of a JSON string. */
+  public static final int COMPRESSED_ESCAPED = 3;
+
   public static final int MD5_BYTES = 16;
 
   private static final int MAX_BODY_BYTES = 1 << 20;
@@ -29,7 +32,8 @@ public final class Payloads {
 
   private static int expandedBytes(Decoder in) {
     int length = in.remaining();
-    if (length == 0 || in.u8() != COMPRESSED) return length;
+    int format = length == 0 ? 0 : in.u8();
+    if (format != COMPRESSED && format != COMPRESSED_ESCAPED) return length;
     try {
       in.skip(MD5_BYTES);
       var _ = in.number();

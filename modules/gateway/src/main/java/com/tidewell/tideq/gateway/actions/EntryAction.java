@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /**
  * An action that has a single form and a batch form. Its entries go to their parts in order, with
@@ -24,16 +25,19 @@ import java.util.concurrent.CompletableFuture;
 abstract sealed class EntryAction<E extends Entry> extends MessageAction permits Send, UseReceipts {
   private static final String ENTRIES = "Entries";
 
-  /** The first {@link #count} are in use. */
-  private final List<E> entries = new ArrayList<>(1);
+  /** Apart from the others, since most requests have no more and a list is two cache misses. */
+  private final E first;
+
+  private final List<E> others = new ArrayList<>(0);
+  private final IntFunction<E> newEntry;
 
   private int count;
 
-  EntryAction(Workspace workspace) {
+  EntryAction(Workspace workspace, IntFunction<E> newEntry) {
     super(workspace);
+    this.newEntry = newEntry;
+    first = newEntry.apply(0);
   }
-
-  abstract E newEntry();
 
   abstract void read(E entry, Params params);
 
@@ -47,6 +51,9 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
   boolean needsOneCall(QueueRoute route) {
     return true;
   }
+
+  /** Copies what {@link #carry} needs from the workspace, since that may run much later. */
+  void prepareToCarry(E entry) {}
 
   /** Takes entries to their part on futures, and gives each its outcome. */
   abstract CompletableFuture<Void> carry(Part part, List<E> some);
@@ -63,11 +70,12 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
   }
 
   final E entry(int index) {
-    return entries.get(index);
+    return index == 0 ? first : others.get(index - 1);
   }
 
   @Override
   final void read(Params params) {
+    clear();
     if (type().isBatch) readBatch(params);
     else read(addEntry(), params);
   }
@@ -132,8 +140,8 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
   }
 
   private E addEntry() {
-    if (count == entries.size()) entries.add(newEntry());
-    return entries.get(count++);
+    if (count > 0 && count > others.size()) others.add(newEntry.apply(count));
+    return entry(count++);
   }
 
   private void readBatch(Params params) {
@@ -163,21 +171,25 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
   }
 
   private void readId(E last, Params params) {
-    if (!QueueName.isWord(params.textOrEmpty("Id", last.id))) {
+    var id = params.textOrEmpty("Id", workspace.text);
+    if (!QueueName.isWord(id)) {
       throw SqsError.INVALID_ENTRY_ID.because(
           "An entry's Id has from 1 to 80 letters, digits, hyphens and underscores.");
     }
     for (int i = 0; i < count - 1; i++) {
-      if (entry(i).id.is(last.id))
-        throw SqsError.ENTRY_IDS_NOT_DISTINCT.because("The Id " + last.id + " is repeated.");
+      if (entry(i).id().is(id))
+        throw SqsError.ENTRY_IDS_NOT_DISTINCT.because("The Id " + id + " is repeated.");
     }
+    last.setId(id);
   }
 
   private CompletableFuture<Void> carryAll(List<Part> parts) {
     var byPart = new LinkedHashMap<Part, List<E>>();
-    for (var entry : entries.subList(0, count)) {
-      if (entry.failure == null)
-        byPart.computeIfAbsent(parts.get(entry.part), _ -> new ArrayList<>()).add(entry);
+    for (int i = 0; i < count; i++) {
+      var entry = entry(i);
+      if (entry.failure != null) continue;
+      prepareToCarry(entry);
+      byPart.computeIfAbsent(parts.get(entry.part), _ -> new ArrayList<>()).add(entry);
     }
     return WideCalls.forEach(
         byPart.keySet(), part -> carry(part, Invariant.present(byPart.get(part), "its entries")));
@@ -195,7 +207,7 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
       var failure = entry.failure;
       if ((failure != null) != failed) continue;
       out.beginItem(element);
-      out.text("Id", entry.id);
+      out.text("Id", entry.id());
       if (failure == null) {
         write(entry, out);
       } else {

@@ -87,7 +87,6 @@ public final class Exchange implements Queues, Encodable {
   }
 
   /** Parses the slot's request and runs its action, which ends in one call of the outcome. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
   public void start(long nowMillis) {
     request = context.keys().nextRequest();
     account = caller().account();
@@ -96,6 +95,12 @@ public final class Exchange implements Queues, Encodable {
     calledShard = NO_SHARD;
     kind = Kind.OTHER;
     attempts.reset();
+    parseAndRun();
+    context.workspace().finishRequest();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  private void parseAndRun() {
     Params parsed;
     MessageActionType type;
     try {
@@ -103,7 +108,7 @@ public final class Exchange implements Queues, Encodable {
       var target = target(parsed);
       type = messageActionType(target);
       if (type == null) {
-        runOnFutures(target.toString(), parsed)
+        runOnFutures(target.toString())
             .whenComplete((answer, failure) -> {
               if (failure == null) succeed(answer);
               else fail(failure, true);
@@ -148,7 +153,7 @@ public final class Exchange implements Queues, Encodable {
         : null;
   }
 
-  private Params parse() {
+  Params parse() {
     var workspace = context.workspace();
     var body = workspace.text.set(http.bodyArray(), 0, http.bodyLength());
     if (protocol == Protocol.JSON) return workspace.parser.readJson(body);
@@ -173,9 +178,10 @@ public final class Exchange implements Queues, Encodable {
         : null;
   }
 
-  private CompletableFuture<Result> runOnFutures(String target, Params parsed) {
+  private CompletableFuture<Result> runOnFutures(String target) {
+    params = context.workspace().parser.keep();
+    dropBody();
     forgoReuse();
-    params = parsed.keep();
     String whole = protocol == Protocol.JSON ? target : SQS_TARGET + target;
     int dot = whole.indexOf('.');
     action = whole.substring(dot + 1);
@@ -270,6 +276,11 @@ public final class Exchange implements Queues, Encodable {
   boolean isInScope(QueueRoute route) {
     var scope = caller().scope();
     return scope.prefix().isEmpty() || scope.covers(route.queue().name());
+  }
+
+  /** A number that this loop gives to no other request. */
+  long number() {
+    return request;
   }
 
   /** The caller's. */

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A pooled state machine for one request of the data path. It reads its parameters once, encodes
- * its own call, is that call's context, and writes its own answer.
+ * A pooled state machine for one request of the data path. It reads its parameters, encodes its own
+ * call, is that call's context, and writes its own answer.
  *
  * <p>Nearly always the route is known and current, and one call is enough. Otherwise {@link Routes}
  * runs it again, as it does any action's step.
@@ -45,9 +45,12 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
 
   abstract void read(Params params);
 
-  /** Whether it still views the request's bytes once it has read them. */
-  boolean needsBody() {
-    return true;
+  /**
+   * Whether {@link #run} needs what {@link #read} has left in the workspace. It then keeps its
+   * request's bytes, and reads them again before any later run.
+   */
+  boolean readsForEachRoute() {
+    return false;
   }
 
   /** Ends in {@link #call} or {@link #await}, or throws a refusal that rests on the route alone. */
@@ -74,7 +77,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
       var known = request.knownRoute(params);
       var name = known == null ? request.queueName(params) : null;
       read(params);
-      if (!needsBody()) request.dropBody();
+      if (!readsForEachRoute()) request.dropBody();
       if (known != null && tryRun(known)) return;
       follow(
           Routes.shared(
@@ -193,7 +196,12 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     var outcome = new CompletableFuture<Result>();
     step = outcome;
     route = new QueueRoute(queue);
-    run(route);
+    try {
+      if (readsForEachRoute()) read(exchange().parse());
+      run(route);
+    } finally {
+      workspace.finishRequest();
+    }
     return outcome;
   }
 

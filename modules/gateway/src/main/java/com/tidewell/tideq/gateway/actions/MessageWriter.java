@@ -18,16 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows one stored message after another, straight from its reply's bytes. */
 final class MessageWriter {
+  private static final int MOST_KEPT_BYTES = 64 << 10;
+
   private final Attributes attributes;
   private final Encoder expandedBody;
-  private final Payload payload = new Payload();
+  private final Payload payload;
   private final Decoder names = new Decoder();
   private final Slice name = new Slice();
   private final Predicate<Slice> isWanted = this::isWanted;
   private @Nullable WantedAttributes wanted;
   private boolean mapBegun;
 
-  MessageWriter(Attributes attributes, Encoder expandedBody) {
+  MessageWriter(Attributes attributes, Encoder expandedBody, Payload payload) {
+    this.payload = payload;
     this.attributes = attributes;
     this.expandedBody = expandedBody;
   }
@@ -49,9 +52,11 @@ final class MessageWriter {
       WantedAttributes asked) {
     payload.read(message.payload(), expandedBody);
     payload.bodyMd5.write(out, "MD5OfBody");
-    out.text("Body", payload.body);
+    if (payload.escapedBody.isEmpty()) out.text("Body", payload.body);
+    else out.escapedText("Body", expandedBody);
     payload.body.clear();
-    expandedBody.release();
+    payload.escapedBody.clear();
+    if (expandedBody.array().length > MOST_KEPT_BYTES) expandedBody.release();
     wanted = asked;
     if (asked.hasSystem()) writeSystemAttributes(out, exchange, fifo, subject, message);
     attributes.write(out, payload.attributes, isWanted);

@@ -6,4 +6,8 @@ final class ReceiptEntry extends Entry {
   long sequence;
   long claim;
   int visibilitySeconds;
+
+  ReceiptEntry(int index) {
+    super(index);
+  }
 }

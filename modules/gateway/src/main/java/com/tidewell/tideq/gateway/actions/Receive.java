@@ -19,11 +19,11 @@ import java.util.concurrent.CompletableFuture;
 final class Receive extends MessageAction {
   private static final int QUEUES_OWN = -1;
 
-  private final Slice attemptId = new Slice();
   private final WantedAttributes wanted;
   private int max;
   private int visibilitySeconds;
   private int waitSeconds;
+  private boolean hasAttemptId;
   private boolean triedBefore;
 
   /** These are set anew for each route. */
@@ -46,25 +46,26 @@ final class Receive extends MessageAction {
 
   @Override
   void read(Params params) {
+    wanted.clear();
     max = params.integer("MaxNumberOfMessages", 1, Limits.MAX_BATCH_ENTRIES, 1);
     visibilitySeconds =
         params.integer("VisibilityTimeout", 0, Limits.MAX_VISIBILITY_SECONDS, QUEUES_OWN);
     waitSeconds = params.integer("WaitTimeSeconds", 0, Limits.MAX_WAIT_SECONDS, QUEUES_OWN);
-    params.optionalId("ReceiveRequestAttemptId", attemptId);
+    hasAttemptId = !params.optionalId("ReceiveRequestAttemptId", workspace.attemptId).isEmpty();
     wanted.read(params, workspace);
   }
 
   @Override
-  boolean needsBody() {
-    return !attemptId.isEmpty();
+  boolean readsForEachRoute() {
+    return hasAttemptId;
   }
 
   @Override
   void run(QueueRoute route) {
     var exchange = exchange();
     var keys = exchange.context().keys();
-    if (!attemptId.isEmpty() && route.isFifo()) {
-      attempt = keys.namedReceive(route.subject(0), exchange.account(), attemptId);
+    if (hasAttemptId && route.isFifo()) {
+      attempt = keys.namedReceive(route.subject(0), exchange.account(), workspace.attemptId);
       replay = true;
     } else {
       attempt = keys.unnamedReceive(route.subject(0), exchange.invocation());
@@ -137,7 +138,6 @@ final class Receive extends MessageAction {
 
   @Override
   void clear() {
-    attemptId.clear();
     messages.clear();
     wanted.clear();
     triedBefore = false;

@@ -9,11 +9,13 @@ import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.message.SendKey;
 import com.tidewell.tideq.gateway.settings.QueueAttributes;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,30 +25,34 @@ final class Send extends EntryAction<SendEntry> {
   /** A message's key, tags, checksum and length, with room for the call's head. */
   private static final int FRAMING_BYTES = 64;
 
+  private static final Slice NO_ID = new Slice();
+
   Send(Workspace workspace) {
-    super(workspace);
+    super(workspace, SendEntry::new);
   }
 
   @Override
-  SendEntry newEntry() {
-    return new SendEntry(workspace);
+  boolean readsForEachRoute() {
+    return true;
   }
 
   @Override
   void read(SendEntry entry, Params params) {
-    entry.read(params);
+    var draft = workspace.newDraft(exchange().number(), entry.index);
+    draft.read(params, entry);
     var head = exchange().headers();
-    if (head.has(Header.X_AMZN_TRACE_ID)) entry.inheritTrace(head);
+    if (head.has(Header.X_AMZN_TRACE_ID)) draft.inheritTrace(head);
   }
 
   @Override
   void checkForBatch(SendEntry entry, QueueRoute route) {
     if (!route.isFifo()) return;
-    if (entry.payload.groupId.isEmpty()) {
+    var draft = draft(entry);
+    if (draft.payload.groupId.isEmpty()) {
       var missing = Params.missing("MessageGroupId");
       throw type().isBatch ? SqsError.INVALID_PARAMETER.because(missing.getMessage()) : missing;
     }
-    if (!entry.hasGivenDedupId && !dedupsByContent(route)) {
+    if (!draft.hasGivenDedupId && !dedupsByContent(route)) {
       throw Params.invalid(
           "MessageDeduplicationId",
           "A FIFO queue needs one unless it has ContentBasedDeduplication.");
@@ -63,25 +69,26 @@ final class Send extends EntryAction<SendEntry> {
     }
     var exchange = exchange();
     var keys = exchange.context().keys();
-    var payload = entry.payload;
+    var draft = draft(entry);
+    var payload = draft.payload;
     long group = route.isFifo() ? keys.group(payload.groupId) : 0;
-    entry.tag = SentTag.of(group, delaySeconds(entry, route));
+    draft.tag = SentTag.of(group, delaySeconds(draft, route));
     payload.sentWallMillis = exchange.wallMillis();
     payload.sender = exchange.account();
-    entry.settleDedupId(dedupsByContent(route));
+    draft.settleDedupId(dedupsByContent(route));
     if (payload.dedupId.isEmpty()) {
       keys.unnamedSend(
           route.subject(0),
           exchange.invocation(),
-          entry.id,
+          type().isBatch ? entry.id() : NO_ID,
           payload,
           entry.attributesMd5,
-          entry.delaySeconds,
-          entry.key);
+          draft.delaySeconds,
+          draft.key);
     } else {
-      keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), entry.key);
+      keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
     }
-    return route.partFor(entry.key.low());
+    return route.partFor(draft.key.low());
   }
 
   /** Otherwise an original may lie in another part, or under another key. */
@@ -94,15 +101,17 @@ final class Send extends EntryAction<SendEntry> {
   public void encode(Encoder out) {
     int roomBytes = 0;
     for (int i = 0; i < count(); i++) {
-      if (entry(i).failure == null) roomBytes += FRAMING_BYTES + entry(i).payload.roomBytes();
+      if (entry(i).failure == null)
+        roomBytes += FRAMING_BYTES + draft(entry(i)).payload.roomBytes();
     }
     out.reserve(roomBytes);
     workspace.sendWriter.begin(out);
     for (int i = 0; i < count(); i++) {
       var entry = entry(i);
       if (entry.failure != null) continue;
-      var key = entry.key;
-      workspace.sendWriter.add(out, key.high(), key.low(), key.attempt(), entry.tag, entry.payload);
+      var draft = draft(entry);
+      var key = draft.key;
+      workspace.sendWriter.add(out, key.high(), key.low(), key.attempt(), draft.tag, draft.payload);
     }
   }
 
@@ -118,13 +127,28 @@ final class Send extends EntryAction<SendEntry> {
   }
 
   @Override
+  void prepareToCarry(SendEntry entry) {
+    var draft = draft(entry);
+    var payload = new Encoder(draft.payload.roomBytes()).value(draft.payload);
+    entry.carried =
+        new SendEntry.Carried(
+            new Call.Outgoing(draft.key.toRecord(), draft.tag, payload.toBytes()),
+            mayHoldKeysOfOtherScope(route()) ? keyInOtherScope(draft) : null);
+  }
+
+  @Override
   CompletableFuture<Void> carry(Part part, List<SendEntry> some) {
     var queue = route().queue();
-    var messages = some.stream().map(Send::outgoing).toList();
+    var carried =
+        some.stream().map(entry -> Invariant.present(entry.carried, "a message")).toList();
+    var messages = carried.stream().map(SendEntry.Carried::message).toList();
     var sent =
-        mayHoldKeysOfOtherScope(route())
+        carried.getFirst().otherKey() != null
             ? WideCalls.sendUnlessFound(
-                exchange(), queue, messages, some.stream().map(this::keyInOtherScope).toList())
+                exchange(),
+                queue,
+                messages,
+                carried.stream().map(each -> Invariant.present(each.otherKey(), "a key")).toList())
             : WideCalls.send(exchange(), queue, part, messages);
     return sent.thenAccept(places -> {
       for (int i = 0; i < some.size(); i++) {
@@ -138,7 +162,7 @@ final class Send extends EntryAction<SendEntry> {
   @Override
   void write(SendEntry entry, Output out) {
     exchange().context().ids().write(out, "MessageId", entry.subject, entry.serial, null);
-    entry.payload.bodyMd5.write(out, "MD5OfMessageBody");
+    entry.bodyMd5.write(out, "MD5OfMessageBody");
     entry.attributesMd5.write(out, "MD5OfMessageAttributes");
     entry.systemAttributesMd5.write(out, "MD5OfMessageSystemAttributes");
     if (route().isFifo()) MessageWriter.writeSequenceNumber(out, "SequenceNumber", entry.serial);
@@ -149,16 +173,14 @@ final class Send extends EntryAction<SendEntry> {
     workspace.sends.giveBack(this);
   }
 
-  private static Call.Outgoing outgoing(SendEntry entry) {
-    var payload = new Encoder(entry.payload.roomBytes()).value(entry.payload);
-    return new Call.Outgoing(entry.key.toRecord(), entry.tag, payload.toBytes());
+  private Draft draft(SendEntry entry) {
+    return workspace.draft(exchange().number(), entry.index);
   }
 
-  /** The one that it would have had before a recent change of DeduplicationScope. */
-  private DedupKey keyInOtherScope(SendEntry entry) {
+  private DedupKey keyInOtherScope(Draft draft) {
     var key = new SendKey();
     var keys = exchange().context().keys();
-    keys.namedSend(route().subject(0), entry.payload, !dedupsPerGroup(route()), key);
+    keys.namedSend(route().subject(0), draft.payload, !dedupsPerGroup(route()), key);
     return key.toRecord();
   }
 
@@ -175,10 +197,10 @@ final class Send extends EntryAction<SendEntry> {
     return route.hasDocuments() && QueueAttributes.dedupsPerGroup(route.queue().settings());
   }
 
-  private static int delaySeconds(SendEntry entry, QueueRoute route) {
-    if (route.isFifo() && entry.delaySeconds > 0)
+  private static int delaySeconds(Draft draft, QueueRoute route) {
+    if (route.isFifo() && draft.delaySeconds > 0)
       throw Params.invalid("DelaySeconds", "In a FIFO queue only the queue can have a delay.");
-    boolean queuesOwn = route.isFifo() || entry.delaySeconds == SendEntry.QUEUES_DELAY;
-    return queuesOwn ? route.delaySeconds() : entry.delaySeconds;
+    boolean queuesOwn = route.isFifo() || draft.delaySeconds == Draft.QUEUES_DELAY;
+    return queuesOwn ? route.delaySeconds() : draft.delaySeconds;
   }
 }

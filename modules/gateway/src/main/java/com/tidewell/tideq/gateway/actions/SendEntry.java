@@ -1,116 +1,36 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.base.Encoder;
-import com.tidewell.tideq.gateway.http.Header;
-import com.tidewell.tideq.gateway.http.Hex;
-import com.tidewell.tideq.gateway.http.RequestHead;
-import com.tidewell.tideq.gateway.message.Attributes;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.gateway.message.Md5;
-import com.tidewell.tideq.gateway.message.Payload;
-import com.tidewell.tideq.gateway.message.SendKey;
-import com.tidewell.tideq.gateway.settings.Limits;
-import com.tidewell.tideq.gateway.wire.Params;
-import com.tidewell.tideq.gateway.wire.SqsError;
+import org.jspecify.annotations.Nullable;
 
-/** One message to be sent. Its body and IDs stay in the request's bytes. */
+/** What is kept of a message while its send waits. The rest was in a {@link Draft}. */
 final class SendEntry extends Entry {
-  static final int QUEUES_DELAY = -1;
+  /**
+   * A message that goes on futures.
+   *
+   * @param otherKey the one that it would have had before a recent change of DeduplicationScope
+   */
+  record Carried(Call.Outgoing message, @Nullable DedupKey otherKey) {}
 
-  private static final String BODY = "MessageBody";
-  private static final String SYSTEM_ATTRIBUTES = "MessageSystemAttributes";
-  private static final String TRACE_HEADER = "AWSTraceHeader";
-  private static final int MAX_TRACE_HEADER_BYTES = 4_096;
-
-  final Payload payload = new Payload();
+  final Md5 bodyMd5 = new Md5();
   final Md5 attributesMd5 = new Md5();
   final Md5 systemAttributesMd5 = new Md5();
-  int delaySeconds;
-  boolean hasGivenDedupId;
-
-  /** These two are set anew for each route. */
-  final SendKey key = new SendKey();
-
-  long tag;
+  @Nullable Carried carried;
 
   /** Where it is stored. A duplicate has its original's place. */
   long subject;
 
   long serial;
 
-  private final Workspace workspace;
-  private final Encoder attributes;
-  private final Encoder contentHash;
-
-  SendEntry(Workspace workspace) {
-    this.workspace = workspace;
-    attributes = new Encoder(workspace.arrays);
-    contentHash = new Encoder(workspace.arrays);
-  }
-
-  void read(Params params) {
-    var body = params.bytes(BODY, payload.body);
-    if (!params.isAllowed(BODY)) {
-      throw SqsError.INVALID_MESSAGE_CONTENTS.because(
-          "The body may contain only U+9, U+A, U+D, U+20 to U+D7FF, U+E000 to U+FFFD and U+10000 to U+10FFFF.");
-    }
-    delaySeconds = params.integer("DelaySeconds", 0, Limits.MAX_DELAY_SECONDS, QUEUES_DELAY);
-    params.optionalId("MessageGroupId", payload.groupId);
-    hasGivenDedupId = !params.optionalId("MessageDeduplicationId", payload.dedupId).isEmpty();
-    sizeBytes =
-        body.length() + workspace.attributeReader.read(params, "MessageAttributes", attributes);
-    workspace.attributes.digest(payload.attributes.set(attributes), Attributes.ALL, attributesMd5);
-    readTraceHeader(params);
-    payload.bodyMd5.set(workspace.md5.finish(body.array(), body.start(), body.length()));
-  }
-
-  /** Takes the request's trace unless it has its own. One that cannot be stored fails no send. */
-  void inheritTrace(RequestHead head) {
-    int start = head.start(Header.X_AMZN_TRACE_ID);
-    int end = head.end(Header.X_AMZN_TRACE_ID);
-    if (!payload.traceHeader.isEmpty() || end - start > MAX_TRACE_HEADER_BYTES) return;
-    for (int at = start; at < end; at++) {
-      if (head.array()[at] < ' ') return;
-    }
-    payload.traceHeader.set(head.array(), start, end - start);
-  }
-
-  /** Makes a dedup ID from the body, or none, unless the sender gave one. */
-  void settleDedupId(boolean byContent) {
-    if (hasGivenDedupId) return;
-    contentHash.clear();
-    var body = payload.body;
-    if (byContent)
-      Hex.write(contentHash, workspace.sha256.finish(body.array(), body.start(), body.length()));
-    payload.dedupId.set(contentHash);
+  SendEntry(int index) {
+    super(index);
   }
 
   @Override
   void clear() {
     super.clear();
-    payload.clear();
-    attributes.release();
-    contentHash.release();
-  }
-
-  private void readTraceHeader(Params params) {
-    var stored = workspace.systemAttributes;
-    stored.release();
-    systemAttributesMd5.clear();
-    if (workspace.attributeReader.read(params, SYSTEM_ATTRIBUTES, stored) == 0) return;
-    var each = workspace.attributes;
-    for (each.open(workspace.text.set(stored)); each.next(); ) {
-      if (!each.name().is(TRACE_HEADER)
-          || !each.type().is("String")
-          || each.value().length() > MAX_TRACE_HEADER_BYTES) {
-        throw Params.invalid(
-            SYSTEM_ATTRIBUTES, "Only AWSTraceHeader may be set, to a String of up to 4096 bytes.");
-      }
-    }
-    each.digest(workspace.text, Attributes.ALL, systemAttributesMd5);
-    // It is kept behind the attributes, whose buffer may move.
-    int attributesBytes = attributes.size();
-    attributes.raw(each.value().array(), each.value().start(), each.value().length());
-    payload.attributes.set(attributes.array(), 0, attributesBytes);
-    payload.traceHeader.set(attributes.array(), attributesBytes, each.value().length());
+    carried = null;
   }
 }

@@ -25,12 +25,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
       "Message does not exist or is not available for visibility timeout change";
 
   UseReceipts(Workspace workspace) {
-    super(workspace);
-  }
-
-  @Override
-  ReceiptEntry newEntry() {
-    return new ReceiptEntry();
+    super(workspace, ReceiptEntry::new);
   }
 
   @Override
@@ -46,12 +41,6 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
     entry.subject = fields.number();
     entry.sequence = fields.number();
     entry.claim = fields.number();
-  }
-
-  /** A batch's answer repeats its entries' IDs. */
-  @Override
-  boolean needsBody() {
-    return type().isBatch;
   }
 
   /** The subject is what ties a receipt to its queue. */

@@ -6,16 +6,21 @@ import com.tidewell.tideq.api.SendFrame;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.gateway.auth.Digest;
 import com.tidewell.tideq.gateway.message.AttributeReader;
 import com.tidewell.tideq.gateway.message.Attributes;
+import com.tidewell.tideq.gateway.message.Compression;
 import com.tidewell.tideq.gateway.message.Invocation;
+import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Parser;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Slice;
+import java.util.Arrays;
 
 /**
  * One loop's pools, and the tools that its calls use in turn, which therefore stay in the
@@ -31,10 +36,12 @@ public final class Workspace {
   final Pool<Receive> receives = new Pool<>(SPARE_ACTIONS, () -> new Receive(this));
   final Pool<UseReceipts> receiptUses = new Pool<>(SPARE_ACTIONS, () -> new UseReceipts(this));
 
+  final Compression compression = new Compression();
   final Parser parser = new Parser();
   final Params item = new Params();
   final Slice text = new Slice();
   final Slice otherText = new Slice();
+  final Slice attemptId = new Slice();
   final Decoder decoder = new Decoder();
   final Invocation invocation = new Invocation();
   final Digest md5 = Digest.md5();
@@ -46,12 +53,40 @@ public final class Workspace {
   final SendFrame.Writer sendWriter = new SendFrame.Writer();
   final ReceiptsFrame.Writer receiptsWriter = new ReceiptsFrame.Writer();
   final MessagesFrame.Reader messages = new MessagesFrame.Reader();
-  final MessageWriter messageWriter = new MessageWriter(attributes, new Encoder(arrays));
+  final MessageWriter messageWriter =
+      new MessageWriter(attributes, new Encoder(arrays), new Payload(compression));
 
   private final Output json = Protocol.JSON.newOutput();
   private final Output xml = Protocol.QUERY.newOutput();
 
-  Workspace() {}
+  private final Draft[] drafts = new Draft[Limits.MAX_BATCH_ENTRIES];
+  private int draftsInUse;
+
+  /** The request that the drafts are of. */
+  private long draftsOf;
+
+  Workspace() {
+    Arrays.setAll(drafts, _ -> new Draft(this));
+  }
+
+  /** Gives a request the draft for one of its entries. */
+  Draft newDraft(long request, int index) {
+    draftsOf = request;
+    draftsInUse = Math.max(draftsInUse, index + 1);
+    return drafts[index];
+  }
+
+  Draft draft(long request, int index) {
+    Invariant.check(draftsOf == request && index < draftsInUse, "a draft was used too late");
+    return drafts[index];
+  }
+
+  /** Lets go of the request that was parsed last. */
+  void finishRequest() {
+    while (draftsInUse > 0) drafts[--draftsInUse].clear();
+    attemptId.clear();
+    parser.finish();
+  }
 
   Output output(Protocol protocol) {
     return protocol == Protocol.JSON ? json : xml;

@@ -43,20 +43,23 @@ final class CanonicalRequest {
     int previousEnd = namesStart;
     for (int start = namesStart, end; start <= namesEnd; start = end + 1) {
       end = head.find(';', start, namesEnd);
-      int first = head.findHeader(start, end, 0);
+      var known = Header.named(text, start, end);
+      int first = known == null ? head.findHeader(start, end, 0) : head.indexOf(known);
       // Without the order, one long header could be named thousands of times.
-      if (first < 0 || Arrays.compareUnsigned(text, start, end, text, previous, previousEnd) <= 0) {
+      if (first < 0 || Words.compare(text, start, end, previous, previousEnd) <= 0) {
         throw SignatureChecker.incomplete(
             "SignedHeaders must name headers of the request, sorted and in lower case.");
       }
       previous = start;
       previousEnd = end;
-      coversHost |= first == head.indexOf(Header.HOST);
-      coversTarget |= first == head.indexOf(Header.X_AMZ_TARGET);
+      coversHost |= known == Header.HOST;
+      coversTarget |= known == Header.X_AMZ_TARGET;
+      boolean single = known != null && !head.isRepeated(known);
       out.raw(text, start, end - start);
-      for (int index = first; index >= 0; index = head.findHeader(start, end, index + 1)) {
+      for (int index = first; index >= 0; ) {
         writeValue(
             out.u8(index == first ? ':' : ','), text, head.valueStart(index), head.valueEnd(index));
+        index = single ? -1 : head.findHeader(start, end, index + 1);
       }
       out.u8('\n');
     }
@@ -66,12 +69,13 @@ final class CanonicalRequest {
 
   /** Each run of blanks becomes one space. */
   private static void writeValue(Encoder out, byte[] text, int start, int end) {
-    for (int at = start; at < end; ) {
-      int visible = Words.firstMarked(Words.markBelow(Words.get(text, at), '!'));
-      at += visible;
-      if (visible == Long.BYTES || at >= end) continue;
-      if (at > start) out.raw(text, start, at - start).u8(' ');
-      start = ++at;
+    for (int at = start; at < end; at += Long.BYTES) {
+      long blanks = Words.markBelow(Words.get(text, at), '!');
+      for (; blanks != 0 && at + Words.firstMarked(blanks) < end; blanks &= blanks - 1) {
+        int blank = at + Words.firstMarked(blanks);
+        if (blank > start) out.raw(text, start, blank - start).u8(' ');
+        start = blank + 1;
+      }
     }
     out.raw(text, start, end - start);
   }

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.gateway.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.base.MalformedException;
 import io.netty.buffer.ByteBuf;
@@ -17,8 +15,8 @@ final class HeadParser {
   /** Most heads fit, so the body behind them need not be copied too. */
   private static final int USUAL_BYTES = 1_536;
 
-  private static final long HTTP_1_1 = Words.get("HTTP/1.1".getBytes(ISO_8859_1), 0);
-  private static final long HTTP_1_0 = Words.get("HTTP/1.0".getBytes(ISO_8859_1), 0);
+  private static final long HTTP_1_1 = Words.of("HTTP/1.1");
+  private static final long HTTP_1_0 = Words.of("HTTP/1.0");
 
   /** For each byte that a method or a header's name may hold, its lower case; else 0. */
   private static final byte[] TOKEN = new byte[256];
@@ -71,9 +69,10 @@ final class HeadParser {
   /** Where the line's CRLF is, or -1 if that has not arrived. */
   private int lineEnd(int at) {
     while (true) {
-      int printable = Words.firstMarked(Words.markBelow(Words.get(text, at), ' '));
-      at += printable;
-      if (printable == Long.BYTES) continue;
+      // A fixed step, so that no load has to wait for the last one.
+      long marks;
+      while ((marks = Words.markBelow(Words.get(text, at), ' ')) == 0) at += Long.BYTES;
+      at += Words.firstMarked(marks);
       if (at + 1 >= size) return -1;
       if (text[at] == '\r' && text[at + 1] == '\n') return at;
       require(text[at++] == '\t');

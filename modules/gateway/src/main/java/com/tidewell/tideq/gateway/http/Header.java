@@ -3,15 +3,15 @@ package com.tidewell.tideq.gateway.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
+import com.tidewell.tideq.base.Invariant;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The headers whose places are noted while a head is parsed, so that no search is needed. */
-@SuppressWarnings("ImmutableEnumChecker") // Nothing writes to a name.
 public enum Header {
   HOST,
   CONTENT_LENGTH,
+  CONTENT_TYPE,
   TRANSFER_ENCODING,
   CONNECTION,
   EXPECT,
@@ -27,22 +27,42 @@ public enum Header {
   AWS_SDK_RETRY,
   AMZ_SDK_RETRY;
 
-  private static final Header[][] BY_LENGTH =
-      IntStream.range(0, 32)
-          .mapToObj(length ->
-              Arrays.stream(values())
-                  .filter(header -> header.text.length == length)
-                  .toArray(Header[]::new))
-          .toArray(Header[][]::new);
+  /** No name here is longer. */
+  private static final int MOST_BYTES = 3 * Long.BYTES;
 
-  private final byte[] text = Ascii.toLowerCase(name()).replace('_', '-').getBytes(ISO_8859_1);
+  private static final int SLOTS = 64;
 
-  /** The name must be in lower case. */
-  static @Nullable Header named(byte[] in, int start, int end) {
-    if (end - start >= BY_LENGTH.length) return null;
-    for (var header : BY_LENGTH[end - start]) {
-      if (Arrays.equals(in, start, end, header.text, 0, header.text.length)) return header;
+  /** Open addressing. A slot's name is three words, filled up with zeros. */
+  private static final @Nullable Header[] TABLE = new Header[SLOTS];
+
+  private static final long[] NAMES = new long[3 * SLOTS];
+
+  static {
+    for (var header : values()) {
+      String name = Ascii.toLowerCase(header.name()).replace('_', '-');
+      Invariant.check(name.length() <= MOST_BYTES, "a header's name is too long");
+      byte[] text = Arrays.copyOf(name.getBytes(ISO_8859_1), MOST_BYTES);
+      int slot = slotOf(text, 0, name.length());
+      TABLE[slot] = header;
+      for (int i = 0; i < 3; i++) NAMES[3 * slot + i] = Words.get(text, i * Long.BYTES);
     }
-    return null;
+  }
+
+  /** The name must be in lower case and hold no zero. A word can be read at any place in it. */
+  public static @Nullable Header named(byte[] text, int start, int end) {
+    return end - start > MOST_BYTES ? null : TABLE[slotOf(text, start, end)];
+  }
+
+  /** The name's slot, or else a free one. */
+  private static int slotOf(byte[] text, int start, int end) {
+    long word0 = Words.get(text, start, end);
+    long word1 = Words.get(text, start + Long.BYTES, end);
+    long word2 = Words.get(text, start + 2 * Long.BYTES, end);
+    int slot = (int) (((word0 + word1) * 0x9E3779B97F4A7C15L) >>> 58);
+    while (NAMES[3 * slot] != 0
+        && (NAMES[3 * slot] != word0
+            || NAMES[3 * slot + 1] != word1
+            || NAMES[3 * slot + 2] != word2)) slot = (slot + 1) % SLOTS;
+    return slot;
   }
 }

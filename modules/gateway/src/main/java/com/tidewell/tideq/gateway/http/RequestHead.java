@@ -14,19 +14,23 @@ public final class RequestHead {
   private static final int OFFSETS_PER_HEADER = 4;
 
   private static final int USUAL_HEADERS = 12;
-  private static final int MOST_KEPT_HEADERS = 2 * USUAL_HEADERS;
   private static final int MOST_KEPT_BYTES = 2 << 10;
   private static final int STEP_BYTES = 64;
   private static final byte[] EMPTY = new byte[Long.BYTES];
-  private static final byte[] POST = "POST".getBytes(ISO_8859_1);
-  private static final byte[] HEAD = "HEAD".getBytes(ISO_8859_1);
+  private static final long POST = Words.of("POST");
+  private static final long HEAD = Words.of("HEAD");
   private static final int KNOWN_HEADERS = Header.values().length;
 
   private byte[] bytes = EMPTY;
-  private char[] offsets = new char[USUAL_HEADERS * OFFSETS_PER_HEADER];
 
-  /** For each known header that is present, the index of the first with its name. */
-  private final byte[] firsts = new byte[KNOWN_HEADERS];
+  /**
+   * For each known header that is present, the index of the first with its name. Behind those come
+   * the offsets of all headers.
+   */
+  private char[] offsets = new char[offsetsOf(USUAL_HEADERS)];
+
+  /** Of both arrays. Asking them would be two cache misses. */
+  private int sizeBytes = measure();
 
   /** A bit for each known header. */
   private int present;
@@ -51,16 +55,16 @@ public final class RequestHead {
 
   /** The index of the first header with that name, or -1. */
   public int indexOf(Header header) {
-    return has(header) ? firsts[header.ordinal()] : -1;
+    return has(header) ? offsets[header.ordinal()] : -1;
   }
 
   /** Where the first such header's value starts. An absent one is empty. */
   public int start(Header header) {
-    return has(header) ? valueStart(firsts[header.ordinal()]) : 0;
+    return has(header) ? valueStart(offsets[header.ordinal()]) : 0;
   }
 
   public int end(Header header) {
-    return has(header) ? valueEnd(firsts[header.ordinal()]) : 0;
+    return has(header) ? valueEnd(offsets[header.ordinal()]) : 0;
   }
 
   public String get(Header header) {
@@ -91,20 +95,20 @@ public final class RequestHead {
   /** The index of the first header, from this one on, with the name in that range; or -1. */
   public int findHeader(int start, int end, int fromIndex) {
     for (int index = fromIndex; index < count; index++) {
-      int name = offsets[index * OFFSETS_PER_HEADER];
-      int nameEnd = offsets[index * OFFSETS_PER_HEADER + 1];
-      if (nameEnd - name == end - start && Arrays.equals(bytes, name, nameEnd, bytes, start, end))
+      int name = offsets[offsetsOf(index)];
+      int nameEnd = offsets[offsetsOf(index) + 1];
+      if (nameEnd - name == end - start && Words.compare(bytes, name, nameEnd, start, end) == 0)
         return index;
     }
     return -1;
   }
 
   public int valueStart(int index) {
-    return offsets[index * OFFSETS_PER_HEADER + 2];
+    return offsets[offsetsOf(index) + 2];
   }
 
   public int valueEnd(int index) {
-    return offsets[index * OFFSETS_PER_HEADER + 3];
+    return offsets[offsetsOf(index) + 3];
   }
 
   /** With a character for each byte. */
@@ -118,7 +122,7 @@ public final class RequestHead {
   }
 
   public boolean isPost() {
-    return is(0, methodEnd(), POST);
+    return Words.get(bytes, 0, methodEnd()) == POST;
   }
 
   public int pathStart() {
@@ -146,12 +150,12 @@ public final class RequestHead {
     return http11;
   }
 
-  boolean isRepeated(Header header) {
+  public boolean isRepeated(Header header) {
     return (repeated & 1 << header.ordinal()) != 0;
   }
 
   boolean wantsBody() {
-    return !is(0, methodEnd(), HEAD);
+    return Words.get(bytes, 0, methodEnd()) != HEAD;
   }
 
   boolean keepsAlive() {
@@ -172,7 +176,7 @@ public final class RequestHead {
   }
 
   int sizeBytes() {
-    return bytes.length + Character.BYTES * offsets.length;
+    return sizeBytes;
   }
 
   /** Forgets the headers, and the memory of an unusually large head. */
@@ -180,9 +184,10 @@ public final class RequestHead {
     present = 0;
     repeated = 0;
     count = 0;
-    if (bytes.length > MOST_KEPT_BYTES) bytes = EMPTY;
-    if (offsets.length > MOST_KEPT_HEADERS * OFFSETS_PER_HEADER)
-      offsets = new char[USUAL_HEADERS * OFFSETS_PER_HEADER];
+    if (sizeBytes <= MOST_KEPT_BYTES) return;
+    bytes = EMPTY;
+    offsets = new char[offsetsOf(USUAL_HEADERS)];
+    sizeBytes = measure();
   }
 
   int headerCount() {
@@ -192,8 +197,11 @@ public final class RequestHead {
   void addHeader(byte[] text, int nameStart, int nameEnd, int valueStart, int valueEnd) {
     var known = Header.named(text, nameStart, nameEnd);
     if (known != null) note(known);
-    int at = count++ * OFFSETS_PER_HEADER;
-    if (at == offsets.length) offsets = Arrays.copyOf(offsets, 2 * at);
+    int at = offsetsOf(count++);
+    if (at == offsets.length) {
+      offsets = Arrays.copyOf(offsets, offsetsOf(2 * count));
+      sizeBytes = measure();
+    }
     offsets[at] = (char) nameStart;
     offsets[at + 1] = (char) nameEnd;
     offsets[at + 2] = (char) valueStart;
@@ -208,9 +216,19 @@ public final class RequestHead {
   }
 
   void copyText(byte[] text, int length) {
-    if (bytes.length < length + Long.BYTES)
+    if (bytes.length < length + Long.BYTES) {
       bytes = new byte[Math.ceilDiv(length + Long.BYTES, STEP_BYTES) * STEP_BYTES];
+      sizeBytes = measure();
+    }
     System.arraycopy(text, 0, bytes, 0, length);
+  }
+
+  private int measure() {
+    return bytes.length + Character.BYTES * offsets.length;
+  }
+
+  private static int offsetsOf(int index) {
+    return KNOWN_HEADERS + index * OFFSETS_PER_HEADER;
   }
 
   private void note(Header header) {
@@ -218,7 +236,7 @@ public final class RequestHead {
       repeated |= 1 << header.ordinal();
     } else {
       present |= 1 << header.ordinal();
-      firsts[header.ordinal()] = (byte) count;
+      offsets[header.ordinal()] = (char) count;
     }
   }
 

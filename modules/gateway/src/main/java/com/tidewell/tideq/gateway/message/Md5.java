@@ -21,6 +21,12 @@ public final class Md5 implements Encodable {
     low = Long.reverseBytes(Words.get(digest, Long.BYTES));
   }
 
+  public void set(Md5 other) {
+    present = other.present;
+    high = other.high;
+    low = other.low;
+  }
+
   public void clear() {
     present = false;
   }

@@ -1,11 +1,13 @@
 package com.tidewell.tideq.gateway.message;
 
 import static com.tidewell.tideq.api.Payloads.COMPRESSED;
+import static com.tidewell.tideq.api.Payloads.COMPRESSED_ESCAPED;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
+import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.wire.Slice;
 
 /**
@@ -32,15 +34,29 @@ public final class Payload implements Encodable {
   public final Slice attributes = new Slice();
 
   public final Slice body = new Slice();
+
+  /**
+   * The body as its sender escaped it for JSON, or empty. Most receivers want just that, so it is
+   * what is compressed, and a payload that is read then has no other body.
+   */
+  public final Slice escapedBody = new Slice();
+
   public long sentWallMillis;
 
   /** The account that sent it. */
   public long sender;
 
+  private final Compression compression;
+
+  public Payload(Compression compression) {
+    this.compression = compression;
+  }
+
   /** About what {@link #encode} needs while it works. */
   public int roomBytes() {
     int texts = groupId.length() + dedupId.length() + traceHeader.length();
-    return FIXED_BYTES + texts + attributes.length() + body.length() + body.length() / 255;
+    int bodyBytes = keepsEscapes() ? escapedBody.length() : body.length();
+    return FIXED_BYTES + texts + attributes.length() + bodyBytes + bodyBytes / 255;
   }
 
   /** The body is compressed straight into the output. */
@@ -51,14 +67,16 @@ public final class Payload implements Encodable {
     out.value(groupId).value(dedupId).value(traceHeader);
     if (attributes.isEmpty()) out.number(0);
     else out.raw(attributes.array(), attributes.start(), attributes.length());
-    if (Compression.shrink(body, out)) out.array()[format] = COMPRESSED;
+    boolean escaped = keepsEscapes();
+    if (compression.shrink(escaped ? escapedBody : body, body.length(), out))
+      out.array()[format] = (byte) (escaped ? COMPRESSED_ESCAPED : COMPRESSED);
     else out.raw(body.array(), body.start(), body.length());
   }
 
   /** Points at all that is left of the input. A compressed body is expanded into the room. */
   public void read(Decoder in, Encoder room) {
     int format = in.u8();
-    if (format != PLAIN && format != COMPRESSED)
+    if (format < PLAIN || format > COMPRESSED_ESCAPED)
       throw new MalformedException("unknown payload format " + format);
     bodyMd5.read(in);
     sentWallMillis = in.number();
@@ -70,12 +88,14 @@ public final class Payload implements Encodable {
     long fields = (long) FIELDS_PER_ATTRIBUTE * in.smallNumber();
     for (long i = 0; i < fields; i++) in.skip(in.smallNumber());
     attributes.set(in.array(), start, fields == 0 ? 0 : in.position() - start);
+    body.clear();
+    escapedBody.clear();
     if (format == PLAIN) {
       int length = in.remaining();
       body.set(in.array(), in.take(length), length);
     } else {
       Compression.expand(in, room);
-      body.set(room);
+      (format == COMPRESSED ? body : escapedBody).set(room);
     }
   }
 
@@ -86,5 +106,13 @@ public final class Payload implements Encodable {
     traceHeader.clear();
     attributes.clear();
     body.clear();
+    escapedBody.clear();
+  }
+
+  /** A message counts in an allowance with its escapes, so they may add only so much. */
+  private boolean keepsEscapes() {
+    return !escapedBody.isEmpty()
+        && escapedBody.length() - body.length() <= body.length() / 3
+        && escapedBody.length() + attributes.length() <= Limits.MAX_MESSAGE_BYTES;
   }
 }

@@ -43,8 +43,7 @@ final class JsonEscaper {
     int end = text.end();
     // Enough for a body that is JSON, so that the buffer grows once.
     answer.reserve(text.length() * 5 / 4 + LONGEST_ESCAPE * Math.min(text.length(), STRIDE_BYTES));
-    while (from + Long.BYTES <= end && JsonUnescaper.markSpecial(Words.get(array, from)) == 0)
-      from += Long.BYTES;
+    from = PlainText.end(array, from, end, PlainText.ANY);
     answer.raw(array, text.start(), from - text.start());
     while (from < end) {
       int stop = Math.min(from + STRIDE_BYTES, end);

@@ -100,6 +100,12 @@ final class JsonOutput extends Output {
   }
 
   @Override
+  public void escapedText(String name, Encoder json) {
+    beginText(name).raw(json.array(), 0, json.size());
+    endText(name);
+  }
+
+  @Override
   void escape(Slice utf8) {
     JsonEscaper.write(out, utf8);
   }

@@ -9,14 +9,13 @@ final class JsonReader {
   private static final int END = -1;
 
   private final Tape tape;
-  private final JsonUnescaper strings;
+  private final JsonUnescaper strings = new JsonUnescaper();
   private int at;
   private int end;
   private int count;
 
   JsonReader(Tape tape) {
     this.tape = tape;
-    strings = new JsonUnescaper(tape);
   }
 
   /** Overwrites the body. An empty one counts as an empty object. */
@@ -40,7 +39,7 @@ final class JsonReader {
     do {
       expect('"');
       int start = at;
-      at = strings.read(start, end);
+      at = strings.read(tape.bytes(), start, end);
       int length = strings.textEnd() - start;
       boolean wellFormed =
           strings.isSurelyAllowed()
@@ -73,7 +72,8 @@ final class JsonReader {
     int first = token();
     int start = at;
     if (skip('"')) {
-      at = strings.read(at, end);
+      at = strings.read(tape.bytes(), at, end);
+      tape.setEscapedLength(node, at - start - 2);
       tape.setText(node, start + 1, strings.textEnd() - start - 1, strings.isSurelyAllowed());
     } else if (skip('{')) {
       members(node, depth);

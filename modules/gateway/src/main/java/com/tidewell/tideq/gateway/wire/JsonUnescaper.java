@@ -8,7 +8,6 @@ import java.util.HexFormat;
  * The same pass notes whether the characters need a closer look.
  */
 final class JsonUnescaper {
-  private final Tape tape;
   private int end;
   private int from;
   private int to;
@@ -16,20 +15,15 @@ final class JsonUnescaper {
   /** Not 0 once there has been a forbidden character, or raw UTF-8, which may be malformed. */
   private long doubts;
 
-  JsonUnescaper(Tape tape) {
-    this.tape = tape;
-  }
-
   /** Starts after the opening quote, and returns the place after the closing one. */
-  int read(int start, int inputEnd) {
-    byte[] array = tape.bytes();
+  int read(byte[] array, int start, int inputEnd) {
     end = inputEnd;
     from = start;
     doubts = 0;
     skipPlainWords(array);
     to = from;
     do {
-      if (from + 1 < end && array[from + 1] != 'u') takeEasyWords(array);
+      if (from + 1 < end && array[from] != '"' && array[from + 1] != 'u') takeEasyWords(array);
     } while (takeThroughEscape(array));
     return from;
   }
@@ -43,26 +37,12 @@ final class JsonUnescaper {
     return doubts == 0;
   }
 
-  static long markSpecial(long word) {
-    return Words.markEqual(word, '"') | Words.markEqual(word, '\\') | Words.markBelow(word, ' ');
-  }
-
   /** Up to the first escape, nothing has to move. */
   private void skipPlainWords(byte[] array) {
-    int in = from;
-    long seen = 0;
-    for (; in + Long.BYTES <= end; in += Long.BYTES) {
-      long word = Words.get(array, in);
-      long special = markSpecial(word);
-      if (special != 0) {
-        seen |= word & (Long.lowestOneBit(special) - 1);
-        in += Words.firstMarked(special);
-        break;
-      }
-      seen |= word;
-    }
-    from = in;
-    doubts |= Words.markNonAscii(seen);
+    from = PlainText.end(array, from, end, PlainText.ASCII);
+    if (from == end || array[from] >= 0) return;
+    doubts = 1;
+    from = PlainText.end(array, from, end, PlainText.ANY);
   }
 
   /**
@@ -72,9 +52,10 @@ final class JsonUnescaper {
   private void takeEasyWords(byte[] array) {
     int in = from;
     int out = to;
+    int last = end - Long.BYTES;
     long dueQuote = 0;
     long seen = 0;
-    for (; in + Long.BYTES <= end; in += Long.BYTES) {
+    for (; in <= last; in += Long.BYTES) {
       long word = Words.get(array, in);
       long backslashes = Words.markEqual(word, '\\');
       long unexpected = Words.markEqual(word, '"') ^ (backslashes << Byte.SIZE | dueQuote);

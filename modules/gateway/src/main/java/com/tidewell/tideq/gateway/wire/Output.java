@@ -67,6 +67,9 @@ public abstract sealed class Output permits JsonOutput, XmlOutput {
 
   public abstract void numbers(String name, String element, List<Integer> items);
 
+  /** For checked text that is given as the inside of a JSON string. It overwrites that. */
+  public abstract void escapedText(String name, Encoder json);
+
   abstract void escape(Slice utf8);
 
   abstract void answer(String action, Result result, Encodable requestId);

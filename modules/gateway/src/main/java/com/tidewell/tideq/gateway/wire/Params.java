@@ -40,11 +40,6 @@ public final class Params {
     this.node = node;
   }
 
-  /** A view that outlasts the parser's next request, though not this request's bytes. */
-  public Params keep() {
-    return new Params(tape.copy(), node);
-  }
-
   public boolean has(String name) {
     return tape.member(node, name) != NONE;
   }
@@ -65,6 +60,13 @@ public final class Params {
   public Slice bytes(String name, Slice into) {
     if (bytesOrEmpty(name, into).isEmpty()) throw missing(name);
     return into;
+  }
+
+  /** The text as it was written in JSON, in the request's own bytes. Empty if it has no escapes. */
+  @CanIgnoreReturnValue
+  public Slice escaped(String name, Slice into) {
+    int member = textMember(name);
+    return member == NONE ? into.clear() : tape.escaped(member, into);
   }
 
   /** Whether the value is free of forbidden characters. The parser usually knows already. */

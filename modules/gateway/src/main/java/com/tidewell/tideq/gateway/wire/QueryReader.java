@@ -38,19 +38,12 @@ final class QueryReader {
     cursor = new Params(tape, NONE);
   }
 
-  /** Overwrites the body. */
+  /** Overwrites both. Any query string lies in the body's array, with a gap before the body. */
   void read(Slice query, Slice body) {
-    if (query.isEmpty()) {
-      tree.reset(body.array());
-      end = body.end();
-    } else {
-      // A tape has one array, and hardly any client uses the query string.
-      end = query.length() + 1 + body.length();
-      tree.reset(Arrays.copyOfRange(query.array(), query.start(), query.start() + end));
-      System.arraycopy(body.array(), body.start(), tape.bytes(), query.length() + 1, body.length());
-      tree.gather(0, query.length());
-    }
-    tree.gather(end - body.length(), end);
+    end = body.end();
+    tree.reset(body.array());
+    tree.gather(query.start(), query.end());
+    tree.gather(body.start(), end);
     shapeStructure(Tape.ROOT);
   }
 

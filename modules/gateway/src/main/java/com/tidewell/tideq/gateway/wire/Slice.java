@@ -32,7 +32,8 @@ public final class Slice implements Encodable {
   public Slice set(byte[] source, int from, int count) {
     start = Objects.checkFromIndexSize(from, count, source.length);
     length = count;
-    array = source;
+    // Storing a reference costs a memory fence, and most views stay in one array.
+    if (array != source) array = source;
     return this;
   }
 

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * The values of one request: a tree of numbered nodes, whose names and texts lie decoded in the
- * request's own bytes. Both parsers fill it, and {@link Params} reads it.
+ * parser's copy of the request. Both parsers fill it, and {@link Params} reads it.
  */
 final class Tape {
   static final int NONE = -1;
@@ -28,12 +28,16 @@ final class Tape {
   private static final int TEXT_LENGTH = 4;
   private static final int FIRST_CHILD = 5;
   private static final int NEXT = 6;
-  private static final int FIELDS = 7;
+  private static final int ESCAPED_LENGTH = 7;
+  private static final int FIELDS = 8;
   private static final int FIRST_NODES = 64;
 
   private byte[] bytes;
   private int[] nodes;
   private int size;
+
+  /** The request as it came, which a JSON text has the same place in as in {@link #bytes}. */
+  private final Slice original = new Slice();
 
   Tape() {
     this(new byte[0], new int[FIRST_NODES * FIELDS], 0);
@@ -47,14 +51,30 @@ final class Tape {
 
   /** Leaves only an empty root. */
   void reset(byte[] source) {
-    bytes = source;
+    if (bytes != source) bytes = source;
     size = 0;
     var _ = add(0, 0);
   }
 
-  /** One over the same bytes, which the next request does not disturb. */
-  Tape copy() {
-    return new Tape(bytes, Arrays.copyOf(nodes, size * FIELDS), size);
+  /** One over a copy of that many bytes, which the next request does not disturb. */
+  Tape copy(int length) {
+    return new Tape(Arrays.copyOf(bytes, length), Arrays.copyOf(nodes, size * FIELDS), size);
+  }
+
+  Slice original() {
+    return original;
+  }
+
+  /** A JSON text as it was written, if that was with escapes. Otherwise it is empty. */
+  Slice escaped(int node, Slice into) {
+    int length = nodes[node * FIELDS + ESCAPED_LENGTH];
+    return length <= textLength(node)
+        ? into.clear()
+        : into.set(original.array(), original.start() + textStart(node), length);
+  }
+
+  void setEscapedLength(int node, int length) {
+    nodes[node * FIELDS + ESCAPED_LENGTH] = length;
   }
 
   /** Adds an empty structure, which is no node's child yet. */
@@ -66,6 +86,7 @@ final class Tape {
     nodes[at + NAME_LENGTH] = nameLength;
     nodes[at + TEXT_START] = 0;
     nodes[at + TEXT_LENGTH] = 0;
+    nodes[at + ESCAPED_LENGTH] = 0;
     nodes[at + FIRST_CHILD] = NONE;
     nodes[at + NEXT] = NONE;
     return size++;

@@ -9,6 +9,9 @@ import java.util.List;
 
 /** Writes answers of the Query protocol. All text has been checked for forbidden characters. */
 final class XmlOutput extends Output {
+  private final JsonUnescaper unescaper = new JsonUnescaper();
+  private final Slice unescaped = new Slice();
+
   @Override
   void answer(String action, Result result, Encodable requestId) {
     beginDocument(action);
@@ -102,6 +105,14 @@ final class XmlOutput extends Output {
   @Override
   public void numbers(String name, String element, List<Integer> items) {
     for (int item : items) number(element, item);
+  }
+
+  @Override
+  public void escapedText(String name, Encoder json) {
+    json.u8('"');
+    var _ = unescaper.read(json.array(), 0, json.size());
+    text(name, unescaped.set(json.array(), 0, unescaper.textEnd()));
+    unescaped.clear();
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PayloadTest {
+  private static final Compression COMPRESSION = new Compression();
   private static final Slice EVENTS = Slice.utf8("{\"event\":\"picked up\"},".repeat(200));
 
   @Test
@@ -59,7 +60,7 @@ class PayloadTest {
   }
 
   static Payload carrying(Slice body) {
-    var payload = new Payload();
+    var payload = new Payload(COMPRESSION);
     payload.bodyMd5.set("sixteen bytes...".getBytes(UTF_8));
     payload.sentWallMillis = 1;
     payload.sender = 42;
@@ -72,7 +73,7 @@ class PayloadTest {
   }
 
   private static Payload decode(Bytes stored) {
-    var payload = new Payload();
+    var payload = new Payload(COMPRESSION);
     payload.read(new Decoder(stored), new Encoder(0));
     return payload;
   }

@@ -1,0 +1,113 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.gateway.http.Header;
+import com.tidewell.tideq.gateway.http.Hex;
+import com.tidewell.tideq.gateway.http.RequestHead;
+import com.tidewell.tideq.gateway.message.Attributes;
+import com.tidewell.tideq.gateway.message.Md5;
+import com.tidewell.tideq.gateway.message.Payload;
+import com.tidewell.tideq.gateway.message.SendKey;
+import com.tidewell.tideq.gateway.settings.Limits;
+import com.tidewell.tideq.gateway.wire.Params;
+import com.tidewell.tideq.gateway.wire.SqsError;
+
+/**
+ * One message on its way from its request into a call. It is one of the {@link Workspace}'s tools,
+ * and views the parser's bytes. What the answer needs goes into a {@link SendEntry}.
+ */
+final class Draft {
+  static final int QUEUES_DELAY = -1;
+
+  private static final String BODY = "MessageBody";
+  private static final String SYSTEM_ATTRIBUTES = "MessageSystemAttributes";
+  private static final String TRACE_HEADER = "AWSTraceHeader";
+  private static final int MAX_TRACE_HEADER_BYTES = 4_096;
+
+  final Payload payload;
+  int delaySeconds;
+  boolean hasGivenDedupId;
+
+  final SendKey key = new SendKey();
+  long tag;
+
+  private final Workspace workspace;
+  private final Encoder attributes;
+  private final Encoder contentHash;
+
+  Draft(Workspace workspace) {
+    payload = new Payload(workspace.compression);
+    this.workspace = workspace;
+    attributes = new Encoder(workspace.arrays);
+    contentHash = new Encoder(workspace.arrays);
+  }
+
+  void read(Params params, SendEntry entry) {
+    var body = params.bytes(BODY, payload.body);
+    if (!params.isAllowed(BODY)) {
+      throw SqsError.INVALID_MESSAGE_CONTENTS.because(
+          "The body may contain only U+9, U+A, U+D, U+20 to U+D7FF, U+E000 to U+FFFD and U+10000 to U+10FFFF.");
+    }
+    delaySeconds = params.integer("DelaySeconds", 0, Limits.MAX_DELAY_SECONDS, QUEUES_DELAY);
+    params.optionalId("MessageGroupId", payload.groupId);
+    hasGivenDedupId = !params.optionalId("MessageDeduplicationId", payload.dedupId).isEmpty();
+    entry.sizeBytes =
+        body.length() + workspace.attributeReader.read(params, "MessageAttributes", attributes);
+    workspace.attributes.digest(
+        payload.attributes.set(attributes), Attributes.ALL, entry.attributesMd5);
+    readTraceHeader(params, entry.systemAttributesMd5);
+    payload.bodyMd5.set(workspace.md5.finish(body.array(), body.start(), body.length()));
+    entry.bodyMd5.set(payload.bodyMd5);
+    params.escaped(BODY, payload.escapedBody);
+  }
+
+  /** Takes the request's trace unless it has its own. One that cannot be stored fails no send. */
+  void inheritTrace(RequestHead head) {
+    int start = head.start(Header.X_AMZN_TRACE_ID);
+    int end = head.end(Header.X_AMZN_TRACE_ID);
+    if (!payload.traceHeader.isEmpty() || end - start > MAX_TRACE_HEADER_BYTES) return;
+    for (int at = start; at < end; at++) {
+      if (head.array()[at] < ' ') return;
+    }
+    payload.traceHeader.set(head.array(), start, end - start);
+  }
+
+  /** Makes a dedup ID from the body, or none, unless the sender gave one. */
+  void settleDedupId(boolean byContent) {
+    if (hasGivenDedupId) return;
+    contentHash.clear();
+    var body = payload.body;
+    if (byContent)
+      Hex.write(contentHash, workspace.sha256.finish(body.array(), body.start(), body.length()));
+    payload.dedupId.set(contentHash);
+  }
+
+  /** Lets go of its request. */
+  void clear() {
+    payload.clear();
+    attributes.release();
+    contentHash.release();
+  }
+
+  private void readTraceHeader(Params params, Md5 systemAttributesMd5) {
+    var stored = workspace.systemAttributes;
+    stored.release();
+    systemAttributesMd5.clear();
+    if (workspace.attributeReader.read(params, SYSTEM_ATTRIBUTES, stored) == 0) return;
+    var each = workspace.attributes;
+    for (each.open(workspace.text.set(stored)); each.next(); ) {
+      if (!each.name().is(TRACE_HEADER)
+          || !each.type().is("String")
+          || each.value().length() > MAX_TRACE_HEADER_BYTES) {
+        throw Params.invalid(
+            SYSTEM_ATTRIBUTES, "Only AWSTraceHeader may be set, to a String of up to 4096 bytes.");
+      }
+    }
+    each.digest(workspace.text, Attributes.ALL, systemAttributesMd5);
+    // It is kept behind the attributes, whose buffer may move.
+    int attributesBytes = attributes.size();
+    attributes.raw(each.value().array(), each.value().start(), each.value().length());
+    payload.attributes.set(attributes.array(), 0, attributesBytes);
+    payload.traceHeader.set(attributes.array(), attributesBytes, each.value().length());
+  }
+}
