@@ -15,6 +15,10 @@
       <artifactId>tideq-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-transport</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>

@@ -29,7 +29,7 @@ class ArchitectureTest {
     "api, base",
     "queue, base api raft stream state",
     "transport, base",
-    "gateway, base api",
+    "gateway, base api transport",
     "client, client",
     "bench, client"
   })

@@ -76,6 +76,14 @@ public interface Loop extends Executor {
     return true;
   }
 
+  /**
+   * How near the node's loops are to their limit, from 0 to 1, over the last half second.
+   * Background work does not count. Safe for any thread.
+   */
+  default double load() {
+    return 0;
+  }
+
   /** Not for secrets. */
   RandomGenerator random();
 }

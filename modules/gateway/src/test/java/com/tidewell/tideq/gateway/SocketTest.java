@@ -4,20 +4,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
+import com.tidewell.tideq.transport.Acceptor;
+import com.tidewell.tideq.transport.ConnectionLimit;
+import com.tidewell.tideq.transport.LoopGroup;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
-import java.util.concurrent.TimeUnit;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,35 +26,28 @@ class SocketTest {
   private static final Pattern LENGTH = Pattern.compile("Content-Length: (\\d+)");
 
   private final TestNode node = new TestNode();
-  private EventLoopGroup thread;
+  private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+  private LoopGroup group;
   private SocketAddress address;
 
   @BeforeEach
-  void listen() {
+  void listen() throws IOException {
     assumeTrue(Epoll.isAvailable());
     node.call("CreateQueue", "{'QueueName':'jobs'}");
-    thread = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
-    address =
-        new ServerBootstrap()
-            .group(thread)
-            .channel(EpollServerSocketChannel.class)
-            .childOption(ChannelOption.SO_SNDBUF, 4_096)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    node.serve(channel);
-                  }
-                })
-            .bind(InetAddress.getLoopbackAddress(), 0)
-            .syncUninterruptibly()
-            .channel()
-            .localAddress();
+    group = new LoopGroup(1, failures::add);
+    Acceptor.Server server =
+        (channel, _) -> {
+          channel.config().setOption(ChannelOption.SO_SNDBUF, 4_096);
+          node.serve(channel);
+        };
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    address = Acceptor.listen(anyPort, group, new ConnectionLimit(100), server).localAddress();
   }
 
   @AfterEach
   void stop() {
-    if (thread != null) thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    if (group != null) group.close();
+    assertThat(failures).isEmpty();
   }
 
   @Test
@@ -89,6 +80,18 @@ class SocketTest {
       write(client, node.request("ReceiveMessage", "{'QueueUrl':'jobs'}").repeat(bodies.length));
 
       for (String body : bodies) assertThat(read(client).text("/Messages/0/Body")).isEqualTo(body);
+    }
+  }
+
+  @Test
+  void aClientThatHasClosedItsSideStillGetsAnAnswerThatNeedsNoWait() throws IOException {
+    for (int i = 0; i < 50; i++) {
+      try (var client = connect()) {
+        write(client, "POST / HTTP/1.1\r\nContent-Length: 0\r\n\r\n");
+        client.shutdownOutput();
+
+        assertThat(read(client).status()).isBetween(400, 499);
+      }
     }
   }
 

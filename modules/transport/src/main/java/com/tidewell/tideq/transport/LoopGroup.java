@@ -33,8 +33,11 @@ public final class LoopGroup {
   private final ThreadScaler scaler;
   private final long[] countedBusyNanos;
   private final double[] recentLoads;
+  private final long[] countedBackgroundNanos;
+  private final double[] foregroundLoads;
 
   private volatile long reviewedNanos = System.nanoTime();
+  private volatile double load;
   private volatile int activeThreads;
   private volatile int overworked = ThreadScaler.NONE;
 
@@ -52,6 +55,8 @@ public final class LoopGroup {
     buckets = new ClientBuckets(size);
     countedBusyNanos = new long[size];
     recentLoads = new double[size];
+    countedBackgroundNanos = new long[size];
+    foregroundLoads = new double[size];
     activeThreads = size;
     threads = IntStream.range(0, size).mapToObj(i -> new LoopThread(this, i, onFailure)).toList();
     loops = threads.stream().map(home -> new MovableLoop(this, home)).toList();
@@ -80,6 +85,11 @@ public final class LoopGroup {
 
   ClusterClock clusterClock() {
     return clusterClock;
+  }
+
+  /** See {@link Loop#load}. */
+  double load() {
+    return load;
   }
 
   int size() {
@@ -150,13 +160,28 @@ public final class LoopGroup {
     }
     for (int i = 0; i < size(); i++) thread(i).linger().follow(scaler.load(i));
     overworked = scaler.overworked();
+    reviewForeground(elapsedNanos);
+  }
+
+  private void reviewForeground(long elapsedNanos) {
+    double weight = ThreadScaler.weight(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+    double total = 0;
+    for (int i = 0; i < size(); i++) {
+      long nanos = Math.min(thread(i).backgroundNanos() - countedBackgroundNanos[i], elapsedNanos);
+      countedBackgroundNanos[i] += nanos;
+      double recent = Math.max(0, recentLoads[i] - (double) nanos / elapsedNanos);
+      foregroundLoads[i] += weight * (recent - foregroundLoads[i]);
+      total += foregroundLoads[i];
+    }
+    int hot = scaler.overworked();
+    load = Math.max(total / size(), hot == ThreadScaler.NONE ? 0 : foregroundLoads[hot]);
   }
 
   private void evenOutClients() {
     int busiest = scaler.busiest();
     int idlest = scaler.idlest();
-    double load = scaler.load(busiest);
-    if (load > UNEVEN_ABOVE && load > scaler.load(idlest) + UNEVEN_BY)
+    double most = scaler.load(busiest);
+    if (most > UNEVEN_ABOVE && most > scaler.load(idlest) + UNEVEN_BY)
       buckets.shift(busiest, idlest);
   }
 }

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,13 +17,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A thread that takes turns for its sockets and for the loops that it hosts: input, then timers and
- * tasks, then end-of-turn work, then output, and last its share of background tasks. With no loops
- * and no traffic it never wakes.
+ * A thread that takes turns for its sockets and for the loops that it hosts: peers' input, tasks
+ * and timers, a ration of clients' input, end-of-turn work, then output, and last its share of
+ * background tasks. With no loops and no traffic it never wakes.
  */
 final class LoopThread implements Executor {
   /** A turn goes back for new tasks only this long. */
   private static final long TASK_SLICE_NANOS = 10_000_000;
+
+  /** Long enough that a turn's fixed cost is a small part of it. */
+  private static final long CLIENT_RATION_NANOS = 3_000_000;
 
   /** End-of-turn work may make tasks, such as a call for a shard on this same thread. */
   private static final int ROUNDS_PER_TURN = 4;
@@ -41,9 +45,13 @@ final class LoopThread implements Executor {
   private final TaskQueue tasks = new TaskQueue();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> output = new ArrayDeque<>();
+  private final ClientReads clientReads = new ClientReads();
+  private final ClientWrites clientWrites = new ClientWrites();
+  private @Nullable ClientCipher cipher;
   private @Nullable TimedIoHandler io;
   private int backgroundTurn;
   private volatile long busyNanos;
+  private volatile long backgroundNanos;
 
   LoopThread(LoopGroup group, int index, Consumer<Throwable> onFailure) {
     this.group = group;
@@ -56,7 +64,7 @@ final class LoopThread implements Executor {
             thread, executor -> io = new TimedIoHandler(Sockets.ioHandler().newHandler(executor))) {
           @Override
           protected boolean canBlock() {
-            return !hasWork() && !hasBackgroundWork();
+            return !hasWork() && !hasBackgroundWork() && clientReads.isEmpty();
           }
         };
   }
@@ -86,9 +94,27 @@ final class LoopThread implements Executor {
     return linger;
   }
 
+  ClientReads clientReads() {
+    return clientReads;
+  }
+
+  ClientWrites clientWrites() {
+    return clientWrites;
+  }
+
+  ClientCipher cipher() {
+    if (cipher == null) cipher = new ClientCipher();
+    return cipher;
+  }
+
   /** All the time that it has neither waited nor lingered. Safe for any thread. */
   long busyNanos() {
     return busyNanos;
+  }
+
+  /** The part of {@link #busyNanos} that went to background tasks. Safe for any thread. */
+  long backgroundNanos() {
+    return backgroundNanos;
   }
 
   /** Safe for any thread. */
@@ -145,13 +171,26 @@ final class LoopThread implements Executor {
     var _ = events().register(registered);
   }
 
+  /**
+   * As {@link #adopt}, but only on this thread. Its reads come after the peers', and are rationed.
+   */
+  void adoptClient(Channel channel, Runnable task) {
+    if (channel.unsafe() instanceof EpollIoHandle handle && channel.isOpen())
+      io().interpose(handle, new ClientSocket(channel, handle, this));
+    adopt(channel, task);
+  }
+
+  private TimedIoHandler io() {
+    return Invariant.present(io, "the handler of sockets");
+  }
+
   private void takeTurns() {
-    var timedIo = Invariant.present(io, "the handler of sockets");
+    var timedIo = io();
     while (!events.isTerminated()) {
       long startNanos = System.nanoTime();
       events.run(waitNanos(), TASK_SLICE_NANOS);
       startNanos += timedIo.takeWaitedNanos();
-      boolean finished = work();
+      boolean finished = work(startNanos);
       sendOutput();
       if (hasBackgroundWork()) finished &= workInBackground(startNanos);
       letLoopsGo();
@@ -173,18 +212,33 @@ final class LoopThread implements Executor {
   }
 
   /** Returns whether it came to an end of its tasks. */
-  private boolean work() {
+  private boolean work(long startNanos) {
     long deadlineNanos = System.nanoTime() + TASK_SLICE_NANOS;
     for (int round = 0; round < ROUNDS_PER_TURN; round++) {
-      for (int i = 0; i < loops.size(); i++) loops.get(i).tasks.run(deadlineNanos);
-      tasks.run(deadlineNanos);
-      // After the messages from other threads, so that a long turn makes nobody look silent.
-      if (round == 0) runTimers();
+      runTasks(deadlineNanos);
+      if (round == 0) {
+        // After the messages from other threads, so that a long turn makes nobody look silent.
+        runTimers();
+        serveClients(startNanos);
+        runTasks(deadlineNanos);
+      }
       drain(endOfTurn);
-      if (!hasWork()) return true;
+      if (!hasWork()) return clientReads.isEmpty();
       if (System.nanoTime() - deadlineNanos >= 0) break;
     }
     return false;
+  }
+
+  private void runTasks(long deadlineNanos) {
+    for (int i = 0; i < loops.size(); i++) loops.get(i).tasks.run(deadlineNanos);
+    tasks.run(deadlineNanos);
+  }
+
+  /** They get at least as long as the turn has taken so far, so that peers cannot starve them. */
+  private void serveClients(long turnStartNanos) {
+    if (clientReads.isEmpty()) return;
+    long nowNanos = System.nanoTime();
+    clientReads.serve(nowNanos + Math.max(CLIENT_RATION_NANOS, nowNanos - turnStartNanos));
   }
 
   /** Returns whether it came to an end of them. The loops take turns. */
@@ -200,6 +254,7 @@ final class LoopThread implements Executor {
       sendOutput();
       long nowNanos = System.nanoTime();
       background.spend(nowNanos - sinceNanos);
+      backgroundNanos = backgroundNanos() + nowNanos - sinceNanos;
       sinceNanos = nowNanos;
     }
     return !hasBackgroundWork() && !hasWork();
@@ -225,9 +280,10 @@ final class LoopThread implements Executor {
   }
 
   private void sendOutput() {
-    while (!endOfTurn.isEmpty() || !output.isEmpty()) {
+    while (!endOfTurn.isEmpty() || !output.isEmpty() || !clientWrites.isEmpty()) {
       drain(endOfTurn);
       drain(output);
+      clientWrites.flush();
     }
   }
 

@@ -109,6 +109,11 @@ final class MovableLoop implements Loop {
     return group.loopOfClient(hash) == home.index();
   }
 
+  @Override
+  public double load() {
+    return group.load();
+  }
+
   LoopThread host() {
     return host;
   }
@@ -144,7 +149,7 @@ final class MovableLoop implements Loop {
         group.loop(0).addClient(channel, server);
         return;
       }
-      home.adopt(
+      home.adoptClient(
           channel,
           () -> {
             clients++;

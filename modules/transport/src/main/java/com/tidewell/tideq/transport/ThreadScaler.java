@@ -57,6 +57,11 @@ final class ThreadScaler {
     inUse = maxThreads;
   }
 
+  /** What a load that was measured over that time counts for in a smoothed one. */
+  static double weight(long sinceMillis) {
+    return (double) Math.min(sinceMillis, LONGEST_STEP_MILLIS) / SMOOTHING_MILLIS;
+  }
+
   int inUse() {
     return inUse;
   }
@@ -86,7 +91,7 @@ final class ThreadScaler {
   /** Takes each thread's load over the time since the last call. */
   void review(double[] recent, long sinceMillis) {
     long elapsedMillis = Math.min(sinceMillis, LONGEST_STEP_MILLIS);
-    double weight = (double) elapsedMillis / SMOOTHING_MILLIS;
+    double weight = weight(sinceMillis);
     double total = 0;
     double recentTotal = 0;
     for (int i = 0; i < loads.length; i++) {

@@ -5,16 +5,23 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the time that a thread waits for its sockets from the time that it works on them. */
 final class TimedIoHandler implements IoHandler, IoHandlerContext {
   private final IoHandler handler;
   private @Nullable IoHandlerContext context;
+  private final IdentityHashMap<IoHandle, ClientSocket> expected = new IdentityHashMap<>();
   private long waitedNanos;
 
   TimedIoHandler(IoHandler handler) {
     this.handler = handler;
+  }
+
+  /** Puts that socket between epoll and a channel that is about to be registered. */
+  void interpose(IoHandle channel, ClientSocket socket) {
+    expected.put(channel, socket);
   }
 
   /** How long it has waited since the last call. */
@@ -75,7 +82,10 @@ final class TimedIoHandler implements IoHandler, IoHandlerContext {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return handler.register(handle);
+    var client = expected.remove(handle);
+    return client == null
+        ? handler.register(handle)
+        : client.registeredAs(handler.register(client));
   }
 
   @Override

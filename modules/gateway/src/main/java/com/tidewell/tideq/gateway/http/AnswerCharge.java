@@ -51,6 +51,10 @@ public final class AnswerCharge {
     account = signer;
   }
 
+  boolean isReserved() {
+    return reservedBytes > 0;
+  }
+
   boolean tryReserve(long bytes) {
     if (!budget.tryReserve(account, bytes)) return false;
     reservedBytes += bytes;

@@ -5,14 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.gateway.http.HttpService.Trouble;
+import com.tidewell.tideq.transport.ClientSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One client connection: reads a request, waits for its answer, writes that, and starts again. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure on a channel ends in its close.
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements ClientSocket.Listener {
   /** The largest message, with every byte written as a six-byte JSON escape, and room to spare. */
   private static final int MAX_BODY_BYTES = 7 << 20;
 
@@ -64,8 +64,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final int channelHash;
   private final ChannelFutureListener onClose = _ -> close();
 
-  /** For writing past Netty's queue, which takes a promise and a buffer for each answer. */
-  private @Nullable Socket socket;
+  /** Null where there is no epoll. All reads and writes then go through the channel. */
+  private final @Nullable ClientSocket socket;
+
+  /** No answer may overtake what waits in the channel's queue. */
+  private boolean channelHasWrites;
+
+  /** Who is charged if the socket has no room for the answer that it has been offered. */
+  private long answeredAccount;
 
   private Phase phase = Phase.IDLE;
   private long deadlineMillis;
@@ -97,13 +103,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channelHash = channel.hashCode();
     encrypted = channel.pipeline().get(SslHandler.class) != null;
     signed = channel.hasAttr(SIGNED);
-    if (!encrypted && channel instanceof UnixChannel unix && unix.fd() instanceof Socket plain)
-      socket = plain;
+    socket = ClientSocket.of(channel);
   }
 
   void start() {
     connections.buffers().lendTo(channel, encrypted);
     channel.pipeline().addLast(this);
+    if (socket != null) socket.listen(this);
     channel.closeFuture().addListener(onClose);
     enter(Phase.IDLE);
     channel.config().setAutoRead(true);
@@ -112,12 +118,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
-      if (!(message instanceof ByteBuf bytes)) return;
-      if (unread == null) takeAll(bytes);
-      if (bytes.isReadable() && phase != Phase.CLOSED) keep(bytes);
+      if (message instanceof ByteBuf bytes) read(bytes);
     } finally {
       ReferenceCountUtil.release(message);
     }
+  }
+
+  @Override
+  public long earliestArrivalMillis() {
+    long millis = connections.earliestArrivalMillis();
+    return socket == null ? millis : Math.min(millis, socket.earliestArrivalMillis());
+  }
+
+  @Override
+  public void read(ByteBuf bytes) {
+    if (unread == null) takeAll(bytes);
+    if (bytes.isReadable() && phase != Phase.CLOSED) keep(bytes);
+  }
+
+  @Override
+  public void written(@Nullable ChannelFuture rest, int restBytes) {
+    if (rest == null || rest.isDone()) {
+      afterWrite(rest == null || rest.isSuccess(), Phase.IDLE);
+      return;
+    }
+    var charge = new AnswerCharge(connections.budget());
+    charge.chargeTo(answeredAccount);
+    awaitWrite(rest, restBytes, charge, Phase.IDLE);
   }
 
   @Override
@@ -137,8 +164,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     int expectedBytes = answered.answer().bufferBytes();
     var bytes = connections.encoder().encode(response, keepAlive, answerHasBody, expectedBytes);
     call = null;
-    write(bytes, answered, keepAlive ? Phase.IDLE : Phase.CLOSED);
-    connections.considerMoving(this);
+    if (keepAlive && offer(bytes, answered.answer())) {
+      connections.encoder().finish();
+      enter(Phase.WRITING);
+      answered.end();
+    } else {
+      write(bytes, answered, keepAlive ? Phase.IDLE : Phase.CLOSED);
+    }
   }
 
   /** The client notices nothing: what it sends meanwhile waits in the socket. */
@@ -151,6 +183,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.closeFuture().removeListener(onClose);
     if (signed) channel.attr(SIGNED).set(true);
     SocketBuffers.withdrawFrom(channel);
+    if (socket != null) socket.withdraw();
     letGo();
     moveAway.run();
   }
@@ -226,6 +259,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     call = null;
     letGo();
     dropUnread();
+    if (socket != null) socket.flushBeforeClose();
     channel.close();
     if (unanswered == null) return;
     if (served) unanswered.abandon();
@@ -304,8 +338,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (announced > MAX_BODY_BYTES) {
       refuse(Trouble.TOO_LARGE, head.waitsForLeaveToSend() ? Phase.CLOSED : Phase.DISCARDING);
     } else if (head.waitsForLeaveToSend()) {
-      // No answer may overtake what waits in Netty's queue.
-      if (!channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE)).isDone()) socket = null;
+      channelHasWrites |= !channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE)).isDone();
     }
     return true;
   }
@@ -328,7 +361,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (!current.append(in, start, count, maxBodyBytes)) {
       refuse(Trouble.OVERLOADED, afterRefusal);
     } else if (last) {
-      current.arrivedAt(connections.earliestArrivalMillis());
+      current.arrivedAt(earliestArrivalMillis());
       enter(Phase.SERVING);
       if (phase == Phase.SERVING) connections.service().serve(current);
     }
@@ -341,43 +374,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
     write(connections.encoder().encode(response, next != Phase.CLOSED, true, 0), refused, next);
   }
 
+  /** A reservation must last until the client has read the answer, so it needs the channel. */
+  private boolean offer(Decoder bytes, AnswerCharge charge) {
+    answeredAccount = charge.account();
+    return socket != null && !channelHasWrites && !charge.isReserved() && socket.offer(bytes);
+  }
+
   /** Ends the call. A request that this lets in gets another slot, as its callers still use it. */
   private void write(Decoder bytes, HttpCall ended, Phase next) {
-    boolean intact = sendDirectly(bytes);
-    if (intact && bytes.remaining() > 0) {
-      writeRest(bytes, ended, next);
-    } else {
-      connections.encoder().finish();
-      ended.release();
-      afterWrite(intact, next);
-    }
+    int count = bytes.remaining();
+    var copy = channel.alloc().ioBuffer(count).writeBytes(bytes.array(), bytes.position(), count);
+    connections.encoder().finish();
+    var written = channel.writeAndFlush(copy);
+    var charge = written.isDone() ? null : ended.answer().detach();
+    ended.release();
+    if (charge == null) afterWrite(written.isSuccess(), next);
+    else awaitWrite(written, count, charge, next);
     ended.recycle();
   }
 
-  /** Moves past what the socket takes at once. Returns false if the connection is broken. */
-  private boolean sendDirectly(Decoder bytes) {
-    try {
-      if (socket != null && socket.isOpen()) connections.buffers().send(socket, bytes);
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  private void writeRest(Decoder bytes, HttpCall ended, Phase next) {
-    int count = bytes.remaining();
-    var rest = channel.alloc().ioBuffer(count).writeBytes(bytes.array(), bytes.position(), count);
-    connections.encoder().finish();
-    var written = channel.writeAndFlush(rest);
-    if (written.isDone()) {
-      ended.release();
-      afterWrite(written.isSuccess(), next);
-      return;
-    }
-    var charge = ended.answer().detach();
-    ended.release();
+  private void awaitWrite(ChannelFuture written, int bytes, AnswerCharge charge, Phase next) {
     enter(Phase.WRITING);
-    boolean kept = charge.tryKeep(count);
+    boolean kept = charge.tryKeep(bytes);
     written.addListener(_ -> {
       charge.release();
       afterWrite(written.isSuccess(), next);
@@ -391,6 +409,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       enter(next);
       takeUnread();
+      connections.considerMoving(this);
     }
   }
 
@@ -418,7 +437,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Reading the clock may reveal a pause and close this connection, which then stays closed. */
   private void enter(Phase next) {
-    long now = connections.nowMillis();
+    long now = connections.turnMillis();
     if (phase == Phase.CLOSED) return;
     phase = next;
     deadlineMillis = now + next.limitMillis;

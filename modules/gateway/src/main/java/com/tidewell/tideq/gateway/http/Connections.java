@@ -44,8 +44,10 @@ public final class Connections {
   private final Evictions open = new Evictions();
 
   private long awakeMillis;
+  private boolean turnIsTimed;
+  private final Runnable endTurn = this::endTurn;
 
-  /** All that had arrived by then has been read. */
+  /** All that had arrived by then has been read, or waits its turn with an earlier time. */
   private long drainedMillis;
 
   /** The next such time, once the loop has run for long enough after it. */
@@ -114,7 +116,15 @@ public final class Connections {
     return now;
   }
 
-  /** The earliest that a request which is read now can have arrived, by the cluster clock. */
+  /** As {@link #nowMillis}, but it reads the clock only once a turn. */
+  long turnMillis() {
+    if (turnIsTimed) return awakeMillis;
+    turnIsTimed = true;
+    loop.afterTurn(endTurn);
+    return nowMillis();
+  }
+
+  /** The earliest that a request which is noticed now can have arrived, by the cluster clock. */
   long earliestArrivalMillis() {
     return drainedMillis;
   }
@@ -159,6 +169,10 @@ public final class Connections {
   void forget(Connection connection) {
     if (open.remove(connection)) footprints.release(connection.footprintBytes());
     if (whenEmpty != null && open.isEmpty()) whenEmpty.run();
+  }
+
+  private void endTurn() {
+    turnIsTimed = false;
   }
 
   private boolean belongsHere(Connection connection) {

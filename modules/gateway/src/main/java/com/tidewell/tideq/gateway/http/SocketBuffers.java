@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.http;
 
-import com.tidewell.tideq.base.Decoder;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -9,8 +8,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.unix.Socket;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,8 +41,6 @@ final class SocketBuffers extends AbstractByteBufAllocator {
   /** This list has a reference to each, so one that has no other is free. */
   private final List<ByteBuf> buffers = new ArrayList<>();
 
-  private final ByteBuffer out = ByteBuffer.allocateDirect(BYTES);
-
   SocketBuffers() {
     super(true);
   }
@@ -58,13 +53,6 @@ final class SocketBuffers extends AbstractByteBufAllocator {
   /** Before the channel leaves this loop. */
   static void withdrawFrom(Channel channel) {
     channel.config().setAllocator(ByteBufAllocator.DEFAULT);
-  }
-
-  /** Moves past as many of the bytes as the socket takes at once. Large answers are left alone. */
-  void send(Socket socket, Decoder bytes) throws IOException {
-    if (bytes.remaining() > BYTES) return;
-    out.put(0, bytes.array(), bytes.position(), bytes.remaining());
-    bytes.skip(socket.send(out, 0, bytes.remaining()));
   }
 
   @Override
