@@ -71,6 +71,12 @@ One full-size `damaged-moves`, on an overloaded machine, refused calls for about
 
 Both now wait for each batch's sync. That was a real fault, but we cannot show that it was the one seen.
 
+## Cold pages
+
+Nothing read the pages of a backlog that lay still, once the database was too large to check at a start. Damage could so gather on all three nodes, until a drain met it everywhere at once.
+`PageScrubber` now scans the whole database once a day, a slice a second. RocksDB's own `verifyChecksum` also covers filters, but cannot be paced, and would read gigabytes in one go
+beside the log's syncs. A bad filter holds no data, and stops the node when it is read. The scrub's cost was not measured: by arithmetic it reads 230 KB/s for 5 GB of pages.
+
 ## What is left
 
-A lost body's message cannot be deleted singly, and holds up its FIFO group until it expires or is purged. The scrub does not read the state store's cold pages.
+A lost body's message cannot be deleted singly, and holds up its FIFO group until it expires or is purged.

@@ -196,6 +196,11 @@ public final class SimDisk {
     if (pages != null) pages.corrupt(noticedAtOpen);
   }
 
+  /** Damages one page, which only a scan that comes to it notices. */
+  public void corruptPage(Bytes key) {
+    if (pages != null) pages.corrupt(key);
+  }
+
   SimDirectory directory() {
     return directory;
   }

@@ -19,6 +19,7 @@ final class SimPages {
   private final List<List<PageChange>> unflushed = new ArrayList<>();
   private boolean corrupt;
   private boolean knownCorrupt;
+  private @Nullable Bytes corruptKey;
 
   /** The hook runs before each step that changes the disk. */
   PageDatabase open(Runnable beforeChange) {
@@ -36,11 +37,16 @@ final class SimPages {
     knownCorrupt |= noticedAtOpen;
   }
 
+  void corrupt(Bytes key) {
+    corruptKey = key;
+  }
+
   SimPages copy() {
     var copy = new SimPages();
     copy.flushed.putAll(flushed);
     copy.corrupt = corrupt;
     copy.knownCorrupt = knownCorrupt;
+    copy.corruptKey = corruptKey;
     return copy;
   }
 
@@ -99,6 +105,18 @@ final class SimPages {
     Open(Runnable beforeChange) {
       super(flushed);
       this.beforeChange = beforeChange;
+    }
+
+    @Override
+    public void scan(Bytes from, Bytes to, BiPredicate<Bytes, Bytes> visitor) {
+      super.scan(
+          from,
+          to,
+          (key, value) -> {
+            if (!key.equals(corruptKey)) return visitor.test(key, value);
+            knownCorrupt = true;
+            throw new CorruptPagesException("simulated damage", null);
+          });
     }
 
     @Override

@@ -22,6 +22,9 @@ final class Keys {
   static final Bytes LIVE = kind(2);
   static final Bytes PAGES = kind(3);
 
+  /** Above every key. */
+  static final Bytes END = kind(4);
+
   private Keys() {}
 
   static Bytes group(int group) {

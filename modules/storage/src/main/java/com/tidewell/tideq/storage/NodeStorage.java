@@ -23,6 +23,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final Room room;
   private final Reclaimer reclaimer;
   private final Checkpointer checkpointer;
+  private final PageScrubber scrubber;
   private final Group.Shared shared;
   private final Map<Loop, LoopLog> loopLogs = new ConcurrentHashMap<>();
   private volatile Condition condition;
@@ -49,6 +50,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
         new Checkpointer(
             settings, loopLog(housekeeper), buffer, recovered, groups, reclaimer, room);
     writer.afterEachSync(checkpointer::noteSync);
+    scrubber = new PageScrubber(recovered.pages());
     var coldReads = new ColdReads(disk, logId, settings.readers(), reclaimer::noteDamage);
     shared = new Group.Shared(settings, buffer, coldReads, recovered.pages(), checkpointer, room);
   }
@@ -204,6 +206,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     if (hasSetAside() && room.isShort()) setAside.measure();
     reclaimer.tick();
     checkpointer.tick(room.isShort());
+    scrubber.tick();
     housekeeper.schedule(settings.tickMillis(), this::tick);
   }
 }
