@@ -27,7 +27,7 @@ These four were found by reading. Each but the last now has a test of its own.
 | `ChangeMessageVisibility`, and its batch | Sets the timeout again, from a later moment | The receipt. A first attempt that arrives after the worker's *next* change can still undo that, as in SQS. The message stays, with one valid receipt. |
 | `PurgeQueue` | Would take newer messages | Its mark, or the lock-out; the note of a deleted name |
 | `CreateQueue` | Gives the same URL. After a newer deletion it makes an empty queue, and after a newer change it may answer `QueueNameExists`. | It destroys nothing, so it is not noted. Creating 60,000 queues would push out the notes that matter. |
-| `DeleteQueue` | Would delete the name's next queue | A note, also when it found no queue; or the lock-out |
+| `DeleteQueue` | Would delete the name's next queue | A note, also when it found no queue; or the lock-out. A marked retry in doubt that finds no queue succeeds, if an earlier attempt may have found one. It used to get 503 until its SDK gave up. |
 | `SetQueueAttributes` | Would undo a newer change | A note. In doubt it is made again, unless it shortens retention. |
 | `TagQueue`, `UntagQueue`, `AddPermission`, `RemovePermission` | Would undo a newer change, or be refused for its own label | A note. In doubt it is made again, as in SQS. |
 | `StartMessageMoveTask` | Would start a second task; a false match starts none | The task's ID, under a unique ID only. Moving destroys nothing. |
@@ -43,7 +43,9 @@ These four were found by reading. Each but the last now has a test of its own.
 | `RestoreCatalog` | Creates again what was deleted in between, empty | It deletes nothing |
 | `AcceptLoss` | Is rejected once the shard has a majority | |
 
-No SDK makes admin calls and `tideq` never repeats one, so only a proxy can retry those.
+No SDK makes admin calls and `tideq` never repeats one, so only a proxy can retry those, and it does not mark its retries.
+A script that does mark one gets 503 where the first attempt's effect is in the way: for `CreateTenant`, a `RotateKey` with no grace, and `AcceptLoss`. We left that, as the only true answer.
+A refusal would say that the call did nothing. A success would have to repeat a secret, to anyone who replays the request, or to name survivors that no node remembers.
 
 ## Where to remember a change
 These were reasoned about, not measured against each other.

@@ -74,6 +74,24 @@ class RetriedChangeTest {
   }
 
   @Test
+  void aRetriedDeleteInDoubtSucceedsForAWhileIfItsQueueIsGone() {
+    cluster.create(1, "jobs");
+    cluster.finish(delete(1, doubtful(1, 0)));
+
+    assertThat(cluster.finish(delete(2, doubtful(2, 1)))).isTrue();
+    assertThat(cluster.refusal(delete(3, doubtful(1, 2)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
+    assertThat(cluster.finish(delete(3, doubtful(3, 315)))).isTrue();
+    assertThat(cluster.refusal(delete(3, doubtful(4, 631)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
+  }
+
+  @Test
+  void aRetriedDeleteInDoubtFindsNoQueueIfNoAttemptHasFoundOne() {
+    assertThat(cluster.refusal(delete(1, doubtful(1, 0)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
+
+    assertThat(cluster.refusal(delete(2, doubtful(2, 1)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
+  }
+
+  @Test
   void aDeleteWithNoIdThatFoundNothingLocksNothingOut() {
     assertThat(cluster.refusal(delete(1, doubtful(0, 0)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
     cluster.create(2, "jobs");

@@ -294,7 +294,9 @@ final class QueueChanges {
       // A note with no ID would lock out the common "delete if it exists, create, delete".
       endDeletion(job, name, target != null);
     } else {
-      catalog.write(job, asOf, recent.note(name.account(), call, target != null), again);
+      // The queue is gone either way, so a retry in doubt succeeds. A refusal would become a 503.
+      boolean found = target != null || recent.mayHaveFound(call);
+      catalog.write(job, asOf, recent.note(name.account(), call, found), again);
     }
   }
 

@@ -83,13 +83,20 @@ final class RecentCalls {
 
   /** The newest note that may be of this call. */
   @Nullable Note findPossible(@Nullable CallStamp call) {
-    if (call == null) return null;
+    return call == null ? null : possible(call).reduce((_, newer) -> newer).orElse(null);
+  }
+
+  /** Whether it may be a later attempt at a call that found what it names. */
+  boolean mayHaveFound(CallStamp call) {
+    return possible(call)
+        .anyMatch(note -> note.found && AttemptTag.mayRepeat(call.attempt(), note.call.attempt()));
+  }
+
+  private Stream<Note> possible(CallStamp call) {
     return withHash(call.hash())
         .filter(note ->
             Math.abs(call.signedSeconds() - note.call.signedSeconds())
-                <= AttemptTag.lockOutSeconds(call.attempt()))
-        .reduce((_, newer) -> newer)
-        .orElse(null);
+                <= AttemptTag.lockOutSeconds(call.attempt()));
   }
 
   /** By a node's clock, or 0. */
