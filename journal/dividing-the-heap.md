@@ -70,3 +70,6 @@ On a busy machine an orderly stop sometimes kept the old ceiling. We guessed tha
 They measured 48 to 53 MB of live data in 14 runs, 60 in one and 89 in another, against a limit of 66. The 38 MB more are the size of the checkpoint's own pages: it told the stopping thread
 that it was durable before the groups' loops had let go of them. It now waits for each loop. We put the 60 down to dead objects that the serial collector leaves in place
 in three of four full collections, which was not verified. A node now collects up to four times before it keeps its ceiling.
+
+Two more causes were read in the code, and not seen. The port opened before the handler of SIGTERM was in place, so a node that had just said that it was ready could end with no orderly stop.
+And the checkpoint now has 15 s.

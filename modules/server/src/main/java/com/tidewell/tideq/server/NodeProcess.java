@@ -18,7 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long HAND_OVER_SECONDS = 5;
-  private static final long CHECKPOINT_SECONDS = 5;
+
+  /** With the other waits, under the 30 s that the systemd unit allows. */
+  private static final long CHECKPOINT_SECONDS = 15;
+
   private static final long WIND_DOWN_MILLIS = 1_000;
   private static final int EXIT_FAILED = 70;
 
@@ -28,6 +31,7 @@ public final class NodeProcess {
   private final Node node;
   private final CompletableFuture<Boolean> removed = new CompletableFuture<>();
   private @Nullable Channel clientListener;
+  private boolean stopping;
 
   private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
     this.config = config;
@@ -52,6 +56,7 @@ public final class NodeProcess {
     YamlFiles.create(NodeConfig.file(nodeDir), config);
   }
 
+  /** Returns once the node is fit to {@link #serveClients}, or knows that it has been removed. */
   public static NodeProcess start(Path nodeDir) throws IOException {
     var config = NodeConfig.read(nodeDir);
     // The launcher sizes the heap, and has to find the setting without a YAML parser.
@@ -68,8 +73,14 @@ public final class NodeProcess {
     var rush = CompletableFuture.anyOf(calm, process.removed);
     new WarmUp(config, nodeDir, process.node).run(rush);
     rush.join();
-    if (!process.removed.isDone()) process.serveClients();
     return process;
+  }
+
+  public synchronized void serveClients() throws IOException {
+    if (stopping || removed.isDone()) return;
+    clientListener = server.serveClients();
+    HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
+    server.tls().followRenewals();
   }
 
   /** Returns only if this node learns that it has been removed, which it then logs. */
@@ -81,7 +92,8 @@ public final class NodeProcess {
   }
 
   /** Lets the process end without failing a call. Nothing needs saving: every start recovers. */
-  public void stop() {
+  public synchronized void stop() {
+    stopping = true;
     var _ = handOver();
     if (clientListener != null) clientListener.close().awaitUninterruptibly();
     server
@@ -107,12 +119,6 @@ public final class NodeProcess {
     var handedOver = new CompletableFuture<Boolean>();
     node.handOver(() -> handedOver.complete(true));
     return handedOver.completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS).join();
-  }
-
-  private void serveClients() throws IOException {
-    clientListener = server.serveClients();
-    HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
-    server.tls().followRenewals();
   }
 
   /** Skips shutdown hooks: after a failed sync or a broken invariant, nothing more may be said. */

@@ -26,7 +26,9 @@ final class NodeCommand implements Callable<Integer> {
     requireOneOf("TIDEQ_LOG_LEVEL", "OFF", "ERROR", "WARN", "INFO", "DEBUG", "TRACE");
     requireOneOf("TIDEQ_LOG_FORMAT", "text", "json");
     var node = NodeProcess.start(dir);
+    // Before the port opens, so that a node which has said that it is ready always stops in order.
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
+    node.serveClients();
     node.awaitRemoval();
     return EXIT_REMOVED;
   }
