@@ -169,3 +169,4 @@ Two runs on lent machines failed for their ports: those of the harness lay in th
 | `LocalDiskTest`: a read from a zeroed table did not throw | The test. Its settings are for no memory at all, so since `3970fb1` every changed page began a checkpoint. If one fell between the test's two pages, the small page was in an older file than the zeroed one. A pause of 300 ms there made it fail. | No assertion changed. The class has only the checkpoints that it asks for, and passes with that pause. A timed one could also have swallowed the record that its other tests expect to replay. |
 | `FullCatalogTest`: the heap's ceiling stayed at 2,048 MB | [The product](dividing-the-heap.md#a-ceiling-that-did-not-fall). | Unchanged. |
 | `RetriedChangeTest`: a deleted queue's name was still in one node's copy of the catalog | The test. A change of the simulated timing showed it. A copy may be behind, and only the shard's refusal is promised. | It asks all three nodes, not one. Each must know no such queue, or have its route refused as stale and then know none. |
+| `ShutOutTest` of `acceptance` had not failed | It gave a revocation 2 s to reach every node. | The poll must end with an error before any message is sent, and every node must come to refuse the key. The message must still be received for the first time. |

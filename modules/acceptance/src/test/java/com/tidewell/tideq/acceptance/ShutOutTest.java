@@ -2,6 +2,7 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
 
 import java.util.Map;
@@ -50,10 +51,7 @@ class ShutOutTest {
   private static void assertPollEnds(
       DevCluster cluster, JsonNode key, String url, Runnable shutOut, SqsClient owner)
       throws InterruptedException {
-    try (SqsClient sqs =
-        cluster
-            .sdk(2, key.path("accessKey").asString(), key.path("secretKey").asString())
-            .build()) {
+    try (var sqs = sdk(cluster, 2, key)) {
       assertThat(sqs.receiveMessage(r -> r.queueUrl(url)).messages()).isEmpty();
       var poll =
           CompletableFuture.runAsync(
@@ -62,12 +60,17 @@ class ShutOutTest {
       Thread.sleep(500);
 
       shutOut.run();
-      // The change reaches other nodes only a moment after it is acknowledged.
-      Thread.sleep(2_000);
-      owner.sendMessage(r -> r.queueUrl(url).messageBody("an order"));
 
       assertThatThrownBy(poll::join).hasCauseInstanceOf(SqsException.class);
     }
+    // The change reaches other nodes only a moment after it is acknowledged.
+    for (int node : cluster.ids()) {
+      try (var sqs = sdk(cluster, node, key)) {
+        DevCluster.await("node " + node + " refuses the key", () -> isRefused(sqs, url));
+      }
+    }
+    owner.sendMessage(r -> r.queueUrl(url).messageBody("an order"));
+
     var messages =
         owner
             .receiveMessage(
@@ -76,5 +79,16 @@ class ShutOutTest {
     assertThat(messages).hasSize(1);
     assertThat(messages.getFirst().attributes()).containsEntry(APPROXIMATE_RECEIVE_COUNT, "1");
     owner.deleteMessage(r -> r.queueUrl(url).receiptHandle(messages.getFirst().receiptHandle()));
+  }
+
+  private static boolean isRefused(SqsClient sqs, String url) {
+    return catchThrowable(() -> sqs.receiveMessage(r -> r.queueUrl(url))) instanceof SqsException e
+        && e.statusCode() < 500;
+  }
+
+  private static SqsClient sdk(DevCluster cluster, int node, JsonNode key) {
+    return cluster
+        .sdk(node, key.path("accessKey").asString(), key.path("secretKey").asString())
+        .build();
   }
 }
