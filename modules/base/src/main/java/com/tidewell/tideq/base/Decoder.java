@@ -34,11 +34,13 @@ public final class Decoder {
   }
 
   @CanIgnoreReturnValue
+  @SuppressWarnings("ReferenceEquality")
   public Decoder borrow(byte[] source, int offset, int length) {
     position = Objects.checkFromIndexSize(offset, length, source.length);
     end = offset + length;
     borrowed = true;
-    array = source;
+    // Storing a reference costs a collector's barrier, and it is mostly the same one.
+    if (array != source) array = source;
     return this;
   }
 
@@ -79,6 +81,27 @@ public final class Decoder {
   }
 
   public long number() {
+    int at = position;
+    if (array.length - at >= Long.BYTES) {
+      long word = (long) Encoder.LOW_FIRST.get(array, at);
+      long lastBytes = ~word & Encoder.MORE_BITS;
+      int count = (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
+      if (count <= Math.min(Long.BYTES, end - at)) {
+        position = at + count;
+        return pack(word & (lastBytes ^ (lastBytes - 1)));
+      }
+    }
+    return numberByBytes();
+  }
+
+  /** Joins the low seven bits of each byte, with no loop whose length would have to be guessed. */
+  private static long pack(long word) {
+    word = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+    word = (word & 0x00003FFF00003FFFL) | (word & 0x3FFF00003FFF0000L) >>> 2;
+    return (word & 0x000000000FFFFFFFL) | (word & 0x0FFFFFFF00000000L) >>> 4;
+  }
+
+  private long numberByBytes() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = u8();

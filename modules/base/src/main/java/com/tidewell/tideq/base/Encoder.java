@@ -16,6 +16,12 @@ public final class Encoder {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  static final VarHandle LOW_FIRST =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** In each byte of a {@link #number}, the bit which says that another follows. */
+  static final long MORE_BITS = 0x8080808080808080L;
+
   /** Room left after a large field, so that the small ones behind it cause no second copy. */
   private static final int SLACK_BYTES = 64;
 
@@ -68,12 +74,25 @@ public final class Encoder {
   /** Seven bits a byte: short for small values, ten bytes for negative ones. */
   public Encoder number(long value) {
     reserve(10);
-    while ((value & ~0x7FL) != 0) {
-      array[size++] = (byte) (value | 0x80);
-      value >>>= 7;
+    if (value >>> 56 != 0) {
+      LOW_FIRST.set(array, size, spread(value) | MORE_BITS);
+      size += Long.BYTES;
+      if (value < 0) array[size++] = (byte) (value >>> 56);
+      array[size++] = (byte) (value < 0 ? 1 : value >>> 56);
+      return this;
     }
-    array[size++] = (byte) value;
+    long word = spread(value);
+    int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & ~7;
+    LOW_FIRST.set(array, size, word | (MORE_BITS & ~(-1L << lastByteShift)));
+    size += (lastByteShift >>> 3) + 1;
     return this;
+  }
+
+  /** Puts the low 56 bits into the low seven of each byte. */
+  private static long spread(long value) {
+    value = (value & 0x000000000FFFFFFFL) | (value << 4 & 0x0FFFFFFF00000000L);
+    value = (value & 0x00003FFF00003FFFL) | (value << 2 & 0x3FFF00003FFF0000L);
+    return (value & 0x007F007F007F007FL) | (value << 1 & 0x7F007F007F007F00L);
   }
 
   /** Short for values near zero, of either sign. */
