@@ -78,6 +78,11 @@ final class Claim extends Candidate implements WriteListener {
         payload);
   }
 
+  @Override
+  public long prefetch() {
+    return record.claim() + delivery().prefetch(payloadStart);
+  }
+
   /** A replay keeps its receipt. */
   @Override
   public void written(long revision) {

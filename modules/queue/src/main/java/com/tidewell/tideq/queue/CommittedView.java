@@ -39,7 +39,7 @@ abstract class CommittedView extends MessageWindow {
     onProfile(profile);
   }
 
-  /** Null for a standard queue. */
+  /** Null for a standard queue, and for a FIFO queue that does without it just now. */
   abstract @Nullable GroupOrder groups();
 
   /** The message can be picked again. */
@@ -179,8 +179,8 @@ abstract class CommittedView extends MessageWindow {
   void onAppended(long sequence, long timeMillis, long tag) {
     int delaySeconds = Tag.delaySeconds(tag);
     if (delaySeconds == 0 || !isVisible(sequence)) return;
-    removeVisible(sequence);
     var overflow = ensureOverflow();
+    removeVisible(sequence);
     if (overflow.delayed == null) overflow.delayed = new Delayed(context.stores, subject);
     overflow.delayed.add(sequence, timeMillis + delaySeconds * 1000L);
     recharge();

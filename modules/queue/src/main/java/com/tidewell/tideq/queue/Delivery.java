@@ -119,6 +119,11 @@ final class Delivery implements Encodable {
     }
   }
 
+  /** Reads ahead what the reply needs, with the start of one of its bodies. */
+  long prefetch(int bodyStart) {
+    return receive().prefetch() + (bodyStart < bodies.size() ? bodies.array()[bodyStart] : 0);
+  }
+
   void writeFailed(Proposal.Failure why) {
     failure = Operation.worse(failure, why);
     writeEnded();

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +86,7 @@ final class GroupOrder {
   /** The groups whose oldest message is not in flight, the oldest first. */
   private final TreeSet<Group> unblocked =
       new TreeSet<>(
-          Comparator.<Group>comparingLong(group -> group.rank)
-              .thenComparingLong(group -> group.id));
+          (a, b) -> a.rank != b.rank ? Long.compare(a.rank, b.rank) : Long.compare(a.id, b.id));
 
   private long memberBytes;
   private long searchedThrough;
@@ -102,7 +100,9 @@ final class GroupOrder {
   /** While one is being filled, how many groups may be unblocked. */
   private int mostUnblocked;
 
-  GroupOrder(QueueView view, Stream stream) {
+  /** No message up to {@code goneThrough} is alive. */
+  GroupOrder(QueueView view, Stream stream, long goneThrough) {
+    searchedThrough = goneThrough;
     this.view = view;
     this.stream = stream;
   }
@@ -158,6 +158,10 @@ final class GroupOrder {
       if (group.hasForgotten()) group.knowThrough(last);
       rank(group);
     }
+  }
+
+  boolean isEmpty() {
+    return groups.isEmpty();
   }
 
   long heapBytes() {

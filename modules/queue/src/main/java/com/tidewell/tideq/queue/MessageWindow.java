@@ -120,6 +120,10 @@ abstract class MessageWindow {
     return sequence <= tailAfter && sequence > tailAfter - WINDOW;
   }
 
+  final int liveInWindow() {
+    return Long.bitCount(visibleBits | inFlightBits);
+  }
+
   /** How far the window can slide before a live message leaves it. */
   final int roomInWindow() {
     return Long.numberOfLeadingZeros(visibleBits | inFlightBits);

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.Consumer;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An operation is used again for another call on its loop once nothing holds it. Its open call
  * is one hold, and so is each callback that is still to come, until that has returned.
  */
-abstract class Operation implements Engine.Pending, Consumer<Boolean> {
+abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetchable {
   private static final byte CONSISTENCY_TRIES = 4;
 
   private @Nullable Shard shard;
@@ -69,6 +70,12 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean> {
     boolean open = isOpen();
     release();
     return open;
+  }
+
+  /** Reads ahead what a reply needs. */
+  @Override
+  public long prefetch() {
+    return holds + (responder == null ? 0 : responder.prefetch());
   }
 
   final Shard shard() {

@@ -1,7 +1,10 @@
 package com.tidewell.tideq.queue;
 
+import static com.tidewell.tideq.queue.SequenceSet.NONE;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.state.StateStore;
+import com.tidewell.tideq.base.Prefetchable;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * it adds this replica's own thoughts: what to deliver next, what is reserved, and what all that
  * costs. A standard queue with a few live messages is this one object, and a call touches no other.
  */
-final class QueueView extends CommittedView implements StateStore.Attachment {
+final class QueueView extends CommittedView implements Prefetchable {
   /** The most that one claim usually adds to a view. */
   private static final int CLAIM_BYTES = Attempts.ENTRY_BYTES + GroupOrder.GROUP_BYTES;
+
+  /**
+   * So many take about as much as an empty {@link GroupOrder}, which is in a queue's fixed cost.
+   */
+  private static final int UNCHARGED_GROUPS = 2;
 
   /** Whether the queue is in the agenda's line of those that have just changed. */
   boolean inLine;
@@ -25,8 +33,13 @@ final class QueueView extends CommittedView implements StateStore.Attachment {
 
   private final Chores chores = new Chores();
 
-  /** Null for a standard queue, where the oldest visible message comes first. */
-  private final @Nullable GroupOrder groups;
+  private final boolean fifo;
+
+  /**
+   * A FIFO queue has it while it has an overflow, more than a few received messages, or a choice to
+   * make. Otherwise it can be worked out from the window's records.
+   */
+  private @Nullable GroupOrder groups;
 
   private boolean discarded;
 
@@ -53,7 +66,7 @@ final class QueueView extends CommittedView implements StateStore.Attachment {
   QueueView(ViewContext context, long subject, Profile profile) {
     super(context, subject, profile);
     this.reservationsId = context.reservations.newView();
-    this.groups = profile.rules().fifo() ? new GroupOrder(this, context.stores.stream()) : null;
+    this.fifo = profile.rules().fifo();
   }
 
   @Override
@@ -64,11 +77,11 @@ final class QueueView extends CommittedView implements StateStore.Attachment {
   /** A field from each of the cache lines that a view takes. */
   @Override
   public long prefetch() {
-    return tailAfter() + subject + floor() + pickFrom + (groups == null ? 0 : 1);
+    return tailAfter() + subject + floor() + pickFrom + Prefetchable.start(groups);
   }
 
   boolean isFifo() {
-    return groups != null;
+    return fifo;
   }
 
   /** Whether it has been thrown away, and so no longer follows the stores. */
@@ -85,12 +98,11 @@ final class QueueView extends CommittedView implements StateStore.Attachment {
    */
   void pick(int max, LongList picked) {
     picked.clear();
-    if (groups != null) {
-      groups.pick(max, picked);
-      recharge();
+    long last = lastSequence();
+    if (fifo) {
+      pickInGroups(max, last, picked);
       return;
     }
-    long last = lastSequence();
     while (picked.size() < max) {
       long sequence = nextVisible(pickFrom);
       if (sequence > last) break;
@@ -106,7 +118,27 @@ final class QueueView extends CommittedView implements StateStore.Attachment {
 
   /** Whether the message may be delivered now, with these others ahead of it in the same reply. */
   boolean mayFollow(long sequence, long tag, LongList ahead) {
-    return groups == null || groups.mayFollow(sequence, tag, ahead);
+    return !fifo
+        || (groups == null && sequence == oldest())
+        || ensureGroups().mayFollow(sequence, tag, ahead);
+  }
+
+  @Override
+  void onWritten(long sequence, MessageRecord before, MessageRecord after) {
+    super.onWritten(sequence, before, after);
+    if (!fifo || overflow() != null) return;
+    if (groups == null && liveInWindow() > UNCHARGED_GROUPS) {
+      ensureGroups();
+      recharge();
+    } else if (groups != null && groups.isEmpty()) {
+      groups = null;
+    }
+  }
+
+  @Override
+  Overflow newOverflow() {
+    if (fifo) ensureGroups();
+    return super.newOverflow();
   }
 
   @Override
@@ -173,7 +205,7 @@ final class QueueView extends CommittedView implements StateStore.Attachment {
   @Override
   void recharge() {
     var overflow = overflow();
-    int freeClaims = overflow == null && groups == null ? Math.max(1, roomInWindow()) : 1;
+    int freeClaims = overflow == null && !fifo ? Math.max(1, roomInWindow()) : 1;
     long bytes =
         waitingBytes
             + Math.max(0L, reservedCount - freeClaims) * CLAIM_BYTES
@@ -185,6 +217,33 @@ final class QueueView extends CommittedView implements StateStore.Attachment {
   void discard() {
     discarded = true;
     setCharge(0);
+  }
+
+  /** The oldest live message is the first of its group, whichever that is. */
+  private void pickInGroups(int max, long last, LongList picked) {
+    if (groups == null) {
+      long first = nextVisible(1);
+      if (first > last) return;
+      if (first == oldest() && !isReserved(first) && (max == 1 || nextVisible(first + 1) > last)) {
+        picked.add(first);
+        return;
+      }
+    }
+    ensureGroups().pick(max, picked);
+    recharge();
+  }
+
+  /** Without it there is no overflow, so every live message that has a record is in the window. */
+  @CanIgnoreReturnValue
+  private GroupOrder ensureGroups() {
+    if (groups != null) return groups;
+    var order = new GroupOrder(this, context.stores.stream(), oldest() - 1);
+    for (long live = nextLiveInWindow(0); live != NONE; live = nextLiveInWindow(live + 1)) {
+      var record = context.read(subject, live);
+      if (record.isLeased() || record.isMoving()) order.changed(live, record.tag());
+    }
+    groups = order;
+    return order;
   }
 
   /** 0 if the message is outside the word. */

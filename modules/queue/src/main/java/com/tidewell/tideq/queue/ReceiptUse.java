@@ -64,6 +64,11 @@ final class ReceiptUse implements WriteListener {
   }
 
   @Override
+  public long prefetch() {
+    return call().prefetch();
+  }
+
+  @Override
   public void written(long revision) {
     call().swapWritten(this);
   }

@@ -48,6 +48,8 @@ final class Receipts extends Operation implements Encodable {
 
   @Override
   void start() {
+    // The record and the view are found by separate probes, whose misses can overlap.
+    shard().workspace().prefetched = shard().stores().state().prefetch(Spaces.messages(subject()));
     enter();
   }
 

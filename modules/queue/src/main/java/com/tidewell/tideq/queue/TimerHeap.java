@@ -1,14 +1,15 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Many timers behind one of the loop's, for those that are nearly always cancelled. Setting or
- * cancelling one allocates nothing. The loop's timer is never put back, so it may find nothing due.
+ * cancelling one allocates nothing. A cancelled one leaves a gap, since to move another there would
+ * cost cache misses. The loop's timer is never put back, so it may find nothing due.
  */
 final class TimerHeap {
   static final int NOT_SET = -1;
@@ -30,7 +31,11 @@ final class TimerHeap {
   private final Runnable fire = this::fire;
   private long[] dueMillis = new long[MIN_CAPACITY];
   private @Nullable Entry[] entries = new Entry[MIN_CAPACITY];
+
+  /** With the gaps, which keep their times. */
   private int size;
+
+  private int setCount;
   private Loop.@Nullable Timer timer;
   private long timerMillis = NEVER;
 
@@ -42,8 +47,9 @@ final class TimerHeap {
   void setNoLaterThan(Entry entry, long millis) {
     int index = entry.timerIndex();
     if (index == NOT_SET) {
-      if (size == entries.length) resize(2 * size);
+      if (size == entries.length) compact();
       index = size++;
+      setCount++;
     } else if (dueMillis[index] <= millis) {
       return;
     }
@@ -55,18 +61,19 @@ final class TimerHeap {
     int hole = entry.timerIndex();
     if (hole == NOT_SET) return;
     entry.setTimerIndex(NOT_SET);
-    var moved = at(--size);
-    long millis = dueMillis[size];
-    entries[size] = null;
-    if (hole < size) place(moved, millis, sink(rise(hole, millis), millis));
-    if (entries.length > MIN_CAPACITY && size < entries.length / 8) resize(entries.length / 2);
+    entries[hole] = null;
+    if (--setCount == 0) size = 0;
+    if (entries.length > MIN_CAPACITY && setCount < entries.length / 16) compact();
   }
 
   /** A copy, in no order. */
   List<Entry> entries() {
-    var copy = new Entry[size];
-    Arrays.setAll(copy, this::at);
-    return List.of(copy);
+    var set = new ArrayList<Entry>(setCount);
+    for (int index = 0; index < size; index++) {
+      var entry = entries[index];
+      if (entry != null) set.add(entry);
+    }
+    return set;
   }
 
   private void fire() {
@@ -74,10 +81,14 @@ final class TimerHeap {
     // Until the end, entries that are set meanwhile leave the loop's timer alone.
     timerMillis = Long.MIN_VALUE;
     long nowMillis = loop.nowMillis();
-    while (size > 0 && dueMillis[0] <= nowMillis) {
-      var entry = at(0);
-      cancel(entry);
-      entry.due();
+    while (size > 0 && (entries[0] == null || dueMillis[0] <= nowMillis)) {
+      var entry = entries[0];
+      if (entry == null) {
+        removeFirstGap();
+      } else {
+        cancel(entry);
+        entry.due();
+      }
     }
     timerMillis = NEVER;
     if (size > 0) wakeAt(dueMillis[0]);
@@ -94,7 +105,7 @@ final class TimerHeap {
     while (hole > 0) {
       int parent = (hole - 1) / 2;
       if (dueMillis[parent] <= millis) break;
-      place(at(parent), dueMillis[parent], hole);
+      place(entries[parent], dueMillis[parent], hole);
       hole = parent;
     }
     return hole;
@@ -104,23 +115,41 @@ final class TimerHeap {
     for (int child = 2 * hole + 1; child < size; child = 2 * hole + 1) {
       if (child + 1 < size && dueMillis[child + 1] < dueMillis[child]) child++;
       if (dueMillis[child] >= millis) break;
-      place(at(child), dueMillis[child], hole);
+      place(entries[child], dueMillis[child], hole);
       hole = child;
     }
     return hole;
   }
 
-  private void place(Entry entry, long millis, int index) {
+  private void place(@Nullable Entry entry, long millis, int index) {
     entries[index] = entry;
     dueMillis[index] = millis;
-    entry.setTimerIndex(index);
+    if (entry != null) entry.setTimerIndex(index);
   }
 
-  private Entry at(int index) {
-    return Invariant.present(entries[index], "an entry of the timer heap");
+  private void removeFirstGap() {
+    var moved = entries[--size];
+    entries[size] = null;
+    if (size > 0) place(moved, dueMillis[size], sink(0, dueMillis[size]));
+  }
+
+  /** Closes the gaps, and leaves the arrays at most half full. */
+  private void compact() {
+    int oldSize = size;
+    size = 0;
+    for (int index = 0; index < oldSize; index++) {
+      var entry = entries[index];
+      if (entry == null) continue;
+      long millis = dueMillis[index];
+      entries[index] = null;
+      place(entry, millis, rise(size++, millis));
+    }
+    if (size > entries.length / 2) resize(2 * entries.length);
+    else if (size < entries.length / 8) resize(Math.max(MIN_CAPACITY, entries.length / 2));
   }
 
   private void resize(int capacity) {
+    if (capacity == entries.length) return;
     entries = Arrays.copyOf(entries, capacity);
     dueMillis = Arrays.copyOf(dueMillis, capacity);
   }

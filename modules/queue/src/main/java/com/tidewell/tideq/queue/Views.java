@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.state.Change;
 import com.tidewell.tideq.state.Revisioned;
 import com.tidewell.tideq.state.StateStore;
@@ -149,6 +150,29 @@ final class Views implements Stream.Listener, StateStore.Listener {
     if (view == null) return;
     view.onAppended(sequence, timeMillis, tag);
     observer.changed(view);
+  }
+
+  @Override
+  public long prefetch(long[] subjects, int count) {
+    long sum = 0;
+    if (!stores.isLeader()) {
+      for (int i = 0; i < count; i++) sum += loaded.containsKey(subjects[i]) ? 1 : 0;
+      return sum;
+    }
+    for (int i = 0; i < count; i++) {
+      var view = loaded.get(subjects[i]);
+      if (view != null) sum += view.prefetch();
+    }
+    for (int i = 0; i < count; i++) {
+      var view = loaded.get(subjects[i]);
+      if (view != null && view.room != null) sum += view.room.prefetch();
+    }
+    return sum;
+  }
+
+  @Override
+  public long prefetch() {
+    return before.revision() + after.revision() + Prefetchable.start(observer);
   }
 
   @Override

@@ -48,6 +48,11 @@ final class WaitingRooms {
       Invariant.present(first, "a waiting receive").shard().waitingRooms().stir(view());
     }
 
+    /** Reads ahead the receive that gets the next message. */
+    long prefetch() {
+      return first == null ? 0 : first.prefetch();
+    }
+
     private QueueView view() {
       return Invariant.present(view, "the queue of a waiting room");
     }

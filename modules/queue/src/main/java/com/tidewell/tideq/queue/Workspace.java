@@ -39,6 +39,9 @@ public final class Workspace {
   /** The messages that come before the one at hand in its reply. */
   final LongList ahead = new LongArrayList();
 
+  /** Never read. See {@link com.tidewell.tideq.base.Prefetchable}. */
+  long prefetched;
+
   public Workspace(long spareBytes) {
     int spares = (int) Math.min(MAX_SPARES, spareBytes / 2 / SLOTS_BYTES);
     var bodies = new ArrayPool(spareBytes - (long) spares * SLOTS_BYTES);

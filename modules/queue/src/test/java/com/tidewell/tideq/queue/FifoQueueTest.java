@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FifoQueueTest {
@@ -57,6 +58,28 @@ class FifoQueueTest {
       batches.forEach(batch -> batch.forEach(queue::delete));
       if (round == 4) shards.failOver(0);
     }
+  }
+
+  /** A follower keeps no groups for so few leases, unless they slide out of its window. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 0", "1, 70", "2, 70"})
+  void newLeaderKnowsTheFewGroupsThatAreBlocked(int blocked, int finishedSince) {
+    var heads = new ArrayList<Message>();
+    for (int group = 1; group <= blocked; group++) {
+      queue.sendToGroup(group, List.of("head"));
+      heads.add(queue.receiveOne(600));
+    }
+    for (int i = 0; i < finishedSince; i++) {
+      queue.sendToGroup(100, List.of("other"));
+      queue.delete(queue.receiveOne(600));
+    }
+    for (int group = 1; group <= blocked; group++) queue.sendToGroup(group, List.of("of " + group));
+
+    shards.failOver(0);
+
+    assertThat(queue.receive(1, 600)).isEmpty();
+    queue.delete(heads.getLast());
+    assertThat(bodies(queue.receive(10, 600))).containsExactly("of " + blocked);
   }
 
   @Test

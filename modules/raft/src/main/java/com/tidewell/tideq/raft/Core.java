@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Prefetchable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -140,11 +141,28 @@ final class Core<W extends Waiter> {
     barriers.failAll();
   }
 
+  /**
+   * Reads the parts that a message or a proposal passes through. A group has only a few in a turn,
+   * so each would find them all cold.
+   */
+  void prefetch() {
+    long sum = promises.term() + suspicion.incarnation() + log.prefetch() + proposals.prefetch();
+    sum += Prefetchable.start(group.storage) + Prefetchable.start(barriers);
+    if (leadership != null) {
+      sum += leadership.prefetch() + Prefetchable.start(clock) + Prefetchable.start(machine);
+    } else {
+      sum += following.agreedIndex() + Prefetchable.start(puller);
+      sum += Prefetchable.start(election.watch);
+    }
+    group.scratch.prefetched = sum;
+  }
+
   /** Applies the entries up to an index that is known to be committed. */
   void applyUpTo(long index) {
     if (index <= log.appliedIndex()) return;
     boolean wasEstablished = isEstablishedLeader();
-    while (log.appliedIndex() < index && !group.isClosed()) applyNext();
+    while (log.appliedIndex() < index && !group.isClosed())
+      applyRun((int) Math.min(index - log.appliedIndex(), Upcoming.MAX_COMMANDS));
     if (group.isClosed()) return;
     if (isEstablishedLeader() != wasEstablished) announceLeaderNow();
     announceApplied();
@@ -158,6 +176,15 @@ final class Core<W extends Waiter> {
     tables.spare().clear();
     proposals.abandonAll();
     announceApplied();
+  }
+
+  private void applyRun(int entries) {
+    var upcoming = group.scratch.upcoming;
+    long sum = log.prefetchUnapplied(entries) + proposals.prefetchWaiters(entries);
+    group.scratch.prefetched = sum + machine.prefetch(upcoming.open(log, entries));
+    upcoming.close();
+    long last = log.appliedIndex() + entries;
+    while (log.appliedIndex() < last && !group.isClosed()) applyNext();
   }
 
   private void applyNext() {
@@ -203,6 +230,7 @@ final class Core<W extends Waiter> {
   }
 
   private void synced() {
+    prefetch();
     if (leadership != null) leadership.advance();
     else following.acknowledge();
   }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Prefetchable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -29,6 +30,13 @@ final class Followers {
 
   Progress[] all() {
     return all;
+  }
+
+  long prefetch() {
+    long sum = 0;
+    for (var follower : all)
+      sum += follower.nextIndex + follower.toldCommit + Prefetchable.start(follower.rightOfWay);
+    return sum;
   }
 
   @Nullable Progress find(int node) {

@@ -122,7 +122,7 @@ final class Following {
   }
 
   private void applyCommitted() {
-    group.scratch.upcoming.applyUpTo(core, Math.min(leaderCommit, agreedIndex));
+    core.applyUpTo(Math.min(leaderCommit, agreedIndex));
   }
 
   private Ack ack() {

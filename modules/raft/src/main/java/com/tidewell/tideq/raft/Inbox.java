@@ -41,6 +41,7 @@ final class Inbox {
   }
 
   void receive(int node, Decoder in) {
+    core.prefetch();
     Message message;
     try {
       message = Message.decode(in, group.scratch);

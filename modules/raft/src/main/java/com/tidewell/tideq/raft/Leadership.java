@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Message.Pull;
 import com.tidewell.tideq.raft.Message.ReadRequest;
 import com.tidewell.tideq.raft.Message.Refusal;
@@ -63,6 +64,14 @@ final class Leadership {
   /** Whether it has committed an entry of its own, and with that all of earlier terms. */
   boolean isEstablished() {
     return log.appliedIndex() >= firstIndex;
+  }
+
+  long prefetch() {
+    return followers.prefetch()
+        + Prefetchable.start(replication)
+        + Prefetchable.start(rounds)
+        + Prefetchable.start(handOver)
+        + Prefetchable.start(reconfiguration);
   }
 
   /** Appends all of a {@link CommandRun} or none. Returns why not, or null. */
@@ -141,7 +150,7 @@ final class Leadership {
     if (log.appliedIndex() < log.lastIndex()) {
       long held = followers.reachedByMajority(log.syncedIndex(), follower -> follower.syncedIndex);
       // An entry of an earlier term can still be replaced, however many hold it (Raft, 5.4.2).
-      if (held >= firstIndex) group.scratch.upcoming.applyUpTo(core, held);
+      if (held >= firstIndex) core.applyUpTo(held);
       if (group.isClosed()) return;
     }
     replication.feedSoonIfOwed();

@@ -64,6 +64,11 @@ final class LogWindow {
     return new Location(address(index), length(index));
   }
 
+  /** Reads the last row and the next. */
+  long prefetch() {
+    return rows[row(lastIndex, capacity)] + rows[row(lastIndex + 1, capacity) + TOTAL_BYTES];
+  }
+
   void add(long index, long term, long address, int length) {
     Invariant.check(index == lastIndex + 1, "entry %d follows %d", index, lastIndex);
     if (lastIndex - baseIndex == capacity) resize(2 * capacity);

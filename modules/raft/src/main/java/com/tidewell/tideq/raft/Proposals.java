@@ -2,6 +2,7 @@ package com.tidewell.tideq.raft;
 
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Message.Refusal;
 import com.tidewell.tideq.raft.Message.Submit;
 import com.tidewell.tideq.raft.Proposal.Failure;
@@ -46,6 +47,7 @@ final class Proposals<W extends Waiter> {
 
   /** Takes the commands out of the run. */
   void add(CommandRun commands, long deadlineMillis, boolean mayForward, @Nullable W waiter) {
+    core.prefetch();
     long firstTicket = nextTicket;
     nextTicket += commands.count();
     var failure = offer(commands, firstTicket, deadlineMillis, mayForward);
@@ -62,6 +64,20 @@ final class Proposals<W extends Waiter> {
     pending.expiresMillis = group.requestExpiryMillis();
     pending.waiter = waiter;
     waiting.add(pending);
+  }
+
+  long prefetch() {
+    return Prefetchable.start(waiting.peek());
+  }
+
+  /** Reads ahead what the oldest waiters need to hear their outcomes. */
+  long prefetchWaiters(int most) {
+    long sum = 0;
+    for (var all = waiting.iterator(); all.hasNext() && most-- > 0; ) {
+      var waiter = all.next().waiter;
+      if (waiter != null) sum += waiter.prefetch();
+    }
+    return sum;
   }
 
   boolean isEmpty() {

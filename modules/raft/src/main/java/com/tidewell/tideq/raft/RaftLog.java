@@ -125,8 +125,12 @@ final class RaftLog {
     membership = appliedMembership;
   }
 
-  /** Reads ahead what applying that many entries needs of this log. See {@link Upcoming}. */
-  long prefetch(int entries) {
+  long prefetch() {
+    return syncedIndex + window.prefetch() + unapplied.prefetch();
+  }
+
+  /** Reads ahead what applying that many entries needs of this log. */
+  long prefetchUnapplied(int entries) {
     long sum = 0;
     for (int i = 0; i < entries; i++)
       sum += unapplied.prefetch(i) + window.address(appliedIndex + 1 + i);

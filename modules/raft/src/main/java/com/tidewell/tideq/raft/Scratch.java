@@ -31,6 +31,9 @@ final class Scratch {
   final Ack ackIn = new Ack();
   final Ack ackOut = new Ack();
 
+  /** Never read. See {@link com.tidewell.tideq.base.Prefetchable}. */
+  long prefetched;
+
   Scratch(RaftSettings settings) {
     entryArrays = new ArrayPool(settings.pendingBytes() / 2);
     newEntryArray = entryArrays::take;

@@ -24,6 +24,10 @@ final class UnappliedEntries {
     return Invariant.present(ring[slot(position)], "an unapplied entry");
   }
 
+  int prefetch() {
+    return ring[slot(count)] == null ? 0 : 1;
+  }
+
   /** Reads the start of an entry, where its head and the head of its command are. */
   int prefetch(int position) {
     byte[] encoded = get(position);

@@ -20,9 +20,6 @@ public final class Upcoming {
   private @Nullable RaftLog log;
   private int count;
 
-  @SuppressWarnings("UnusedVariable") // The compiler would drop loads whose values went nowhere.
-  private long loaded;
-
   Upcoming() {}
 
   /** At most {@link #MAX_COMMANDS}. */
@@ -42,19 +39,14 @@ public final class Upcoming {
     return work;
   }
 
-  /** Applies committed entries in runs, and shows the machine each run first. */
-  void applyUpTo(Core<?> core, long index) {
-    while (core.log.appliedIndex() < index && !core.group.isClosed()) {
-      int entries = (int) Math.min(index - core.log.appliedIndex(), MAX_COMMANDS);
-      prefetch(core.log, entries, core.machine);
-      core.applyUpTo(core.log.appliedIndex() + entries);
-    }
-  }
-
-  private void prefetch(RaftLog from, int entries, StateMachine<?> machine) {
+  /** Stands for the log's next unapplied entries. */
+  Upcoming open(RaftLog from, int entries) {
     log = from;
     count = entries;
-    loaded = from.prefetch(entries) + machine.prefetch(this);
+    return this;
+  }
+
+  void close() {
     log = null;
     var _ = entry.forget();
   }

@@ -47,6 +47,24 @@ class ScriptedPeersTest {
   }
 
   @Story
+  void followerGathersCommittedEntriesUntilAHeartbeatOrAFullRun(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.say(2, append(1, 0, 0, 0, 1));
+    puppets.say(2, append(1, 1, 1, 1, 2));
+    assertThat(puppets.ledger.values).isEmpty();
+
+    // It has overtaken the third entry, which must not wait once it comes.
+    puppets.say(2, new Heartbeat(1, 1, 3, 0, 0, Long.MAX_VALUE, Trouble.NONE));
+    assertThat(puppets.ledger.values).hasSize(2);
+    puppets.say(2, append(1, 2, 1, 2, 3));
+    assertThat(puppets.ledger.values).hasSize(3);
+
+    int last = 3 + Upcoming.MAX_COMMANDS;
+    for (int index = 3; index <= last; index++) puppets.say(2, append(1, index, 1, index, index));
+    assertThat(puppets.ledger.values).hasSize(last);
+  }
+
+  @Story
   void newRoundIsAnsweredAtOnceAndRepeatsOnlyOnceATick(long seed) {
     var puppets = new Puppets(seed);
     puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE));

@@ -2,6 +2,7 @@ package com.tidewell.tideq.state;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Prefetchable;
 import org.jspecify.annotations.Nullable;
 
 /** A create or a swap that has just been applied. It is valid until the listener returns. */
@@ -18,7 +19,7 @@ public final class Change {
   private long key;
   private long revision;
   private long revisionBefore;
-  private StateStore.@Nullable Attachment attachment;
+  private @Nullable Prefetchable attachment;
 
   Change() {}
 
@@ -50,8 +51,12 @@ public final class Change {
   }
 
   /** See {@link StateStore#attach}. */
-  public StateStore.@Nullable Attachment attachment() {
+  public @Nullable Prefetchable attachment() {
     return attachment;
+  }
+
+  int prefetch() {
+    return before.array().length + view.position();
   }
 
   void replaces(long oldRevision, Decoder oldValue) {

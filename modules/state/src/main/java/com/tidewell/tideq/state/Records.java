@@ -3,6 +3,7 @@ package com.tidewell.tideq.state;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.storage.Pages;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -192,7 +193,9 @@ final class Records {
 
   /** Reads what writes to these spaces will need, one step of each chain of pointers at a time. */
   long prefetch(long[] ids, int count) {
-    long sum = 0;
+    long sum = Prefetchable.start(cache) + stored.position() + encoded.array().length;
+    sum += change.prefetch();
+    for (int i = 0; i < listeners.size(); i++) sum += listeners.get(i).prefetch();
     for (int i = 0; i < count; i++) {
       var space = spaces.get(ids[i]);
       if (space != null) sum += space.prefetchFields();
@@ -204,7 +207,12 @@ final class Records {
     return sum;
   }
 
-  void attach(long id, StateStore.@Nullable Attachment attachment) {
+  long prefetch(long id) {
+    var space = spaces.get(id);
+    return space == null ? 0 : space.prefetchRecords() + Prefetchable.start(cache);
+  }
+
+  void attach(long id, @Nullable Prefetchable attachment) {
     var space = spaces.get(id);
     if (space != null) space.attachment = attachment;
   }

@@ -5,13 +5,13 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Pool;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.GroupHost;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.StateMachine;
 import com.tidewell.tideq.raft.Upcoming;
 import com.tidewell.tideq.storage.Pages;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +59,7 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
-  public void attach(long space, @Nullable Attachment attachment) {
+  public void attach(long space, @Nullable Prefetchable attachment) {
     records().attach(space, attachment);
   }
 
@@ -117,6 +117,11 @@ public final class ReplicatedStateStore implements StateStore {
   public long read(long space, long key, Decoder value) {
     var known = records().space(space);
     return known == null ? 0 : records().read(known, key, value);
+  }
+
+  @Override
+  public long prefetch(long space) {
+    return records().prefetch(space) + batch.prefetch();
   }
 
   @Override
@@ -183,7 +188,6 @@ public final class ReplicatedStateStore implements StateStore {
 
   private final class Machine implements StateMachine<Waiters> {
     private final Decoder value = new Decoder();
-    private final LongList outcomes = new LongArrayList();
 
     @Override
     public void load(Pages pages) {
@@ -199,9 +203,8 @@ public final class ReplicatedStateStore implements StateStore {
         long address,
         int length,
         @Nullable Waiters waiting) {
-      outcomes.clear();
-      WriteBatch.apply(command, timeMillis, records(), value, outcomes);
-      if (waiting != null) waiting.applied(outcomes);
+      WriteBatch.apply(command, timeMillis, records(), value, waiting);
+      if (waiting != null) waiting.tellOutcomes();
     }
 
     @Override

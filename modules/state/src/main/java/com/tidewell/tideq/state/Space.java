@@ -3,6 +3,7 @@ package com.tidewell.tideq.state;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Prefetchable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ final class Space extends RecordPage implements Encodable {
 
   boolean rowIsArchived;
 
-  StateStore.@Nullable Attachment attachment;
+  @Nullable Prefetchable attachment;
 
   Space(long id, Bitmaps bitmaps) {
     super(id);

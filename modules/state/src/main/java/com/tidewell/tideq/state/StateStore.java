@@ -2,6 +2,7 @@ package com.tidewell.tideq.state;
 
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Replica;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ public interface StateStore {
   record Floor(long key, long revision) {}
 
   /** Told of changes on every replica, just after each is applied. It may read the store. */
-  interface Listener {
+  interface Listener extends Prefetchable {
     /** A create or a swap. Retiring is not reported. */
     void written(Change change);
 
@@ -34,21 +35,15 @@ public interface StateStore {
     void reloaded();
   }
 
-  /** See {@link #attach}. */
-  interface Attachment {
-    /** Reads the fields that a change will need, just before it. Returns any sum of them. */
-    long prefetch();
-  }
-
   Replica<?> replica();
 
   void listen(Listener listener);
 
   /**
    * Gives a space an object that comes with each {@link Change} of it, which saves a listener a
-   * look-up. It is lost whenever the space is not in memory.
+   * look-up, and is prefetched for it. It is lost whenever the space is not in memory.
    */
-  void attach(long space, @Nullable Attachment attachment);
+  void attach(long space, @Nullable Prefetchable attachment);
 
   /**
    * Replaces a record that is still at that revision, and is pinned or above the floor. Revision 0
@@ -102,6 +97,9 @@ public interface StateStore {
    * @return its revision, or 0 if there is no record
    */
   long read(long space, long key, Decoder value);
+
+  /** Reads ahead what a {@link #read} of one of the space's newest records needs. */
+  long prefetch(long space);
 
   /** A copy of a record, for rare reads. */
   default @Nullable Revisioned get(long space, long key) {

@@ -3,7 +3,7 @@ package com.tidewell.tideq.state;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Waiter;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,7 +12,10 @@ final class Waiters implements Waiter {
   /** A longer list is left to the collector, so that a burst pins no memory. */
   private static final int MOST_KEPT = 1024;
 
+  private static final int MOST_PREFETCHED = 64;
+
   private final List<WriteListener> listeners = new ArrayList<>();
+  private final LongArrayList outcomes = new LongArrayList();
   private final Pool<Waiters> pool;
 
   Waiters(Pool<Waiters> pool) {
@@ -23,8 +26,20 @@ final class Waiters implements Waiter {
     listeners.add(listener);
   }
 
-  /** Takes what {@link WriteBatch#apply} gave. */
-  void applied(LongList outcomes) {
+  @Override
+  public long prefetch() {
+    long sum = outcomes.elements().length;
+    for (int i = 0; i < Math.min(listeners.size(), MOST_PREFETCHED); i++)
+      sum += listeners.get(i).prefetch();
+    return sum;
+  }
+
+  /** For the next write. Nobody is told until the whole entry is applied. */
+  void noteOutcome(long outcome) {
+    outcomes.add(outcome);
+  }
+
+  void tellOutcomes() {
     for (int i = 0; i < listeners.size(); i++) {
       var listener = listeners.get(i);
       long outcome = outcomes.getLong(i);
@@ -45,6 +60,7 @@ final class Waiters implements Waiter {
   private void release() {
     if (listeners.size() > MOST_KEPT) return;
     listeners.clear();
+    outcomes.clear();
     pool.giveBack(this);
   }
 }

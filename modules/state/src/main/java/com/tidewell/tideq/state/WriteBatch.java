@@ -5,7 +5,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.raft.Replica;
-import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that share one log entry. Each keeps its own deadline, so that a late one does not
@@ -31,14 +31,15 @@ final class WriteBatch implements Encodable {
 
   private long reliesOn;
 
-  /** Applies an entry, and adds the outcome of each write. It uses {@code value} as it goes. */
+  /** Applies an entry, and notes the outcome of each write. It uses {@code value} as it goes. */
   static void apply(
-      Decoder in, long timeMillis, Records records, Decoder value, LongList outcomes) {
+      Decoder in, long timeMillis, Records records, Decoder value, @Nullable Waiters waiters) {
     records.relyOn(in.number());
     while (in.remaining() > 0) {
       long expiresMillis = in.number();
       boolean late = expiresMillis != 0 && timeMillis >= expiresMillis;
-      outcomes.add(applyNext(in, late, records, value));
+      long outcome = applyNext(in, late, records, value);
+      if (waiters != null) waiters.noteOutcome(outcome);
     }
   }
 
@@ -90,6 +91,10 @@ final class WriteBatch implements Encodable {
 
   void relyOn(long number) {
     reliesOn = Math.max(reliesOn, number);
+  }
+
+  int prefetch() {
+    return writes.array().length + encodedValue.array().length;
   }
 
   int sizeBytes() {

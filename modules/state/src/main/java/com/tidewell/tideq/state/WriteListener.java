@@ -1,5 +1,6 @@
 package com.tidewell.tideq.state;
 
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.raft.Proposal;
 import java.util.function.Consumer;
 
@@ -8,7 +9,7 @@ import java.util.function.Consumer;
  * may wait for several writes. Those that commit are answered in the order of their calls, once
  * their whole log entry is applied, but a write that fails can be answered before an earlier one.
  */
-public interface WriteListener {
+public interface WriteListener extends Prefetchable {
   /** The write has taken effect, at a revision above that of every earlier write to this store. */
   void written(long revision);
 
