@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway;
 
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.gateway.actions.Context;
+import com.tidewell.tideq.gateway.actions.RoutePrefetcher;
 import com.tidewell.tideq.gateway.auth.SignatureChecker;
 import com.tidewell.tideq.gateway.auth.SignatureReader;
 import com.tidewell.tideq.gateway.http.HttpCall;
@@ -13,10 +14,20 @@ import com.tidewell.tideq.gateway.tenancy.Callers;
 import com.tidewell.tideq.gateway.tenancy.Gate;
 import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes each request of one loop from its signature to its answer. Every request is answered. */
+/**
+ * Takes each request of one loop from its signature to its answer. Every request is answered.
+ *
+ * <p>It serves them in short runs, and first looks up a whole run's keys and queues. Those are
+ * seldom in the processor's cache, and so their misses overlap.
+ */
 final class Dispatcher implements HttpService {
+  private static final int RUN = 16;
+
   private final Backend backend;
   private final Context context;
   private final Callers callers;
@@ -26,12 +37,22 @@ final class Dispatcher implements HttpService {
   private final Pages pages;
   private final Traffic traffic;
   private final Failures failures;
+  private final RoutePrefetcher routes;
+  private final ArrayDeque<SignedCall> arrived = new ArrayDeque<>();
+  private final List<SignedCall> run = new ArrayList<>(RUN);
+  private final Runnable serveRest = this::serveRest;
+  private boolean scheduled;
+  private boolean serving;
+
+  @SuppressWarnings("UnusedVariable") // Without it the compiler would drop the reads.
+  private long sum;
 
   Dispatcher(GatewaySettings settings, Backend backend, Usage usage, Pages pages, Traffic traffic) {
     this.pages = pages;
     this.traffic = traffic;
     failures = new Failures(backend.loop(), traffic);
     this.backend = backend;
+    routes = new RoutePrefetcher(backend.directory(), RUN);
     context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
     gate = new Gate(backend.loop(), callers, usage, backend.activity());
@@ -39,7 +60,14 @@ final class Dispatcher implements HttpService {
 
   @Override
   public void serve(HttpCall call) {
-    if (isSurelyForApi(call.headers()) || !servePage(call)) serveSigned(signedCall(call));
+    if (!isSurelyForApi(call.headers()) && servePage(call)) return;
+    arrived.add(signedCall(call));
+    if (arrived.size() >= RUN) {
+      serveArrived();
+    } else if (!scheduled) {
+      scheduled = true;
+      backend.loop().execute(serveRest);
+    }
   }
 
   @Override
@@ -90,12 +118,54 @@ final class Dispatcher implements HttpService {
     return made;
   }
 
+  private void serveRest() {
+    scheduled = false;
+    serveArrived();
+  }
+
+  /** An answer can bring a pipelined request in, which then joins the next run. */
+  private void serveArrived() {
+    if (serving) return;
+    serving = true;
+    try {
+      while (!arrived.isEmpty()) serveRun();
+    } finally {
+      serving = false;
+      run.clear();
+    }
+  }
+
+  private void serveRun() {
+    long nowMillis = backend.loop().nowMillis();
+    long wallMillis = backend.loop().wallMillis();
+    run.clear();
+    while (run.size() < RUN && !arrived.isEmpty()) {
+      var signed = arrived.remove();
+      signed.begin(nowMillis);
+      try {
+        reader.read(signed.signature, wallMillis);
+      } catch (RuntimeException e) {
+        turnAway(signed, e);
+        continue;
+      }
+      routes.guess(run.size(), signed.call);
+      run.add(signed);
+    }
+    for (int i = 0; i < run.size(); i++) sum += prefetchCaller(run.get(i));
+    for (int i = 0; i < run.size(); i++) sum += routes.prefetch(i, run.get(i).call);
+    for (int i = 0; i < run.size(); i++) serveSigned(run.get(i));
+  }
+
+  private long prefetchCaller(SignedCall signed) {
+    var signature = signed.signature;
+    return callers.prefetch(
+        signed.call.headers().array(), signature.keyIdStart(), signature.keyIdEnd());
+  }
+
   private void serveSigned(SignedCall signed) {
     var signature = signed.signature;
     Caller caller;
-    signed.begin();
     try {
-      reader.read(signature, backend.loop().wallMillis());
       byte[] head = signed.call.headers().array();
       caller = callers.known(head, signature.keyIdStart(), signature.keyIdEnd());
     } catch (RuntimeException e) {

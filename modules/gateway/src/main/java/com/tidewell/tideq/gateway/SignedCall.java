@@ -23,7 +23,7 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.Arrays;
 
 /** A slot's attachment: it takes each of the slot's API calls from the gate to its answer. */
-final class SignedCall implements Applicant, Outcome, Response {
+final class SignedCall implements HttpCall.Attachment, Applicant, Outcome, Response {
   private static final int FORM_PEEK_BYTES = 64;
   private static final byte[] SEND_TARGET = "AmazonSQS.Send".getBytes(ISO_8859_1);
   private static final byte[] SEND_FIELD = "Action=Send".getBytes(ISO_8859_1);
@@ -51,8 +51,13 @@ final class SignedCall implements Applicant, Outcome, Response {
     exchange = new Exchange(context, call, pass, signature, this);
   }
 
-  void begin() {
-    startMillis = loop.nowMillis();
+  void begin(long nowMillis) {
+    startMillis = nowMillis;
+  }
+
+  @Override
+  public long prefetch() {
+    return startMillis + signature.signedSeconds() + exchange.prefetch();
   }
 
   @Override

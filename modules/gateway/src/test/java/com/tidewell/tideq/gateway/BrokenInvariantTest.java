@@ -22,6 +22,8 @@ class BrokenInvariantTest {
     node.loop.executor = tasks::add;
 
     node.connect().write(node.request(action, "{'QueueUrl':'jobs','MessageBody':'hello'}"));
+    // The first task serves the requests that have arrived.
+    tasks.removeFirst().run();
 
     assertThat(tasks).hasSize(1);
     assertThatThrownBy(tasks.getFirst()::run).isSameAs(broken);

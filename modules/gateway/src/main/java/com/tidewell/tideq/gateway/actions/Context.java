@@ -36,6 +36,6 @@ public record Context(
         new Admins(backend.tenants().adminKeys(), clusterSecret),
         new WidePolls(backend.loop(), backend.queues()),
         new AnswerLine(backend.loop()),
-        new Workspace());
+        new Workspace(backend.loop()));
   }
 }

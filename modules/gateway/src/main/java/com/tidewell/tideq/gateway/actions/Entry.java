@@ -42,6 +42,10 @@ abstract sealed class Entry permits SendEntry, ReceiptEntry {
     id.set(id.array(), 0, word.length());
   }
 
+  long prefetch() {
+    return part;
+  }
+
   /** Lets go of its request. */
   void clear() {
     unreadable = null;

@@ -134,6 +134,11 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
   }
 
   @Override
+  final long prefetch() {
+    return super.prefetch() + count + first.prefetch();
+  }
+
+  @Override
   final void clear() {
     for (int i = 0; i < count; i++) entry(i).clear();
     count = 0;

@@ -25,6 +25,7 @@ import com.tidewell.tideq.gateway.http.AnswerCharge;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.RequestHead;
+import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -129,6 +130,17 @@ public final class Exchange implements Queues, Encodable {
   @Override
   public void encode(Encoder out) {
     context.workspace().output(protocol).writeAnswer(out, action, result, requestId);
+  }
+
+  /** Brings its slot into the processor's cache, and returns a sum of what it read. */
+  public long prefetch() {
+    long flags = (attempts.areInDoubt() ? 1 : 0) + (pass.caller() == null ? 1 : 0);
+    return request + calledShard + flags + (outcome instanceof Response ? 1 : 0) + http.prefetch();
+  }
+
+  /** The same for the connection and the tenant of a call that is under way. */
+  long prefetchClient() {
+    return http.prefetchConnection() + caller().prefetch();
   }
 
   public Kind kind() {

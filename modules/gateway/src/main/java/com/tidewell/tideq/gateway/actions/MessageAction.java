@@ -102,7 +102,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     return Invariant.present(route, "an action's route");
   }
 
-  /** Whether the answer is written before {@link #replied} returns. */
+  /** Whether the answer is written before {@link #conclude} returns. */
   final boolean isBorrowingSafe() {
     return step == null;
   }
@@ -137,6 +137,15 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   @Override
   public final void replied(Decoder reply) {
     ticket = null;
+    workspace.replies.add(this, reply);
+  }
+
+  /** Brings it into the processor's cache, and returns a sum of what it read. */
+  long prefetch() {
+    return route == null ? 0 : route.version();
+  }
+
+  final void conclude(Decoder reply) {
     try {
       if (!take(reply)) return;
     } catch (RuntimeException e) {

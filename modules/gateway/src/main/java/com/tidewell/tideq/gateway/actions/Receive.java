@@ -137,6 +137,11 @@ final class Receive extends MessageAction {
   }
 
   @Override
+  long prefetch() {
+    return super.prefetch() + max + messages.length() + wanted.prefetch();
+  }
+
+  @Override
   void clear() {
     messages.clear();
     wanted.clear();

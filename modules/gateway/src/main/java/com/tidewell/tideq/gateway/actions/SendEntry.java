@@ -29,6 +29,11 @@ final class SendEntry extends Entry {
   }
 
   @Override
+  long prefetch() {
+    return serial + bodyMd5.prefetch() + attributesMd5.prefetch() + systemAttributesMd5.prefetch();
+  }
+
+  @Override
   void clear() {
     super.clear();
     carried = null;

@@ -42,6 +42,10 @@ final class WantedAttributes {
     }
   }
 
+  long prefetch() {
+    return system + names.size();
+  }
+
   boolean hasSystem() {
     return system != 0;
   }

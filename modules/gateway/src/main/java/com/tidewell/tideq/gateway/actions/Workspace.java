@@ -7,8 +7,9 @@ import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
-import com.tidewell.tideq.base.Pool;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.auth.Digest;
+import com.tidewell.tideq.gateway.http.SlotPool;
 import com.tidewell.tideq.gateway.message.AttributeReader;
 import com.tidewell.tideq.gateway.message.Attributes;
 import com.tidewell.tideq.gateway.message.Compression;
@@ -21,6 +22,7 @@ import com.tidewell.tideq.gateway.wire.Parser;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Slice;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * One loop's pools, and the tools that its calls use in turn, which therefore stay in the
@@ -32,9 +34,10 @@ public final class Workspace {
   private static final int SPARE_BYTES = 512 << 10;
 
   final ArrayPool arrays = new ArrayPool(SPARE_BYTES);
-  final Pool<Send> sends = new Pool<>(SPARE_ACTIONS, () -> new Send(this));
-  final Pool<Receive> receives = new Pool<>(SPARE_ACTIONS, () -> new Receive(this));
-  final Pool<UseReceipts> receiptUses = new Pool<>(SPARE_ACTIONS, () -> new UseReceipts(this));
+  final SlotPool<Send> sends = pool(() -> new Send(this));
+  final SlotPool<Receive> receives = pool(() -> new Receive(this));
+  final SlotPool<UseReceipts> receiptUses = pool(() -> new UseReceipts(this));
+  final Replies replies;
 
   final Compression compression = new Compression();
   final Parser parser = new Parser();
@@ -65,7 +68,8 @@ public final class Workspace {
   /** The request that the drafts are of. */
   private long draftsOf;
 
-  Workspace() {
+  Workspace(Loop loop) {
+    replies = new Replies(loop);
     Arrays.setAll(drafts, _ -> new Draft(this));
   }
 
@@ -90,5 +94,9 @@ public final class Workspace {
 
   Output output(Protocol protocol) {
     return protocol == Protocol.JSON ? json : xml;
+  }
+
+  private static <A extends MessageAction> SlotPool<A> pool(Supplier<A> factory) {
+    return new SlotPool<>(SPARE_ACTIONS, factory, MessageAction::prefetch);
   }
 }

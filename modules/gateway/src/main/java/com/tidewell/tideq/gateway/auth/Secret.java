@@ -26,6 +26,11 @@ public final class Secret {
     this.text = text;
   }
 
+  /** Brings it into the processor's cache. */
+  public long prefetch() {
+    return scope.length;
+  }
+
   /** What the signing key is for. */
   byte[] scope() {
     return scope;

@@ -199,6 +199,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
     keepAlive = false;
   }
 
+  long prefetch() {
+    return deadlineMillis
+        + (call == null ? 0 : 1)
+        + (socket == null ? 0 : socket.earliestArrivalMillis());
+  }
+
   int channelHash() {
     return channelHash;
   }

@@ -38,7 +38,7 @@ public final class Connections {
   private final ResponseEncoder encoder;
   private final HeadParser parser = new HeadParser();
   private final SocketBuffers buffers = new SocketBuffers();
-  private final Pool<HttpCall> slots;
+  private final SlotPool<HttpCall> slots;
   private final Pool<BodyFraming> framings = new Pool<>(SPARE_FRAMINGS, BodyFraming::new);
 
   private final Evictions open = new Evictions();
@@ -67,7 +67,11 @@ public final class Connections {
     this.loop = loop;
     this.budget = new LoopBudget(budget, answers);
     arrays = new ArrayPool(budget.spareBytes());
-    slots = new Pool<>((int) (budget.spareBytes() / SLOT_BYTES), () -> new HttpCall(this));
+    slots =
+        new SlotPool<>(
+            (int) (budget.spareBytes() / SLOT_BYTES),
+            () -> new HttpCall(this),
+            HttpCall::prefetchSpare);
     this.service = service;
     encoder = new ResponseEncoder(loop, arrays);
     awakeMillis = loop.clusterClock().nowMillis();
@@ -141,7 +145,7 @@ public final class Connections {
     return arrays;
   }
 
-  Pool<HttpCall> slots() {
+  SlotPool<HttpCall> slots() {
     return slots;
   }
 

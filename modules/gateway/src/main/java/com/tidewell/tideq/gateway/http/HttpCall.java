@@ -21,11 +21,16 @@ public final class HttpCall {
 
   private static final byte[] NO_BODY = new byte[0];
 
+  /** What the service keeps with a slot from one call to the next. */
+  public interface Attachment {
+    long prefetch();
+  }
+
   private final Connections owner;
   private final LoopBudget budget;
   private final RequestHead head = new RequestHead();
   private final AnswerCharge answer;
-  private @Nullable Object attachment;
+  private @Nullable Attachment attachment;
 
   /** Null once nobody will read an answer. */
   private @Nullable Connection connection;
@@ -48,12 +53,11 @@ public final class HttpCall {
     answer = new AnswerCharge(budget);
   }
 
-  /** What the service keeps with this slot from one call to the next. */
-  public @Nullable Object attachment() {
+  public @Nullable Attachment attachment() {
     return attachment;
   }
 
-  public void attach(Object value) {
+  public void attach(Attachment value) {
     attachment = value;
   }
 
@@ -192,6 +196,21 @@ public final class HttpCall {
     Invariant.check(underWay, "a call was answered twice");
     if (connection == null) end();
     else connection.respond(this, response);
+  }
+
+  /** Brings the slot into the processor's cache, and returns a sum of what it read. */
+  public long prefetch() {
+    return idLow + size + head.sizeBytes() + answer.account() + answer.bufferBytes();
+  }
+
+  /** The same for its connection. */
+  public long prefetchConnection() {
+    return connection == null ? 0 : connection.prefetch();
+  }
+
+  /** The same for all that the next request will fill in. */
+  long prefetchSpare() {
+    return prefetch() + head.prefetch() + (attachment == null ? 0 : attachment.prefetch());
   }
 
   public boolean isUnderWay() {

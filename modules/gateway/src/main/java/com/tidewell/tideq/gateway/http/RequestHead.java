@@ -15,7 +15,10 @@ public final class RequestHead {
 
   private static final int USUAL_HEADERS = 12;
   private static final int MOST_KEPT_BYTES = 2 << 10;
+
+  /** A line of the processor's cache. */
   private static final int STEP_BYTES = 64;
+
   private static final byte[] EMPTY = new byte[Long.BYTES];
   private static final long POST = Words.of("POST");
   private static final long HEAD = Words.of("HEAD");
@@ -188,6 +191,12 @@ public final class RequestHead {
     bytes = EMPTY;
     offsets = new char[offsetsOf(USUAL_HEADERS)];
     sizeBytes = measure();
+  }
+
+  long prefetch() {
+    long sum = offsets[0] + offsets[offsets.length - 1];
+    for (int at = 0; at < bytes.length; at += STEP_BYTES) sum += bytes[at];
+    return sum;
   }
 
   int headerCount() {

@@ -27,6 +27,10 @@ public final class Md5 implements Encodable {
     low = other.low;
   }
 
+  public long prefetch() {
+    return high;
+  }
+
   public void clear() {
     present = false;
   }

@@ -46,6 +46,11 @@ public final class Caller extends KeyTable.Entry {
     full = tenant.full();
   }
 
+  /** Brings it and its tenant's counters into the processor's cache. */
+  public long prefetch() {
+    return account + version + share.calls + meter.connections();
+  }
+
   public Secret secret() {
     return secret;
   }

@@ -54,6 +54,12 @@ public final class Callers {
     return caller;
   }
 
+  /** Brings what {@link #known} will give into the processor's cache. */
+  public long prefetch(byte[] text, int start, int end) {
+    var kept = byKeyId.get(text, start, end);
+    return kept == null ? 0 : kept.prefetch() + kept.secret().prefetch() + kept.keyId().length();
+  }
+
   public @Nullable Caller known(String keyId) {
     byte[] text = keyId.getBytes(ISO_8859_1);
     return known(Arrays.copyOf(text, text.length + Long.BYTES), 0, text.length);
