@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs the stock clients and other programs that the acceptance tests drive into .tools/, unless they are there.
 #
-#   test-tools.sh [boto3] [debian] [js] [browser] [prometheus] [tofu]    (the first four if none is named)
+#   test-tools.sh [boto3] [debian] [js] [browser] [prometheus] [haproxy] [tofu]    (the first four if none is named)
 set -euo pipefail
 
 tools=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)/.tools
@@ -36,6 +36,17 @@ unpack_debs() {
 # Prometheus and promtool: .tools/prometheus/root/usr/bin
 install_prometheus() {
   unpack_debs "$1" prometheus
+}
+
+# HAProxy: .tools/haproxy/haproxy
+install_haproxy() {
+  unpack_debs "$1" haproxy
+  cat >"$1/haproxy" <<'EOF'
+#!/bin/sh
+root=$(dirname "$0")/root
+LD_LIBRARY_PATH=$root/usr/lib:$root/usr/lib/$(uname -m)-linux-gnu exec "$root/usr/sbin/haproxy" "$@"
+EOF
+  chmod +x "$1/haproxy"
 }
 
 # Debian's boto3 and awscli, which speak Query in Debian 12: .tools/debian/{python,aws}

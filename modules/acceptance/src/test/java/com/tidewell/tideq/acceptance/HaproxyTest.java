@@ -1,0 +1,125 @@
+package com.tidewell.tideq.acceptance;
+
+import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A node hangs behind deploy/haproxy.cfg, while boto3 workers call through it. */
+class HaproxyTest {
+  private static final String HOUR_SECONDS = "3600";
+
+  @TempDir private Path dir;
+
+  private String config = Files.readString(DevCluster.ROOT.resolve("deploy/haproxy.cfg"));
+
+  HaproxyTest() throws IOException {}
+
+  /** With every timeout out of the way, only the health check can free a worker. */
+  @Test
+  void everyWorkerGoesOnWhileANodeHangs() throws Exception {
+    replace("timeout server 35s", "timeout server 1h");
+    replace("timeout client 5m", "timeout client 1h");
+
+    var result = hang(9, Duration.ZERO, HOUR_SECONDS, HOUR_SECONDS);
+
+    assertThat(result.path("jobs").asInt()).isPositive();
+    assertThat(result.path("ranTwice").asInt()).isZero();
+  }
+
+  /** It needs a machine on which the other nodes answer within a lease. */
+  @Test
+  @EnabledIfSystemProperty(named = "hangSeconds", matches = "\\d+")
+  void withEveryDefaultNoJobRunsTwice() throws Exception {
+    var result = hang(40, Duration.ofSeconds(Long.getLong("hangSeconds")), "30");
+
+    System.out.println(result);
+    assertThat(result.path("ranTwice").asInt()).isZero();
+    assertThat(result.path("errors")).isEmpty();
+  }
+
+  private JsonNode hang(int workers, Duration atLeast, String leaseSeconds, String... sdkTimeout)
+      throws Exception {
+    var python = Program.install("boto3").resolve("bin/python");
+    int port = FreePorts.take(1);
+    try (var cluster = DevCluster.start(3, "--shards", "1", "--tls");
+        var tenant = new Tenant(cluster);
+        var threads = Executors.newCachedThreadPool()) {
+      tenant.createQueue("jobs", "VisibilityTimeout", leaseSeconds);
+      var command = new ArrayList<Object>(List.of(python, SCRIPTS.resolve("workers.py")));
+      command.addAll(List.of("https://127.0.0.1:" + port, authority(cluster), workers));
+      command.addAll(List.of(sdkTimeout));
+      var haproxy = startHaproxy(cluster, port);
+      try {
+        var run = threads.submit(() -> new StockClients(tenant, dir).run(command.toArray()));
+        awaitEach(workers, "busy", run);
+        long pid = cluster.file().nodes().get(cluster.leader() - 1).pid();
+        signal("STOP", pid);
+        Files.createFile(dir.resolve("hung"));
+        Thread.sleep(atLeast);
+        awaitEach(workers, "goes-on", run);
+        signal("CONT", pid);
+        // What the node had taken before it hung may yet claim a message.
+        Thread.sleep(atLeast);
+        Files.createFile(dir.resolve("stop"));
+        return JsonMapper.shared().readTree(run.get());
+      } finally {
+        haproxy.destroyForcibly().waitFor();
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private Process startHaproxy(DevCluster cluster, int port) throws Exception {
+    var program = Program.install("haproxy").resolve("haproxy").toString();
+    var tls = cluster.nodeDir(1).resolve("tls");
+    var identity =
+        Files.readString(tls.resolve("node.pem")) + Files.readString(tls.resolve("node-key.pem"));
+    replace(":443", "127.0.0.1:" + port);
+    replace("/etc/haproxy/queues.pem", Files.writeString(dir.resolve("queues.pem"), identity));
+    replace("/etc/haproxy/tideq-ca.pem", authority(cluster));
+    for (int node : cluster.ids())
+      replace("10.0." + node + ".5:9324", cluster.endpoint(node).getAuthority());
+    var file = Files.writeString(dir.resolve("haproxy.cfg"), config).toString();
+    assertThat(Program.run(program, "-c", "-dW", "-n", 200, "-f", file).succeeds())
+        .doesNotContain("WARNING");
+    return new ProcessBuilder(program, "-db", "-n", "200", "-f", file)
+        .redirectErrorStream(true)
+        .redirectOutput(dir.resolve("haproxy.log").toFile())
+        .start();
+  }
+
+  private void awaitEach(int workers, String stage, Future<?> run) throws InterruptedException {
+    DevCluster.await(
+        "each worker's file says " + stage,
+        List.of(run),
+        () ->
+            IntStream.range(0, workers).allMatch(i -> Files.exists(dir.resolve(i + "." + stage))));
+  }
+
+  private void replace(String shipped, Object own) {
+    assertThat(config).containsOnlyOnce(shipped);
+    config = config.replace(shipped, own.toString());
+  }
+
+  private static Path authority(DevCluster cluster) {
+    return cluster.nodeDir(1).resolve("tls/ca.pem");
+  }
+
+  private static void signal(String name, long pid) throws Exception {
+    Program.run("sh", "-c", "kill -" + name + " " + pid).succeeds();
+  }
+}
