@@ -1,10 +1,11 @@
 package com.tidewell.tideq.harness.load;
 
+import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.history.HistoryReader;
-import com.tidewell.tideq.harness.history.HistoryWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Starts {@link StormClients} in a process of their own, and leads them through their stages. */
@@ -46,9 +47,10 @@ public final class StormProcess {
     }
   }
 
-  public void copyHistoryTo(HistoryWriter history) throws IOException {
+  /** Call it once the clients have resent. */
+  public void readHistory(Consumer<Event> events) throws IOException {
     try (var reader = new HistoryReader(Path.of(plan.historyFile()))) {
-      reader.parts().forEach(part -> reader.events(part).forEach(history::add));
+      reader.parts().forEach(part -> reader.events(part).forEach(events));
     }
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.harness.scenario;
 
+import com.tidewell.tideq.harness.history.Event;
 import com.tidewell.tideq.harness.load.Recording;
 import com.tidewell.tideq.harness.load.Status;
 import com.tidewell.tideq.harness.load.StormClients;
@@ -10,6 +11,7 @@ import com.tidewell.tideq.harness.support.Report;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /**
  * The leader dies with the sends of 100,000 clients in flight, and they all resend at once. Each
@@ -35,10 +37,11 @@ final class RetryStorm {
                 clientsEach);
         crowds.add(new StormProcess(plan));
       }
-      storm(run, crowds);
+      long killedNanos = storm(run, crowds);
       for (StormProcess crowd : crowds) {
-        crowd.copyHistoryTo(recording.history());
+        crowd.readHistory(recording.history()::add);
       }
+      reportResends(run, crowds, killedNanos);
     } finally {
       crowds.forEach(StormProcess::kill);
     }
@@ -47,26 +50,53 @@ final class RetryStorm {
     run.report().expect(depth == clients, "%d clients made %d messages".formatted(clients, depth));
   }
 
-  private static void storm(Run run, List<StormProcess> crowds) throws IOException {
+  /** Returns the time of the kill. */
+  private static long storm(Run run, List<StormProcess> crowds) throws IOException {
     Report report = run.report();
     awaitAll(crowds, StormClients.CONNECTED);
     NodeProcess leader = run.leader();
-    Status.Shard before = run.recording().admin().status().shards().getFirst();
+    Status before = run.recording().admin().status();
     crowds.forEach(StormProcess::proceed);
     crowds.getFirst().await(StormClients.SOME_ANSWERED);
-    leader.kill();
     long killed = report.nowNanos();
+    leader.kill();
     crowds.forEach(StormProcess::proceed);
     Status.Shard elected = run.recording().admin().status().shards().getFirst();
-    report.say("new leaders after %.1f s", report.secondsSince(killed));
+    report.say(
+        "a status call through the crowd shows leaders after %.1f s", report.secondsSince(killed));
     awaitAll(crowds, StormClients.RESENT);
-    report.say("every resend was acknowledged after %.1f s", report.secondsSince(killed));
-    Status.Shard after = run.recording().admin().status().shards().getFirst();
+    Status last = run.recording().admin().status();
+    Status.Shard after = last.shards().getFirst();
+    report.say(
+        "elections: %d in the stream, %d in the state, %d in the catalog",
+        after.stream().term() - before.shards().getFirst().stream().term(),
+        after.state().term() - before.shards().getFirst().state().term(),
+        last.catalog().term() - before.catalog().term());
     // Bringing the shard's two leaders onto one node takes one hand-over.
     run.goal(
         terms(after) <= terms(elected) + 1,
         "no further election (the two groups' terms add up to %d, %d once led again, %d at the end)"
-            .formatted(terms(before), terms(elected), terms(after)));
+            .formatted(terms(before.shards().getFirst()), terms(elected), terms(after)));
+    return killed;
+  }
+
+  /** An answer that was on its way at the kill says nothing of the failover, and is left out. */
+  private static void reportResends(Run run, List<StormProcess> crowds, long killedNanos)
+      throws IOException {
+    var afterNanos = new LongSummaryStatistics();
+    for (StormProcess crowd : crowds) {
+      crowd.readHistory(event -> {
+        if (event instanceof Event.Send send
+            && send.call().ok()
+            && send.call().startNanos() > killedNanos) {
+          afterNanos.accept(send.call().endNanos() - killedNanos);
+        }
+      });
+    }
+    run.report()
+        .say(
+            "of the sends begun after the kill, the first was acknowledged after %.2f s and the last after %.2f s",
+            afterNanos.getMin() / 1e9, afterNanos.getMax() / 1e9);
   }
 
   private static long terms(Status.Shard shard) {
