@@ -70,8 +70,10 @@ sealed interface Message extends Encodable {
 
   record ReadReply(long term, long id, long index) implements FromLeader {}
 
-  /** The log cannot bring the follower up to {@code neededIndex}, so it should pull a snapshot. */
-  /** It is urgent if commits wait for a follower to catch up. */
+  /**
+   * The log cannot bring the follower up to {@code neededIndex}, so it should pull a snapshot. It
+   * is urgent if commits wait for a follower to catch up.
+   */
   record Offer(long term, long neededIndex, boolean urgent) implements FromLeader {}
 
   /** A donor that does not hold that snapshot answers with the start of another. */
