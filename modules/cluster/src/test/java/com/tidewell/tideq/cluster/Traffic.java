@@ -37,6 +37,7 @@ final class Traffic {
     if (stopped) return;
     cluster.simulation.afterMillis(20, this::send);
     var nodes = cluster.running();
+    if (nodes.isEmpty()) return;
     var node = cluster.node(nodes.get(sent % nodes.size()));
     var queue = queues.get(cluster.simulation.random().nextInt(queues.size()));
     var body = "job " + sent++;

@@ -6,29 +6,34 @@ import java.util.Arrays;
 
 /** Samples how late one loop's timers are, and how long the node's log waits for its disk. */
 final class DelayMeter {
-  private static final int SAMPLES = 12;
-  private static final int QUARTER = SAMPLES / 4;
+  private static final int TICKS = 12;
 
-  /**
-   * A machine that is throttled in a rhythm may always run at the tick, but not on this beat too.
-   */
-  private static final long PROBE_BEAT_MILLIS = 73;
+  /** A machine that is throttled in a rhythm may always run at the tick, but not on this beat. */
+  private static final long PROBE_BEAT_MILLIS = 31;
 
   /** An idle machine is this late, and need not tell its peers. */
-  private static final long LEAST_LATE_MILLIS = 3;
+  private static final long LEAST_LATE_MICROS = 2_000;
 
   private final Loop loop;
   private final Storage storage;
   private final long periodMillis;
-  private final long[] loopSamples = new long[SAMPLES];
-  private final long[] diskSamples = new long[SAMPLES];
-  private final long[] sorted = new long[SAMPLES];
+  private final long[] loopMicros = new long[TICKS];
+  private final long[] diskMicros = new long[TICKS];
+  private final long[] sorted = new long[TICKS];
   private final Runnable probe = this::probe;
   private int next;
-  private long loopMillis;
-  private long diskMillis;
-  private long probeDueMillis;
+  private long recordedMillis;
+
+  // The samples since then.
+  private int samples;
+  private long loopSumMillis;
+  private long diskSumMillis;
+
   private long syncedAddress;
+  private boolean probing;
+  private boolean probed;
+  private long probeDueMillis;
+  private long probeUntilMillis;
 
   DelayMeter(Loop loop, Storage storage, long periodMillis) {
     this.loop = loop;
@@ -37,46 +42,63 @@ final class DelayMeter {
   }
 
   Delays tick(long lateMillis) {
-    sample(lateMillis);
-    // A late tick stands for those that it displaced, but one pause is not slowness.
-    for (long n = Math.min(1 + lateMillis / periodMillis, QUARTER); n > 0; n--) {
-      loopSamples[next] = loopMillis < LEAST_LATE_MILLIS ? 0 : loopMillis;
-      diskSamples[next] = diskMillis;
-      next = (next + 1) % SAMPLES;
-    }
-    loopMillis = 0;
-    diskMillis = 0;
-    probeIfWriting();
+    // A tick that is on time may owe that to a rhythm, but one that is late is news.
+    if (!probed || lateMillis >= PROBE_BEAT_MILLIS) sample(lateMillis);
+    probed = false;
+    // A late tick stands for those that it displaced, and one just after it for none.
+    long periods = Math.round((double) (loop.nowMillis() - recordedMillis) / periodMillis);
+    // One pause is not slowness.
+    if (periods > 0) record(Math.min(periods, TICKS / 4));
+    probeWhileWriting();
     return new Delays(
-        meanMicros(loopSamples, 1),
-        meanMicros(loopSamples, SAMPLES / 2),
-        meanMicros(diskSamples, 1),
-        meanMicros(diskSamples, SAMPLES / 2));
+        quartile(loopMicros, 1),
+        quartile(loopMicros, 3),
+        quartile(diskMicros, 1),
+        quartile(diskMicros, 3));
   }
 
-  /** An idle node is spared the wake-up. */
-  private void probeIfWriting() {
+  private void record(long periods) {
+    long lateMicros = 1000 * loopSumMillis / samples;
+    for (long n = 0; n < periods; n++) {
+      loopMicros[next] = lateMicros < LEAST_LATE_MICROS ? 0 : lateMicros;
+      diskMicros[next] = 1000 * diskSumMillis / samples;
+      next = (next + 1) % TICKS;
+    }
+    recordedMillis = loop.nowMillis();
+    samples = 0;
+    loopSumMillis = 0;
+    diskSumMillis = 0;
+  }
+
+  /** An idle node is spared the wake-ups. */
+  private void probeWhileWriting() {
     if (storage.syncedAddress() == syncedAddress) return;
     syncedAddress = storage.syncedAddress();
+    probeUntilMillis = loop.nowMillis() + periodMillis;
+    if (!probing) scheduleProbe();
+  }
+
+  private void scheduleProbe() {
     probeDueMillis = Ticker.nextBeatMillis(loop, PROBE_BEAT_MILLIS);
-    loop.onNextBeat(PROBE_BEAT_MILLIS, probe);
+    probing = probeDueMillis < probeUntilMillis;
+    if (probing) loop.onNextBeat(PROBE_BEAT_MILLIS, probe);
   }
 
   private void probe() {
-    sample(loop.nowMillis() - probeDueMillis);
+    probed = true;
+    sample(Math.max(0, loop.nowMillis() - probeDueMillis));
+    scheduleProbe();
   }
 
   private void sample(long lateMillis) {
-    loopMillis = Math.max(loopMillis, lateMillis);
-    diskMillis = Math.max(diskMillis, storage.stalledMillis());
+    samples++;
+    loopSumMillis += lateMillis;
+    diskSumMillis += storage.stalledMillis();
   }
 
-  /** Of a quarter of the samples, from that rank up. The clock is too coarse for one alone. */
-  private long meanMicros(long[] samples, int rank) {
-    System.arraycopy(samples, 0, sorted, 0, SAMPLES);
+  private long quartile(long[] values, int which) {
+    System.arraycopy(values, 0, sorted, 0, TICKS);
     Arrays.sort(sorted);
-    long sum = 0;
-    for (int i = rank; i < rank + QUARTER; i++) sum += sorted[i];
-    return 1000 * sum / QUARTER;
+    return sorted[Math.round(which * (TICKS - 1) / 4f)];
   }
 }

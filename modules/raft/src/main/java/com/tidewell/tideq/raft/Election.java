@@ -63,21 +63,19 @@ final class Election {
     if (!hasLeader() && ++silentTicks >= patienceTicks) canvass();
     if (core.leader() == 0) return;
     watch.tick();
-    long leftMillis = watch.millisUntilSilent();
-    if (leftMillis <= 0) replaceIfSilent();
-    else if (leftMillis < group.settings.heartbeatMillis())
-      group.after(leftMillis, this::replaceIfSilent);
+    judgeLeader();
+    // To the millisecond, since the ticks of two followers lie up to a period apart.
+    long leftMillis = leaderMillisLeft();
+    if (leftMillis > 0 && leftMillis < group.settings.heartbeatMillis())
+      group.after(leftMillis, this::judgeLeader);
   }
 
   void onHeartbeat(Heartbeat heartbeat) {
     watch.onHeartbeat(heartbeat);
-    if (deposing || !watch.isFailing(0)) return;
-    deposing = true;
-    awaitTurn(group.settings.heartbeatMillis());
   }
 
   void heardFromLeader() {
-    if (deposing && watch.isFailing(0)) return;
+    if (deposing && watch.millisUntilFailing() <= 0) return;
     deposing = false;
     leaderlessTerms = 0;
     hurriedTries = 0;
@@ -117,9 +115,18 @@ final class Election {
         .formatted(log.membership().voters(), votes, phase);
   }
 
-  private void replaceIfSilent() {
-    if (core.leader() != 0 && core.leadership() == null && watch.millisUntilSilent() <= 0)
+  private void judgeLeader() {
+    if (core.leader() == 0 || core.leadership() != null) return;
+    if (watch.millisUntilSilent() <= 0) {
       replaceLeader(group.settings.heartbeatMillis());
+    } else if (!deposing && watch.millisUntilFailing() <= 0) {
+      deposing = true;
+      awaitTurn(group.settings.heartbeatMillis());
+    }
+  }
+
+  private long leaderMillisLeft() {
+    return Math.min(watch.millisUntilSilent(), watch.millisUntilFailing());
   }
 
   private void replaceLeader(long spreadMillis) {
@@ -142,10 +149,14 @@ final class Election {
     // groups of a shard are numbered 2n+1 and 2n+2, and turn alike.
     int rank = Math.floorMod(others.indexOf(group.self) + (group.id + 1) / 2, others.size());
     if (core.succession.declines()) rank += others.size();
-    long term = core.term();
     hurriedTries = HURRIED_TRIES;
+    canvassAfter(GRACE_MILLIS + rank * (STAGGER_MILLIS + spreadMillis));
+  }
+
+  private void canvassAfter(long delayMillis) {
+    long term = core.term();
     group.after(
-        GRACE_MILLIS + rank * (STAGGER_MILLIS + spreadMillis),
+        delayMillis,
         () -> {
           if (core.term() == term) canvassIfIdle();
         });
@@ -162,7 +173,7 @@ final class Election {
             : Long.compare(request.lastIndex(), log.lastIndex());
     // One that has lost data has no say. Its answer only shows that it has joined the election.
     if (comparison < 0 && core.suspicion.trust() != Trust.LOST) {
-      standInstead();
+      standInstead(request);
       return;
     }
     var vote = new Vote(core.term(), request.nonce(), core.suspicion.trust());
@@ -204,22 +215,22 @@ final class Election {
         && membership.hasMajority(node -> votes.get(node) == Trust.TRUSTED);
   }
 
-  /** A candidate with a shorter log has shown that an election is wanted, and cannot win it. */
-  private void standInstead() {
-    boolean awaitsWinner = leaderlessTerms > 0 && core.promises.state().vote() != 0;
-    if (!hasLiveLeader() && !awaitsWinner) canvass();
+  /** A candidate with a shorter log has shown that an election is wanted, and may not win it. */
+  private void standInstead(VoteRequest request) {
+    if (hasLiveLeader() || (leaderlessTerms > 0 && core.promises.state().vote() != 0)) return;
+    // One that has passed its pre-vote may win without this voter, and is given time to.
+    if (request.preliminary()) canvass();
+    else canvassAfter(group.settings.heartbeatMillis());
   }
 
   private boolean hasLeader() {
     return core.leader() != 0 && !deposing;
   }
 
+  /** A voter agrees a little before it would ask, as the candidate may be that much ahead. */
   private boolean hasLiveLeader() {
-    if (core.leadership() != null) return true;
-    long marginMillis = group.settings.heartbeatMillis();
-    return hasLeader()
-        && watch.millisUntilSilent() > marginMillis
-        && !watch.isFailing(marginMillis);
+    return core.leadership() != null
+        || (hasLeader() && leaderMillisLeft() > group.settings.heartbeatMillis());
   }
 
   private boolean canLead() {

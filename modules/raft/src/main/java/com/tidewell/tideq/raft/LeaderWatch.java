@@ -5,8 +5,6 @@ import com.tidewell.tideq.raft.Message.Heartbeat;
 /**
  * A follower's judgement of its leader: silent, or heard but failing. All is timed on the {@link
  * FailureDetector}'s clock, so a follower that was itself stalled blames nobody.
- *
- * <p>Each verdict takes a margin, by which a voter is quicker to agree than a candidate is to ask.
  */
 final class LeaderWatch {
   private static final long STUCK_MILLIS = 750;
@@ -25,7 +23,6 @@ final class LeaderWatch {
   private int silentTicks;
   private Trouble trouble = Trouble.NONE;
   private long troubleSinceMillis;
-  private long troubledMillis;
   private long indexAtHeartbeat;
   private int stuckShift;
   private long stuckAtMillis;
@@ -57,7 +54,6 @@ final class LeaderWatch {
       troubleSinceMillis = now;
     }
     trouble = heartbeat.trouble();
-    troubledMillis = now - troubleSinceMillis;
     indexAtHeartbeat = core.log.lastIndex();
   }
 
@@ -75,14 +71,17 @@ final class LeaderWatch {
         Math.max(timeoutMillis, group.settings.electionMillis()) - groupSilentMillis);
   }
 
-  boolean isFailing(long marginMillis) {
+  /**
+   * 0 or less once it is. No further heartbeat is needed: TCP soon stops sending for a node that
+   * hears nothing, and its silence would be counted only from then.
+   */
+  long millisUntilFailing() {
+    long troubledMillis = detector.nowMillis() - troubleSinceMillis;
     return switch (trouble) {
-      case NONE -> false;
+      case NONE -> Long.MAX_VALUE;
       // It has gone unanswered for a tick or two before it says so.
-      case UNANSWERED ->
-          troubledMillis + marginMillis
-              >= peer.timeoutMillis() - 3L * group.settings.heartbeatMillis() / 2;
-      case STUCK -> troubledMillis + marginMillis >= STUCK_MILLIS << stuckShift;
+      case UNANSWERED -> peer.timeoutMillis() - group.settings.heartbeatMillis() - troubledMillis;
+      case STUCK -> (STUCK_MILLIS << stuckShift) - troubledMillis;
     };
   }
 
@@ -96,7 +95,7 @@ final class LeaderWatch {
 
   private void beginTerm(int node) {
     long now = detector.nowMillis();
-    if (trouble == Trouble.STUCK && isFailing(group.settings.heartbeatMillis())) {
+    if (trouble == Trouble.STUCK && millisUntilFailing() <= group.settings.heartbeatMillis()) {
       stuckShift = Math.min(stuckShift + 1, MAX_STUCK_SHIFT);
       stuckAtMillis = now;
     } else if (now - stuckAtMillis > FORGIVE_MILLIS) {

@@ -34,9 +34,10 @@ final class StallLog {
               .map(this::describe)
               .collect(Collectors.joining("; ")),
           core.succession.describeDelays());
-    // A node that starts before its peers is waiting, and not stalled.
+    // Neither a node that starts before its peers is stalled, nor a replica that has moved away.
     hasHadLeader |= core.leader() != 0;
-    leaderlessTicks = core.leader() == 0 && hasHadLeader ? leaderlessTicks + 1 : 0;
+    leaderlessTicks =
+        core.leader() == 0 && hasHadLeader && !core.succession.declines() ? leaderlessTicks + 1 : 0;
     // It took three ticks or more to find the last one silent.
     if (leaderlessTicks == group.ticks(STALL_MILLIS) - 3)
       LOG.warn(

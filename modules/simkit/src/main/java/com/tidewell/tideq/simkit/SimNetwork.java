@@ -34,10 +34,13 @@ public final class SimNetwork {
 
   private record Link(int from, int to) {}
 
+  private record Address(int node, int port) {}
+
   private final Simulation simulation;
   private final Map<Integer, SimHost> hosts = new TreeMap<>();
   private final Set<Link> cuts = new HashSet<>();
   private final Set<Link> congested = new HashSet<>();
+  private final Set<Address> starved = new HashSet<>();
   private final Map<Link, Long> extraMillis = new HashMap<>();
 
   /** When the last batch of each ordered channel arrives. */
@@ -88,10 +91,16 @@ public final class SimNetwork {
     congested.add(new Link(from, to));
   }
 
-  /** Ends all cuts, delays and congestion. The weather stays. */
+  /** Loses all but the urgent messages for that port, as if they waited behind a snapshot. */
+  public void starve(int node, int port) {
+    starved.add(new Address(node, port));
+  }
+
+  /** Ends all cuts, delays, congestion and starvation. The weather stays. */
   public void heal() {
     cuts.clear();
     congested.clear();
+    starved.clear();
     extraMillis.clear();
   }
 
@@ -99,7 +108,13 @@ public final class SimNetwork {
     return congested.contains(new Link(from, to));
   }
 
-  void carry(SimHost from, int node, boolean urgent, List<Parcel> parcels) {
+  void carry(SimHost from, int node, boolean urgent, List<Parcel> sent) {
+    var parcels =
+        urgent || starved.isEmpty()
+            ? sent
+            : sent.stream()
+                .filter(each -> !starved.contains(new Address(node, each.port)))
+                .toList();
     for (var parcel : parcels) {
       int bytes = parcel.message.length();
       Invariant.check(

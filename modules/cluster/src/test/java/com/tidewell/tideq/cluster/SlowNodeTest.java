@@ -1,0 +1,162 @@
+package com.tidewell.tideq.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.raft.Replica;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Leads leave a node that is slow, and stay where they are when all are. */
+class SlowNodeTest {
+  private static final int SHARDS = 6;
+
+  private final TestCluster cluster = new TestCluster(3, 3, SHARDS);
+  private Traffic traffic;
+
+  @BeforeEach
+  void settle() {
+    traffic = new Traffic(cluster);
+    cluster.simulation.runFor(15_000);
+    assertThat(shardsLedBy(1)).isEqualTo(2);
+  }
+
+  @AfterEach
+  void noCallFailed() {
+    traffic.stopAndCheck();
+    assertThat(traffic.failed()).isZero();
+  }
+
+  private long shardsLedBy(int id) {
+    var replicas = cluster.node(id).replicas();
+    return IntStream.range(0, SHARDS)
+        .filter(
+            shard -> Groups.of(shard).stream().allMatch(group -> replicas.get(group).isLeader()))
+        .count();
+  }
+
+  private boolean leadsNothing(int id) {
+    return cluster.node(id).replicas().values().stream().noneMatch(Replica::isLeader);
+  }
+
+  private List<Long> terms() {
+    return cluster.node(2).replicas().values().stream().map(each -> each.status().term()).toList();
+  }
+
+  /** Stops the node for 45 ms in every 50, while the condition holds. */
+  private void throttle(int id, BooleanSupplier goesOn) {
+    if (!goesOn.getAsBoolean()) return;
+    cluster.process(id).pause();
+    cluster.simulation.afterMillis(45, cluster.process(id)::resume);
+    cluster.simulation.afterMillis(50, () -> throttle(id, goesOn));
+  }
+
+  private void throttleFor(int id, long millis) {
+    long endMillis = cluster.simulation.nowMillis() + millis;
+    throttle(id, () -> cluster.simulation.nowMillis() < endMillis);
+  }
+
+  private void setDisk(int id, int micros) {
+    cluster.disk(id).setLatency(micros / 2, micros);
+  }
+
+  @Test
+  void leadsLeaveASlowDiskForBothPeersAndReturnOnceItIsQuick() {
+    setDisk(1, 20_000);
+
+    cluster.eventually(2_000, () -> leadsNothing(1));
+    cluster.simulation.runFor(100);
+    var terms = terms();
+    cluster.simulation.runFor(20_000);
+    assertThat(terms()).isEqualTo(terms);
+    assertThat(shardsLedBy(2)).isEqualTo(3);
+
+    setDisk(1, 300);
+    cluster.eventually(12_000, () -> shardsLedBy(1) == 2);
+  }
+
+  @Test
+  void leadsLeaveAThrottledNodeAndStayAwayWhileItIsSlow() {
+    throttleFor(1, 20_000);
+
+    cluster.eventually(2_000, () -> leadsNothing(1));
+    cluster.simulation.runFor(100);
+    var terms = terms();
+    cluster.simulation.runFor(17_000);
+    assertThat(terms()).isEqualTo(terms);
+
+    cluster.eventually(15_000, () -> shardsLedBy(1) == 2);
+  }
+
+  @Test
+  void overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds() {
+    var terms = terms();
+
+    for (int id = 1; id <= 3; id++) {
+      setDisk(id, 10_000 * id);
+      throttleFor(id, 10_000);
+      cluster.simulation.runFor(120);
+    }
+    cluster.simulation.runFor(10_000);
+    for (int id = 1; id <= 3; id++) setDisk(id, 300);
+    cluster.simulation.runFor(3_000);
+
+    assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
+  void twoBusyNodesDoNotPileTheirLeadsOnTheThird() {
+    var terms = terms();
+
+    throttleFor(1, 5_000);
+    throttleFor(2, 5_000);
+    cluster.simulation.runFor(8_000);
+
+    assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
+  void oneStallOfADiskMovesNoLead() {
+    var terms = terms();
+
+    cluster.disk(1).stall(600);
+    cluster.simulation.runFor(3_000);
+
+    assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
+  void nodeThatDeclinesIsGivenNoLeadUntilItIsWilling() {
+    cluster.kill(1);
+    cluster.simulation.runFor(1_000);
+    cluster.start(1);
+
+    cluster.node(1).declineLeads(true);
+    cluster.simulation.runFor(20_000);
+    assertThat(leadsNothing(1)).isTrue();
+
+    cluster.node(1).declineLeads(false);
+    cluster.eventually(9_000, () -> shardsLedBy(1) == 2);
+  }
+
+  @Test
+  void nodeThatEachLeadSlowsIsGivenNoSecond() {
+    cluster.kill(1);
+    cluster.simulation.runFor(1_000);
+    cluster.start(1);
+
+    cluster.eventually(15_000, () -> !leadsNothing(1));
+    throttle(1, () -> !leadsNothing(1));
+
+    cluster.eventually(
+        2_000,
+        () -> {
+          assertThat(shardsLedBy(1)).isLessThan(2);
+          return leadsNothing(1);
+        });
+  }
+}
