@@ -193,8 +193,8 @@ final class Records {
 
   /** Reads what writes to these spaces will need, one step of each chain of pointers at a time. */
   long prefetch(long[] ids, int count) {
-    long sum = Prefetchable.start(cache) + stored.position() + encoded.array().length;
-    sum += change.prefetch();
+    long sum = Prefetchable.start(cache);
+    sum += change.prefetch() + stored.position() + encoded.array().length;
     for (int i = 0; i < listeners.size(); i++) sum += listeners.get(i).prefetch();
     for (int i = 0; i < count; i++) {
       var space = spaces.get(ids[i]);
