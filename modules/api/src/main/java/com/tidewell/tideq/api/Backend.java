@@ -4,10 +4,4 @@ import com.tidewell.tideq.base.Loop;
 
 /** All that the gateway needs of the cluster. Each loop of a node has its own. */
 public record Backend(
-    Loop loop,
-    Calls calls,
-    Queues queues,
-    Directory directory,
-    Tenants tenants,
-    Admin admin,
-    Activity activity) {}
+    Loop loop, Calls calls, Queues queues, Directory directory, Tenants tenants, Admin admin) {}

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
+import java.nio.ByteBuffer;
 
 /**
  * The fixed start of every call, which is all that a router needs of it. One object serves for one
@@ -98,11 +99,11 @@ public final class CallHead {
   /**
    * Changes an encoded receive for its next attempt, as {@link Call.Receive#again} does a record.
    *
-   * @param start where the call begins in the encoder
+   * @param start where the call begins in the array
    */
-  public static void again(Encoder out, int start, int waitLeftMillis, boolean mayHaveClaimed) {
-    out.patch32(start + WAIT_AT, waitLeftMillis);
-    if (mayHaveClaimed) out.array()[start + FLAGS_AT] |= REPLAY;
+  public static void again(byte[] call, int start, int waitLeftMillis, boolean mayHaveClaimed) {
+    ByteBuffer.wrap(call).putInt(start + WAIT_AT, waitLeftMillis);
+    if (mayHaveClaimed) call[start + FLAGS_AT] |= REPLAY;
   }
 
   Allowance allowance() {

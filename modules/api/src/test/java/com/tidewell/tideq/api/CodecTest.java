@@ -56,7 +56,7 @@ class CodecTest {
     var first = new Call.Receive(10, 30, 20_000, -7, false, new Allowance(5_000, true));
     var out = new Encoder(64).text("a header");
     int start = out.size();
-    CallHead.again(out.value(first), start, 1_234, true);
+    CallHead.again(out.value(first).array(), start, 1_234, true);
 
     var in = new Decoder(out.toBytes());
     in.skip(start);

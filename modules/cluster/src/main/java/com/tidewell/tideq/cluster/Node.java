@@ -8,7 +8,6 @@ import com.tidewell.tideq.cluster.catalog.Admission;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.CatalogSizes;
 import com.tidewell.tideq.cluster.control.Control;
-import com.tidewell.tideq.cluster.control.LaneActivity;
 import com.tidewell.tideq.cluster.control.LaneAdmin;
 import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.cluster.directory.LaneDirectory;
@@ -21,6 +20,7 @@ import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.hosting.SetAsideWatch;
 import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.routing.Budget;
+import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardTransport;
 import com.tidewell.tideq.cluster.rpc.Lobby;
@@ -41,26 +41,30 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a cluster: all of it but its disk, its sockets and HTTP. Safe for any thread. */
 public final class Node {
-  /** The gateway's budget for requests pays for held calls, and this must not bind before it. */
-  private static final int HELD_CALLS_FACTOR = 2;
-
   /** The routers' part of the memory for spares. */
   private static final int SPARE_CALLS_DIVISOR = 4;
 
-  /** Calls to shards that do not answer may pin half of what the gateway has for all calls. */
-  private static final int STALLED_CALLS_DIVISOR = 2;
-
-  /** An eighth of it for calls that wait for the catalog, and as much for a queue's change. */
+  /**
+   * An eighth of the requests' memory for calls that wait for the catalog, and as much for a
+   * queue's change.
+   */
   private static final int LOBBY_DIVISOR = 8;
 
   private final ShardSizes sizes;
+  private final FlowControl flow;
   private final Catalog catalog;
   private final Hosting hosting;
   private final Control control;
   private final List<Backend> backends;
 
   private Node(
-      Catalog catalog, Hosting hosting, Control control, List<Backend> backends, ShardSizes sizes) {
+      Catalog catalog,
+      Hosting hosting,
+      Control control,
+      List<Backend> backends,
+      ShardSizes sizes,
+      FlowControl flow) {
+    this.flow = flow;
     this.sizes = sizes;
     this.catalog = catalog;
     this.hosting = hosting;
@@ -94,7 +98,8 @@ public final class Node {
     admission.follow(catalog.revocations());
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
-    var budget = new Budget(HELD_CALLS_FACTOR * requestBytes, requestBytes / STALLED_CALLS_DIVISOR);
+    var budget = new Budget(requestBytes);
+    var flow = new FlowControl(raftSettings.pendingBytes(), ShardSizes.backlogBytes(spec));
     long spareBytes = spec.memory().bytes(Share.SPARES) / SPARE_CALLS_DIVISOR / loops.size();
     var inLobbies = new AtomicLong();
     var dedupBudget = new DedupBudget(spec.memory().dedupBytes(), index::accountOf);
@@ -106,9 +111,8 @@ public final class Node {
     var directories = new ArrayList<LaneDirectory>();
     for (int lane = 0; lane < loops.size(); lane++) {
       var loop = loops.get(lane);
-      var transport = new ShardTransport(lane, loop, peers.get(lane));
-      var router =
-          new Router(transport, catalog.topology(), catalog.revocations(), budget, spareBytes);
+      var transport = new ShardTransport(lane, loop, peers.get(lane), flow, spareBytes);
+      var router = new Router(transport, catalog.topology(), catalog.revocations(), budget);
       loop.execute(router::start);
       routers.add(router);
       hosts.add(new LaneHost(transport, router, raft, catalog, index, sizes, holdings));
@@ -138,10 +142,9 @@ public final class Node {
               directory.queues(),
               directory.directory(),
               directory.tenants(),
-              new LaneAdmin(loop, catalog, index, control, directory.backups()),
-              new LaneActivity(loop, routers.get(backends.size()), catalog.topology(), control)));
+              new LaneAdmin(loop, catalog, index, control, directory.backups())));
     }
-    return new Node(catalog, hosting, control, backends, sizes);
+    return new Node(catalog, hosting, control, backends, sizes, flow);
   }
 
   /** To be used on that lane's loop. */
@@ -200,6 +203,10 @@ public final class Node {
 
   public DedupBudget dedupBudget() {
     return sizes.stream().dedupBudget();
+  }
+
+  public FlowControl.Stats flow() {
+    return flow.stats();
   }
 
   public QueueMemory queueMemory() {

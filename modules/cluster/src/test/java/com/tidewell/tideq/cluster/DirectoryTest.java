@@ -59,7 +59,8 @@ class DirectoryTest {
   @Test
   void staleRouteIsRefusedAndTheDirectoryThenGivesTheNewOne() {
     var cluster = new TestCluster(4, 5, 5);
-    var old = cluster.create(1, "jobs");
+    cluster.create(1, "jobs");
+    var old = cluster.lookUp(5, "jobs");
     for (int replica : List.of(1, 2, 3)) cluster.network.delay(replica, 5, 300);
     cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", _ -> settings(99)));
 

@@ -39,7 +39,7 @@ class SlowShardTest {
     assertThat(stuck.stream().filter(call -> !call.isDone()).count())
         .isBetween((long) FIT, (long) FIT + dead.size());
     assertThat(cluster.refusal(stuck.getLast())).isEqualTo(Refusal.NO_ROOM_TO_WAIT);
-    send(cluster, 5, healthy.getFirst(), 2 * FIT).forEach(cluster::finish);
+    send(cluster, 5, healthy.getFirst(), FIT / 4).forEach(cluster::finish);
   }
 
   @Test
@@ -69,7 +69,9 @@ class SlowShardTest {
     cluster.start(1, 2);
 
     held.forEach(cluster::finish);
-    send(cluster, 4, queue, 3 * FIT).forEach(cluster::finish);
+    var more = send(cluster, 4, queue, FIT + FIT / 4);
+    more.forEach(cluster::finish);
+    assertThat(more).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test

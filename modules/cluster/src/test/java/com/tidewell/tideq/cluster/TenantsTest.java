@@ -42,67 +42,6 @@ class TenantsTest {
   }
 
   @Test
-  void nodeLearnsOfATenantThatCallsOnlyAnotherNodeUntilItStops() {
-    cluster.node(1).backend(0).activity().noteServed(ACCOUNT);
-    cluster.node(2).backend(0).activity().noteServed(ACCOUNT);
-    assertThat(servedOthers(1)).isFalse();
-
-    cluster.kill(5);
-    cluster.node(2).backend(0).activity().noteServed(8);
-    cluster.node(2).backend(1).activity().noteServed(ACCOUNT);
-    assertThat(servedOthers(1)).isTrue();
-
-    cluster.simulation.runFor(2_100);
-    assertThat(servedOthers(1)).isFalse();
-  }
-
-  @Test
-  void nodeIsRecoveringForHalfAMinuteAfterItsStartAndAfterAPeersAbsence() {
-    var activity = cluster.node(1).backend(0).activity();
-    assertThat(activity.isRecovering()).isTrue();
-    cluster.eventually(35_000, () -> !activity.isRecovering());
-
-    cluster.kill(2);
-    cluster.simulation.runFor(1_000);
-    cluster.start(2);
-    cluster.simulation.runFor(25_000);
-
-    assertThat(activity.isRecovering()).isTrue();
-    cluster.eventually(10_000, () -> !activity.isRecovering());
-  }
-
-  @Test
-  void nodeIsRecoveringOnceItsCallsHaveWaitedForAPausedLeader() {
-    var queue = cluster.create(1, "jobs");
-    cluster.simulation.runFor(35_000);
-    int leader = cluster.leader(TestCluster.shardOf(queue));
-    int gateway = leader % 5 + 1;
-    var activity = cluster.node(gateway).backend(1).activity();
-    cluster.send(gateway, queue, "before");
-    assertThat(activity.isRecovering()).isFalse();
-
-    cluster.process(leader).pause();
-    cluster.send(gateway, queue, "during");
-
-    assertThat(activity.isRecovering()).isTrue();
-  }
-
-  @Test
-  void nodeIsRecoveringAfterAShortPauseOfItsOwn() {
-    var queue = cluster.create(1, "jobs");
-    cluster.simulation.runFor(35_000);
-    var _ = cluster.poll(1, queue, 20_000);
-    cluster.simulation.runFor(100);
-
-    cluster.process(1).pause();
-    cluster.simulation.runFor(2_000);
-    cluster.process(1).resume();
-    cluster.simulation.runFor(100);
-
-    assertThat(cluster.node(1).backend(1).activity().isRecovering()).isTrue();
-  }
-
-  @Test
   void revokedKeyIsGoneFromEveryNodeWithinASecond() {
     cluster.eventually(1_000, () -> nodesThatKnow("first") == 5);
     long version = tenants(5).version();
@@ -176,10 +115,6 @@ class TenantsTest {
 
   private Tenants.Details describe() {
     return cluster.on(3, node -> node.tenants().describe("acme"));
-  }
-
-  private boolean servedOthers(int id) {
-    return cluster.on(id, node -> node.activity().servedOthersThan(ACCOUNT));
   }
 
   private Tenants tenants(int node) {

@@ -55,7 +55,7 @@ final class Dispatcher implements HttpService {
     routes = new RoutePrefetcher(backend.directory(), RUN);
     context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
-    gate = new Gate(backend.loop(), callers, usage, backend.activity());
+    gate = new Gate(backend.loop(), callers, backend.calls());
   }
 
   @Override

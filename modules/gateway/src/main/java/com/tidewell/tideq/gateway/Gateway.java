@@ -38,7 +38,7 @@ public final class Gateway {
     footprints = new ConnectionBudget(settings.connectionBytes(), settings.maxConnections());
     answers = new AnswerBudget(settings.maxHeldBytes());
     // The budget counts a body twice, so calls that wait can take half of it.
-    usage = new Usage(settings.maxHeldBytes() / 4);
+    usage = new Usage();
   }
 
   /** Starts watching a loop for pauses, so that one before its first connection is noticed too. */

@@ -1,17 +1,17 @@
 package com.tidewell.tideq.gateway;
 
 import static com.tidewell.tideq.gateway.http.ResponseHead.latin1;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.actions.Context;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Outcome;
+import com.tidewell.tideq.gateway.actions.Refusals;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.ConnectionCount;
-import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.http.ResponseHead;
@@ -20,13 +20,9 @@ import com.tidewell.tideq.gateway.tenancy.Gate;
 import com.tidewell.tideq.gateway.tenancy.Pass;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsException;
-import java.util.Arrays;
 
 /** A slot's attachment: it takes each of the slot's API calls from the gate to its answer. */
 final class SignedCall implements HttpCall.Attachment, Applicant, Outcome, Response {
-  private static final int FORM_PEEK_BYTES = 64;
-  private static final byte[] SEND_TARGET = "AmazonSQS.Send".getBytes(ISO_8859_1);
-  private static final byte[] SEND_FIELD = "Action=Send".getBytes(ISO_8859_1);
   private static final ResponseHead JSON_HEAD = successHead(Protocol.JSON);
   private static final ResponseHead QUERY_HEAD = successHead(Protocol.QUERY);
   private static final Bytes REQUEST_ID = latin1("x-amzn-RequestId: ");
@@ -62,33 +58,12 @@ final class SignedCall implements HttpCall.Attachment, Applicant, Outcome, Respo
 
   @Override
   public void admit(Pass admitted) {
-    try {
-      pass.checkStanding();
-    } catch (RuntimeException e) {
-      fail(e, false);
-      return;
-    }
     exchange.start(startMillis);
   }
 
   @Override
   public int bodyBytes() {
     return call.bodyLength();
-  }
-
-  @Override
-  public boolean looksLikeSend() {
-    if (isJson()) return call.headers().startsWith(Header.X_AMZ_TARGET, SEND_TARGET);
-    int length = SEND_FIELD.length;
-    for (int at = 0; at + length <= Math.min(bodyBytes(), FORM_PEEK_BYTES); at++) {
-      if (Arrays.equals(call.bodyArray(), at, at + length, SEND_FIELD, 0, length)) return true;
-    }
-    return false;
-  }
-
-  @Override
-  public boolean isAbandoned() {
-    return call.isAbandoned();
   }
 
   @Override
@@ -108,7 +83,7 @@ final class SignedCall implements HttpCall.Attachment, Applicant, Outcome, Respo
 
   @Override
   public void succeed() {
-    pass.end(true);
+    pass.end();
     var kind = exchange.kind();
     long millis = loop.nowMillis() - startMillis;
     try {
@@ -123,8 +98,11 @@ final class SignedCall implements HttpCall.Attachment, Applicant, Outcome, Respo
 
   @Override
   public void fail(Throwable failure, boolean begun) {
-    pass.end(false);
-    call.respond(failures.answer(call.headers(), call.id(), failure, begun ? exchange : null));
+    pass.end();
+    var answer = failures.answer(call.headers(), call.id(), failure, begun ? exchange : null);
+    if (begun && Refusals.is(failure, Refusal.OVERLOADED))
+      pass.refuseLater(() -> call.respond(answer));
+    else call.respond(answer);
   }
 
   @Override

@@ -101,10 +101,8 @@ class DataPathAllocationTest {
         node.call("ReceiveMessage", "{'QueueUrl':'" + url + "'}").text("/Messages/0/ReceiptHandle");
     String receipt = "'ReceiptHandle':'" + handle + "','VisibilityTimeout':5";
     node.catalog.onlyRoute = new QueueRoute(node.catalog.known(FakeCatalog.TENANT.account(), name));
-    var activity = new FakeActivity(node.loop);
     var backend =
-        new Backend(
-            node.loop, shard, node.shards, node.catalog, node.tenants, node.catalog, activity);
+        new Backend(node.loop, shard, node.shards, node.catalog, node.tenants, node.catalog);
     new Gateway(new GatewaySettings(TestNode.SECRET, null, 64 << 20, 10), (_, _) -> false, _ -> {})
         .serve(channel, backend, () -> {});
 

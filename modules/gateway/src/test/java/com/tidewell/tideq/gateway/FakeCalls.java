@@ -25,6 +25,8 @@ final class FakeCalls implements Calls {
   /** Delivers them, unless a test's socket has done so first. */
   Executor later;
 
+  boolean isSaturated;
+
   FakeCalls(Loop loop, Queues queues) {
     later = task -> loop.schedule(0, task);
     this.queues = queues;
@@ -72,6 +74,11 @@ final class FakeCalls implements Calls {
       cancelled[0] = true;
       reply.cancel(false);
     };
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return isSaturated;
   }
 
   @Override

@@ -4,22 +4,22 @@ import static com.tidewell.tideq.gateway.FakeCatalog.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.AccessKey;
-import com.tidewell.tideq.api.Reply;
-import java.util.List;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Callers that know a tenant's key ID and not its secret, on a node that is limiting calls. */
+/** Callers that know a tenant's key ID and not its secret, on a node that is saturated. */
 class ForgedFloodTest {
   private static final String SEND = "{'QueueUrl':'jobs','MessageBody':'x'}";
 
-  /** So little memory that five hundred waiting calls would fill the room for them. */
+  /** So little memory that the forgeries would fill it, were they kept. */
   private final TestNode node = new TestNode(2 << 20);
 
   @Test
   void forgeriesTakeNoPlaceInTheTenantsLineAndAreAnsweredSlowly() {
     node.call("CreateQueue", "{'QueueName':'jobs'}");
-    makeCallsSlow();
+    node.calls.isSaturated = true;
     var forgery =
         node.request(new AccessKey(TENANT.id(), "wrong", 0), "AmazonSQS.SendMessage", SEND);
     var forgers = Stream.generate(() -> node.connect().write(forgery)).limit(1_000).toList();
@@ -31,10 +31,8 @@ class ForgedFloodTest {
   }
 
   @Test
-  void wrongKeyIsRefusedAtOnceWhenTheNodeHasGoneIdle() {
+  void wrongKeyIsRefusedAtOnceByANodeThatIsNotSaturated() {
     node.call("CreateQueue", "{'QueueName':'jobs'}");
-    makeCallsSlow();
-    node.loop.runFor(60_000);
 
     var forgery =
         node.request(new AccessKey(TENANT.id(), "wrong", 0), "AmazonSQS.SendMessage", SEND);
@@ -44,13 +42,17 @@ class ForgedFloodTest {
     assertThat(caller.read()).isNotNull().returns("SignatureDoesNotMatch", answer -> answer.code());
   }
 
-  private void makeCallsSlow() {
+  @Test
+  void aRefusalForOverloadIsHeldSoThatRetriesCannotFillTheLoop() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
     node.shards.holding = true;
-    for (int round = 0; round < 6; round++) {
-      node.connect().write(node.request("SendMessage", SEND));
-      node.loop.runFor(100);
-      node.shards.held.removeFirst().complete(new Reply.Sent(List.of(1L)));
-    }
-    node.shards.holding = false;
+    var caller = node.connect().write(node.request("SendMessage", SEND));
+
+    node.shards.held.removeFirst().completeExceptionally(new RefusedException(Refusal.OVERLOADED));
+
+    node.loop.runFor(199);
+    assertThat(caller.read()).isNull();
+    node.loop.runFor(1);
+    assertThat(caller.read()).isNotNull().returns("ServiceUnavailable", answer -> answer.code());
   }
 }

@@ -33,9 +33,8 @@ final class TestNode {
   final FakeTenants tenants = new FakeTenants();
   final FakeShards shards = new FakeShards(catalog);
 
-  private final FakeCalls calls = new FakeCalls(loop, shards);
-  private final Backend backend =
-      new Backend(loop, calls, shards, catalog, tenants, catalog, new FakeActivity(loop));
+  final FakeCalls calls = new FakeCalls(loop, shards);
+  private final Backend backend = new Backend(loop, calls, shards, catalog, tenants, catalog);
   private final Gateway gateway;
 
   TestNode() {

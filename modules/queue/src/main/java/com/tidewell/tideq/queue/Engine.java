@@ -50,6 +50,17 @@ public interface Engine {
       Decoder call,
       Responder responder);
 
+  /**
+   * Whether it would take such a call now. It can still turn one down as OVERLOADED, which has then
+   * done nothing.
+   *
+   * @param payloadBytes the size of a call with messages, or 0
+   */
+  boolean hasRoom(boolean isReceive, int payloadBytes);
+
+  /** If not, {@link #hasRoom} says little about a send. */
+  boolean leadsStream();
+
   /** The stream's log time. Callers work out their deadlines from the two clocks. */
   long streamMillis();
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a shard's queues from its stream and its state store. It admits and dispatches calls. */
 public final class QueueEngine implements Engine {
+  /** More than the heads that a batch's messages gain in the stream's log. */
+  private static final int ENTRY_BYTES = 512;
+
   private final Stores stores;
   private final Shard shard;
   private final Arrivals arrivals;
@@ -71,6 +74,18 @@ public final class QueueEngine implements Engine {
             shard, quota, subject, version, streamDeadlineMillis, stateDeadlineMillis, responder)
         ? operation
         : null;
+  }
+
+  @Override
+  public boolean hasRoom(boolean isReceive, int payloadBytes) {
+    if (isReceive) return !shard.openReceives().isSpent() && !shard.bodyBytes().isSpent();
+    return !shard.openOtherCalls().isSpent()
+        && (payloadBytes == 0 || stores.stream().replica().hasRoomFor(payloadBytes + ENTRY_BYTES));
+  }
+
+  @Override
+  public boolean leadsStream() {
+    return stores.stream().replica().isLeader();
   }
 
   @Override

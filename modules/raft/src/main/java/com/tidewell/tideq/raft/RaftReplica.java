@@ -103,6 +103,13 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public boolean hasRoomFor(int commandBytes) {
+    var leadership = core.leadership();
+    if (leadership != null) return leadership.hasRoomFor(commandBytes);
+    return core.leader() == 0 || !core.group.peers.isCongested(core.leader());
+  }
+
+  @Override
   public void onApplied(Runnable listener) {
     core.onApplied(listener);
   }

@@ -62,6 +62,9 @@ public interface Replica<W extends Waiter> {
    */
   void catchUp(Runnable step);
 
+  /** Whether a command of that size would not fail as BUSY now, as far as this replica knows. */
+  boolean hasRoomFor(int commandBytes);
+
   /** Adds a listener that runs after each run of applied entries, and after a snapshot. */
   void onApplied(Runnable listener);
 

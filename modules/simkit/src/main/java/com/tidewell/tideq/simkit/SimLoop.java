@@ -65,6 +65,11 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public double load() {
+    return process.load();
+  }
+
+  @Override
   public RandomGenerator random() {
     return simulation.random();
   }

@@ -28,6 +28,7 @@ public final class SimProcess {
   private long wallOffsetMillis = 1_800_000_000_000L;
   private boolean alive = true;
   private boolean paused;
+  private double load;
   private boolean hasSpareTime = true;
 
   public SimProcess(Simulation simulation) {
@@ -85,6 +86,15 @@ public final class SimProcess {
 
   boolean hasSpareTime() {
     return hasSpareTime;
+  }
+
+  /** What its loops report. Simulated work takes no time, so a test must say. */
+  public void setLoad(double share) {
+    load = share;
+  }
+
+  double load() {
+    return load;
   }
 
   public void jumpWallClock(long millis) {

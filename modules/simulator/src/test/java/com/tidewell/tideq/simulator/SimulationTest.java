@@ -58,6 +58,15 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldBesideATenantThatFloods() {
+    assertThat(passing(Workload.FIRST_FLOODING_SEED, 50).tally())
+        .containsKeys(
+            "floods that ended paced",
+            "floods that ended short of credit",
+            "sends of a flood refused");
+  }
+
+  @Test
   void promisesHoldWhileLeadsAndReplicasFollowTheLoad() {
     var decisions = new ListAppender<ILoggingEvent>();
     decisions.start();

@@ -35,7 +35,6 @@ public final class Control {
   private final Hosting hosting;
   private final LongSupplier cpuMillis;
   private final LongSupplier roomBytes;
-  private final RecentTenants recentTenants = new RecentTenants();
   private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
 
   public Control(
@@ -72,12 +71,6 @@ public final class Control {
         Orders.ACCEPT_LOSS,
         (_, order, answer) ->
             acceptLoss(order.group(), accepted -> answer.accept(new Orders.Flag(accepted))));
-    exchange.serve(
-        Orders.SERVED_OTHERS,
-        (_, order, answer) ->
-            answer.accept(
-                new Orders.Flag(
-                    recentTenants.includeOthersThan(order.account(), home.nowMillis()))));
     exchange.serve(Orders.CHECK_BODIES, (_, order, answer) -> checkBodies(order, answer));
     exchange.start();
   }
@@ -96,10 +89,6 @@ public final class Control {
 
   SortedMap<String, Long> vitals() {
     return vitals.get();
-  }
-
-  RecentTenants recentTenants() {
-    return recentTenants;
   }
 
   long cpuMillis() {

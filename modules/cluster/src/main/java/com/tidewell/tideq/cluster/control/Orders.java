@@ -25,9 +25,6 @@ final class Orders {
   static final Exchange.Method<ForGroup, Flag> ACCEPT_LOSS =
       new Exchange.Method<>(4, ForGroup::decode, Flag::decode);
 
-  static final Exchange.Method<ForAccount, Flag> SERVED_OTHERS =
-      new Exchange.Method<>(5, in -> new ForAccount(in.number()), Flag::decode);
-
   static final Exchange.Method<CheckBodies, Bodies> CHECK_BODIES =
       new Exchange.Method<>(
           6, in -> new CheckBodies(in.smallNumber(), in.fixed64()), Bodies::decode);
@@ -94,13 +91,6 @@ final class Orders {
 
     static ForGroup decode(Decoder in) {
       return new ForGroup(in.smallNumber());
-    }
-  }
-
-  record ForAccount(long account) implements Encodable {
-    @Override
-    public void encode(Encoder out) {
-      out.number(account);
     }
   }
 

@@ -38,7 +38,7 @@ public record ShardSizes(
     var engine =
         new EngineLimits(
             Math.clamp(waitingReceives, 10_000, Integer.MAX_VALUE),
-            new SharedQuota(forCalls(node, Share.CALLS) / CALL_BYTES, shards),
+            new SharedQuota(backlogBytes(spec) / CALL_BYTES, shards),
             new BodyMemory(forCalls(node, Share.BODIES), forCalls(node, Share.MOVES), shards),
             Math.clamp(node.bytes() / MEMORY_BYTES_PER_LOAD_STEP, 1, 8192),
             memory);
@@ -48,6 +48,11 @@ public record ShardSizes(
         Math.clamp(statePages, LEAST_STATE_PAGES, 1 << 16),
         engine,
         node.bytes(Share.SPARES) / SPARES_DIVISOR / loops);
+  }
+
+  /** Half of the memory for calls on shards is for those that wait, and half for those begun. */
+  public static long backlogBytes(NodeSpec spec) {
+    return forCalls(spec.memory(), Share.CALLS) / 2;
   }
 
   /** Only one of a shard's two groups, its stream, fills its buffer with bodies. */

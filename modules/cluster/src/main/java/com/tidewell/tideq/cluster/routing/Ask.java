@@ -11,6 +11,15 @@ final class Ask implements Encodable {
   /** The one in which the addressee said that it leads. */
   long term;
 
+  /** The calling tenant's, or 0 if the call says nothing of who competes for the shard. */
+  long account;
+
+  /** See {@link TenantRates}. */
+  boolean isHeavy;
+
+  /** Whether its router asks to be counted: see {@link Credit#isCounted}. */
+  boolean isRouterBusy;
+
   long subject;
   long version;
 
@@ -29,6 +38,9 @@ final class Ask implements Encodable {
   void read(Decoder in) {
     attempt.read(in);
     term = in.number();
+    account = in.fixed64();
+    isHeavy = in.bool();
+    isRouterBusy = in.bool();
     subject = in.number();
     version = in.number();
     streamDeadlineMillis = in.fixed64();
@@ -40,7 +52,8 @@ final class Ask implements Encodable {
   @Override
   public void encode(Encoder out) {
     attempt.encode(out.choice(ToShard.ASK));
-    out.number(term).number(subject).number(version);
+    out.number(term).fixed64(account).bool(isHeavy).bool(isRouterBusy);
+    out.number(subject).number(version);
     out.fixed64(streamDeadlineMillis).fixed64(stateDeadlineMillis);
     out.number(key.remaining()).raw(key.array(), key.position(), key.remaining());
     out.raw(call.array(), call.position(), call.remaining());

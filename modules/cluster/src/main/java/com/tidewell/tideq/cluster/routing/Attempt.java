@@ -5,7 +5,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 
 /** Names one attempt at a call, and so where its answer goes. It is filled again and again. */
-sealed class Attempt implements Encodable permits OpenCalls.Open {
+sealed class Attempt implements Encodable permits OpenCall {
   /** The same for all attempts at a call. A router's IDs rise, from a random start. */
   long id;
 

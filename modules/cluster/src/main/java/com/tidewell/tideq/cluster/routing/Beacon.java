@@ -22,6 +22,9 @@ final class Beacon implements Encodable {
   long streamMillis;
   long stateMillis;
 
+  /** For the router that this goes to. */
+  final Credit credit = new Credit();
+
   boolean isFromLeader() {
     return sender == leader;
   }
@@ -34,11 +37,13 @@ final class Beacon implements Encodable {
     term = in.number();
     streamMillis = in.fixed64();
     stateMillis = in.fixed64();
+    credit.read(in);
   }
 
   @Override
   public void encode(Encoder out) {
     out.number(shard).number(sender).number(via).number(leader).number(term);
     out.fixed64(streamMillis).fixed64(stateMillis);
+    credit.encode(out);
   }
 }

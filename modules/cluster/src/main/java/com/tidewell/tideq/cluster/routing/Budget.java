@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.base.FairShare;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -10,6 +11,10 @@ public final class Budget {
   private static final int MAX_SLICE_BYTES = 64 << 10;
   private static final int LEAST_SLICES = 1024;
 
+  /** The gateway's budget for requests pays for held calls, and this must not bind before it. */
+  private static final int HELD_FACTOR = 2;
+
+  private final long requestBytes;
   private final AtomicLong freeBytes;
 
   /** How much more of their callers' memory the calls of stalled shards may pin. */
@@ -20,22 +25,34 @@ public final class Budget {
   /** Taken from the node's, and not in use. */
   private long spareBytes;
 
-  public Budget(long heldBytes, long stalledBytes) {
+  /** Of the gateway's budget for requests, calls to shards that do not answer may pin half. */
+  public Budget(long requestBytes) {
     this(
-        new AtomicLong(heldBytes),
-        new AtomicLong(stalledBytes),
-        Math.min(heldBytes / LEAST_SLICES, MAX_SLICE_BYTES));
+        requestBytes, new AtomicLong(HELD_FACTOR * requestBytes), new AtomicLong(requestBytes / 2));
   }
 
-  private Budget(AtomicLong freeBytes, AtomicLong freeForStalledBytes, long sliceBytes) {
+  private Budget(long requestBytes, AtomicLong freeBytes, AtomicLong freeForStalledBytes) {
+    this.requestBytes = requestBytes;
     this.freeBytes = freeBytes;
     this.freeForStalledBytes = freeForStalledBytes;
-    this.sliceBytes = sliceBytes;
+    sliceBytes = Math.min(HELD_FACTOR * requestBytes / LEAST_SLICES, MAX_SLICE_BYTES);
   }
 
   /** The same memory, for another router. */
   Budget share() {
-    return new Budget(freeBytes, freeForStalledBytes, sliceBytes);
+    return new Budget(requestBytes, freeBytes, freeForStalledBytes);
+  }
+
+  /** Heavy tenants are refused before the gateway, which knows no tenants, refuses large calls. */
+  boolean admitsHeavy(long tenantsBytes, int moreBytes, boolean sends) {
+    long limit = sends ? requestBytes - requestBytes / 8 : requestBytes;
+    return tenantsBytes == 0
+        || FairShare.admits(tenantsBytes + moreBytes, usedBytes() + moreBytes, limit);
+  }
+
+  /** Whether holding more calls back by choice could get some refused. */
+  boolean isScarce() {
+    return usedBytes() > requestBytes / 2;
   }
 
   /**
@@ -60,6 +77,10 @@ public final class Budget {
   /** Gives back if negative. */
   void addStalled(long pinnedBytes) {
     freeForStalledBytes.addAndGet(-pinnedBytes);
+  }
+
+  private long usedBytes() {
+    return HELD_FACTOR * requestBytes - freeBytes.get() - spareBytes;
   }
 
   private void keepOneSlice() {

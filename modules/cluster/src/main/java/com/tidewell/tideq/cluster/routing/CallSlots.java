@@ -2,26 +2,44 @@ package com.tidewell.tideq.cluster.routing;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The slots of one route. An answer names its call's slot, so finding it takes no search. */
+/**
+ * One router's slots. An answer names its call's slot, so finding it takes no search. All routes
+ * share them, so that the next call gets the one that the last answer has left in the cache.
+ */
 final class CallSlots {
   private static final int KEPT_WHEN_IDLE = 64;
 
   /** A spare call is dropped once it has not been needed for this many ticks. */
   private static final int SPARE_TICKS = 10;
 
+  private static final Comparator<PendingCall> OLDEST_FIRST =
+      Comparator.<PendingCall>comparingLong(call -> call.startMillis)
+          .thenComparingLong(call -> call.id);
+
   private final IntFunction<PendingCall> factory;
-  private final ArrayList<@Nullable PendingCall> slots = new ArrayList<>();
+  private @Nullable PendingCall[] slots = new PendingCall[KEPT_WHEN_IDLE];
 
-  /** The one freed last is taken first, since it is the likeliest to be in the cache. */
-  private final IntArrayList free = new IntArrayList();
+  /** Whose call each slot held last. A route finds its own here, and touches no others. */
+  private int[] shards = new int[KEPT_WHEN_IDLE];
 
-  /** So many at the bottom of {@link #free} have not been taken in the last {@link #ticks}. */
+  private int usedSlots;
+
+  /** The slots below {@link #usedSlots} that have no object. */
+  private final IntArrayList vacant = new IntArrayList();
+
+  /** The one freed last. The others are linked behind it. */
+  private @Nullable PendingCall firstSpare;
+
+  private int spares;
+
+  /** There have been at least so many spares all through the last {@link #ticks}. */
   private int unneeded;
 
   private int ticks;
@@ -30,70 +48,84 @@ final class CallSlots {
     this.factory = factory;
   }
 
-  int size() {
-    return slots.size() - free.size();
-  }
-
-  boolean isEmpty() {
-    return size() == 0;
-  }
-
-  PendingCall take() {
-    if (free.isEmpty()) {
-      free.add(slots.size());
-      slots.add(null);
-    }
-    int slot = free.popInt();
-    unneeded = Math.min(unneeded, free.size());
-    var call = slots.get(slot);
+  PendingCall take(int shard) {
+    var call = firstSpare;
     if (call == null) {
-      call = factory.apply(slot);
-      slots.set(slot, call);
+      call = make();
+    } else {
+      firstSpare = call.next;
+      call.next = null;
+      unneeded = Math.min(unneeded, --spares);
     }
+    shards[call.slot] = shard;
     return call;
   }
 
   /** The object will hold another call, so its ticket must be spent by then. */
   void recycle(PendingCall call) {
-    free.add(call.slot);
+    call.next = firstSpare;
+    firstSpare = call;
+    spares++;
   }
 
   /** Frees the slot, but not its object, which others may still refer to. */
   void abandon(PendingCall call) {
-    slots.set(call.slot, null);
-    free.add(call.slot);
+    slots[call.slot] = null;
+    vacant.add(call.slot);
   }
 
   @Nullable PendingCall find(int slot, long id) {
-    var call = slot >= 0 && slot < slots.size() ? slots.get(slot) : null;
+    var call = slot >= 0 && slot < usedSlots ? slots[slot] : null;
     return call != null && call.isHeld && call.id == id ? call : null;
   }
 
-  /** The held calls that pass the test, the oldest first. */
-  List<PendingCall> select(Predicate<PendingCall> test) {
+  /** The shard's held calls that pass the test, the oldest first. */
+  List<PendingCall> select(int shard, Predicate<PendingCall> test) {
     var selected = new ArrayList<PendingCall>();
-    for (var call : slots) {
+    for (int slot = 0; slot < usedSlots; slot++) {
+      var call = shards[slot] == shard ? slots[slot] : null;
       if (call != null && call.isHeld && test.test(call)) selected.add(call);
     }
-    selected.sort(Comparator.comparingLong(call -> call.id));
+    selected.sort(OLDEST_FIRST);
     return selected;
   }
 
   /**
-   * Lets go of the slots of a past burst. Call it at every tick: a route with long polls may never
+   * Lets go of the slots of a past burst. Call it at every tick: a router with long polls may never
    * be empty, and no budget is charged for its spares.
    */
   void trim() {
-    if (isEmpty() && slots.size() > KEPT_WHEN_IDLE) {
-      slots.clear();
-      slots.trimToSize();
-      free.clear();
-      free.trim();
-      unneeded = 0;
+    if (usedSlots == spares + vacant.size() && usedSlots > KEPT_WHEN_IDLE) {
+      dropSpares(spares);
+      slots = new PendingCall[KEPT_WHEN_IDLE];
+      shards = new int[KEPT_WHEN_IDLE];
+      usedSlots = 0;
+      vacant.clear();
+      vacant.trim();
     } else if (++ticks >= SPARE_TICKS) {
-      for (int i = 0; i < unneeded - KEPT_WHEN_IDLE; i++) slots.set(free.getInt(i), null);
-      unneeded = free.size();
-      ticks = 0;
+      dropSpares(Math.max(0, unneeded - KEPT_WHEN_IDLE));
     }
+  }
+
+  private void dropSpares(int count) {
+    for (int i = 0; i < count && firstSpare != null; i++) {
+      var call = firstSpare;
+      firstSpare = call.next;
+      abandon(call);
+    }
+    spares -= count;
+    unneeded = spares;
+    ticks = 0;
+  }
+
+  private PendingCall make() {
+    int slot = vacant.isEmpty() ? usedSlots++ : vacant.popInt();
+    if (slot == slots.length) {
+      slots = Arrays.copyOf(slots, 2 * slot);
+      shards = Arrays.copyOf(shards, 2 * slot);
+    }
+    var call = factory.apply(slot);
+    slots[slot] = call;
+    return call;
   }
 }

@@ -32,6 +32,12 @@ final class LeaderCache {
   long stateMillis;
   long heardMillis = NEVER;
 
+  /** When it last said that calls wait there. */
+  long backlogMillis = NEVER;
+
+  /** What a leader granted last. */
+  final Credit credit = new Credit();
+
   /** When the first probe was sent that no leader has answered. */
   private long unansweredMillis = NEVER;
 
@@ -65,6 +71,8 @@ final class LeaderCache {
     term = beacon.term;
     streamMillis = beacon.streamMillis;
     stateMillis = beacon.stateMillis;
+    credit.copyFrom(beacon.credit);
+    if (credit.hasBacklog) backlogMillis = nowMillis;
     heardMillis = nowMillis;
     unansweredMillis = NEVER;
   }

@@ -6,12 +6,8 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Encoder;
-import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Pool;
-import com.tidewell.tideq.cluster.catalog.KeyUse;
 import com.tidewell.tideq.queue.Engine;
-import com.tidewell.tideq.queue.Responder;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -19,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * The calls that one engine has not answered. Of a receive or a visibility change only one attempt
@@ -27,60 +23,46 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenCalls {
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
+  private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
   private static final int MOST_RETRIED = 1_024;
-  private static final int MAX_SPARES = 256;
 
   /** A map never shrinks below this, so it is not rebuilt whenever a burst has passed. */
   private static final int USUAL_CALLS = 96;
 
-  /** A call, under the latest of its attempts. */
-  final class Open extends Attempt implements Responder {
-    /** The use of a long poll's key. Empty for other calls. */
-    private final Encoder pollsKey = new Encoder(0);
-
-    private boolean inUse;
-    private boolean isExclusive;
-    private boolean isReceive;
-
-    /** Whether it came as a client's retry, and not as a router's repeat. */
-    private boolean isRetry;
-
-    /** The same for a receive and for its client's retries. */
-    private long attemptKey;
-
-    private Engine.@Nullable Pending pending;
-
-    boolean isPoll() {
-      return pollsKey.size() > 0;
-    }
-
-    KeyUse key() {
-      return KeyUse.decode(new Decoder().borrow(pollsKey));
-    }
-
-    @Override
-    public void reply(Encodable reply) {
-      answers.accept(this, reply);
-      close(this);
-    }
-  }
-
   private final Engine engine;
+  private final ShardTransport transport;
+  private final Backlog backlog;
+  private final CreditPolicy credit;
+  private final FlowControl flow;
   private final BiConsumer<Attempt, Encodable> answers;
-  private final Pool<Open> spares = new Pool<>(MAX_SPARES, Open::new);
+  private final Supplier<Reply> retry;
+  private final Pool<OpenCall> spares;
+  private final Decoder resumed = new Decoder();
 
   /** The receives and visibility changes, by their IDs. */
-  private final Long2ObjectMap<Open> exclusive = new Long2ObjectOpenHashMap<>(USUAL_CALLS);
+  private final Long2ObjectMap<OpenCall> exclusive = new Long2ObjectOpenHashMap<>(USUAL_CALLS);
 
   /** The receives among them, by their attempt keys. */
-  private final Long2ObjectMap<Open> receives = new Long2ObjectOpenHashMap<>(USUAL_CALLS);
+  private final Long2ObjectMap<OpenCall> receives = new Long2ObjectOpenHashMap<>(USUAL_CALLS);
 
   /** The attempt keys of the receives that clients have retried lately, the oldest first. */
   private final LongLinkedOpenHashSet retried = new LongLinkedOpenHashSet();
 
-  OpenCalls(Engine engine, BiConsumer<Attempt, Encodable> answers) {
+  OpenCalls(
+      Engine engine,
+      ShardTransport transport,
+      Backlog backlog,
+      CreditPolicy credit,
+      BiConsumer<Attempt, Encodable> answers,
+      Supplier<Reply> retry) {
     this.engine = engine;
+    this.transport = transport;
+    this.backlog = backlog;
+    this.credit = credit;
     this.answers = answers;
+    this.retry = retry;
+    spares = transport.spareCalls();
+    flow = transport.flow();
   }
 
   static boolean isExclusive(CallHead head) {
@@ -96,26 +78,19 @@ final class OpenCalls {
 
   void begin(Ask ask, CallHead head) {
     var call = spares.take();
-    call.copyFrom(ask.attempt);
-    call.inUse = true;
-    call.isExclusive = isExclusive(head);
-    call.isReceive = head.kind() == CallKind.RECEIVE;
-    call.pollsKey.clear();
+    call.begin(this, ask, head);
     if (call.isExclusive) exclusive.put(call.id, call);
-    if (head.waitMillis() > 0) call.pollsKey.raw(ask.key, ask.key.remaining());
+    if (head.waitMillis() > 0) call.waitUntilMillis = nowMillis() + head.waitMillis();
     if (call.isReceive && !admit(call, ask.subject, head)) {
-      call.reply(UNAVAILABLE);
+      end(call, UNAVAILABLE);
       return;
     }
-    var pending =
-        engine.handle(
-            ask.subject,
-            ask.version,
-            ask.streamDeadlineMillis,
-            ask.stateDeadlineMillis,
-            ask.call,
-            call);
-    if (pending != null && call.isReceive) call.pending = pending;
+    var bytes = ask.call;
+    boolean isBehindOthers = call.hasPayload && backlog.sendBytes() > 0;
+    boolean waits = isBehindOthers || !hasRoom(call, bytes.remaining());
+    if (waits || !call.hasPayload || !engine.leadsStream()) call.keep(ask);
+    if (waits) await(call, /* wasTurnedDown= */ false);
+    else start(call, bytes);
   }
 
   /** Ends a receive without an answer. A change is only forgotten, since it may take effect. */
@@ -123,12 +98,21 @@ final class OpenCalls {
     var call = exclusive.get(id);
     if (call == null) return;
     var pending = call.pending;
-    if (pending == null) {
+    if (call.isWaiting) {
+      backlog.remove(call);
+      close(call);
+    } else if (pending == null) {
+      call.isLastTry = true;
       forget(call);
     } else {
       pending.cancel();
       close(call);
     }
+  }
+
+  /** A call was checked against the term in which it came, so it must not start in another. */
+  void returnWaiting() {
+    for (var call : backlog.removeAll()) end(call, retry.get());
   }
 
   void dismiss(Attempt attempt, Reply reply) {
@@ -137,7 +121,7 @@ final class OpenCalls {
   }
 
   /** The receives and visibility changes that pass the test. */
-  List<Open> select(Predicate<Open> test) {
+  List<OpenCall> select(Predicate<OpenCall> test) {
     return exclusive.values().stream().filter(test).toList();
   }
 
@@ -145,7 +129,7 @@ final class OpenCalls {
    * A client's retry through another gateway ends its first attempt, whichever comes first. That
    * one could otherwise claim messages that nobody gets.
    */
-  private boolean admit(Open call, long subject, CallHead head) {
+  private boolean admit(OpenCall call, long subject, CallHead head) {
     long key = head.attempt() ^ HashCommon.mix(subject);
     call.attemptKey = key;
     call.isRetry = call.number == 1 && head.isReplay();
@@ -162,17 +146,73 @@ final class OpenCalls {
     return true;
   }
 
-  private void forget(Open call) {
+  /** The engine has answered. If that is only for want of room, the call waits for some. */
+  void replied(OpenCall call, Encodable reply) {
+    boolean lacksRoom =
+        reply instanceof Reply.Refused(var refusal) && refusal == Refusal.OVERLOADED;
+    if (lacksRoom && !call.isLastTry) await(call, /* wasTurnedDown= */ true);
+    else end(call, reply);
+  }
+
+  void resume(OpenCall call, boolean isLastTry) {
+    call.isWaiting = false;
+    call.isLastTry = isLastTry;
+    if (isLastTry && isCutOff(call)) end(call, OVERLOADED);
+    else start(call, call.again(nowMillis(), resumed));
+    resumed.forget();
+  }
+
+  boolean hasRoom(OpenCall call, int callBytes) {
+    return engine.hasRoom(call.isReceive, call.hasPayload ? callBytes : 0) && !isCutOff(call);
+  }
+
+  /** A link drops what it cannot hold, and by then a receive has claimed its messages. */
+  private boolean isCutOff(OpenCall call) {
+    return call.expectsLargeReply && transport.peers().isCongested(call.firstHop());
+  }
+
+  private void start(OpenCall call, Decoder bytes) {
+    var pending =
+        engine.handle(
+            call.subject,
+            call.version,
+            call.streamDeadlineMillis,
+            call.stateDeadlineMillis,
+            bytes,
+            call);
+    if (pending != null && call.isReceive) call.pending = pending;
+  }
+
+  /** A call that cannot wait here goes back to its router, which has a copy. */
+  private void await(OpenCall call, boolean wasTurnedDown) {
+    call.pending = null;
+    if (call.sinceMillis == LeaderCache.NEVER) call.sinceMillis = nowMillis();
+    call.isWaiting = call.isKept() && backlog.add(call, wasTurnedDown);
+    if (call.isWaiting) return;
+    flow.returned.incrementAndGet();
+    end(call, retry.get());
+  }
+
+  private long nowMillis() {
+    return transport.loop().nowMillis();
+  }
+
+  private void end(OpenCall call, Encodable reply) {
+    credit.answered(call.hasPayload, call.creditBytes);
+    answers.accept(call, reply);
+    close(call);
+  }
+
+  private void forget(OpenCall call) {
     if (call.isExclusive) exclusive.remove(call.id);
     if (call.isReceive) receives.remove(call.attemptKey, call);
     call.isExclusive = false;
   }
 
-  private void close(Open call) {
-    Invariant.check(call.inUse, "call %d has ended twice", call.id);
+  private void close(OpenCall call) {
     forget(call);
-    call.inUse = false;
-    call.pending = null;
+    call.end();
     spares.giveBack(call);
+    backlog.roomCameBack();
   }
 }

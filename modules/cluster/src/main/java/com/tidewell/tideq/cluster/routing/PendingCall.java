@@ -17,15 +17,22 @@ final class PendingCall implements Calls.Ticket {
   /** For the slot, and what its caller keeps for it. */
   private static final int OVERHEAD_BYTES = 512;
 
-  /** Enough for a receive or a delete, which then need nothing of the pool. */
-  private static final int KEPT_BYTES = 256;
+  /** A body of this size costs about as much again as a call without one. */
+  private static final int BYTES_PER_WEIGHT = 16 << 10;
 
-  final Route route;
+  /** Enough for a receive or a delete, which then need nothing of the pool. */
+  private static final int OWN_BYTES = 112;
+
+  @SuppressWarnings("NullAway.Init") // Set as the slot is taken.
+  Route route;
+
   final int slot;
+  private final byte[] own = new byte[OWN_BYTES];
 
   /** The key's use, and then the call. */
-  private final Encoder encoded;
+  private byte[] encoded = own;
 
+  private int encodedBytes;
   private int keyBytes;
 
   /** Null once it has been told the outcome, or has cancelled. */
@@ -33,6 +40,9 @@ final class PendingCall implements Calls.Ticket {
 
   /** Whether its route holds it. */
   boolean isHeld;
+
+  /** Whether its route expects an answer to it soon. */
+  boolean isPrompt;
 
   long id;
   long subject;
@@ -48,7 +58,11 @@ final class PendingCall implements Calls.Ticket {
   /** It cannot have reached this node earlier. */
   long arrivedMillis;
 
+  /** What it is charged in the {@link Budget}. */
   int bytes;
+
+  /** What it takes of its route's {@link Credit} while an attempt is under way. */
+  int creditBytes;
 
   /** What its caller holds meanwhile. */
   long pinnedBytes;
@@ -69,17 +83,24 @@ final class PendingCall implements Calls.Ticket {
   /** When to send it again. */
   long dueMillis;
 
-  /** The peer for whose link it waits in {@link Lines}, or 0. */
-  int inLineFor;
+  /** The caller's, or 0 for the cluster's own call. */
+  long account;
 
-  PendingCall(Route route, int slot, ArrayPool arrays) {
-    this.route = route;
+  /** Its tenant's, if that was heavy when it came. */
+  TenantRates.@Nullable Bucket heavyIn;
+
+  // Its place while it waits, which a FairQueue keeps. Spare slots are linked by the last.
+  FairQueue.@Nullable Chain chain;
+  @Nullable PendingCall previous;
+  @Nullable PendingCall next;
+
+  PendingCall(int slot) {
     this.slot = slot;
-    encoded = new Encoder(arrays);
   }
 
   void begin(CallContext caller, CallHead head, long nowMillis, long patienceMillis) {
     context = caller;
+    account = caller.account();
     kind = head.kind();
     mayWrite = head.mayWrite();
     fullWaitMillis = head.waitMillis();
@@ -91,21 +112,43 @@ final class PendingCall implements Calls.Ticket {
             + fullWaitMillis;
     attempts = 0;
     sentTo = 0;
+    isPrompt = false;
+  }
+
+  void extendPatience(long millis) {
+    giveUpMillis =
+        Math.min(giveUpMillis + millis, arrivedMillis + CallLimits.LIFE_MILLIS + fullWaitMillis);
+  }
+
+  boolean isAbandoned() {
+    return context != null && context.isAbandoned();
   }
 
   /** Says what {@link #keep} will take. */
   void expect(Encoder keyAndCall) {
-    bytes = OVERHEAD_BYTES + (hasPayload() ? ArrayPool.capacityFor(keyAndCall.size()) : 0);
+    int payloadBytes = hasPayload() ? keyAndCall.size() : 0;
+    int ownBytes = OVERHEAD_BYTES + (hasPayload() ? ArrayPool.capacityFor(payloadBytes) : 0);
+    // The caller's memory has paid for this copy too.
+    bytes = (int) Math.max(ownBytes, pinnedBytes);
+    creditBytes = Credit.bytesFor(payloadBytes, fullWaitMillis);
   }
 
-  void keep(Encoder keyAndCall, int callAt) {
+  /** How many turns it takes, and how much of a pace. */
+  int weight() {
+    return 1 + bytes / BYTES_PER_WEIGHT;
+  }
+
+  void keep(Encoder keyAndCall, int callAt, ArrayPool arrays) {
     keyBytes = callAt;
-    encoded.clear();
-    encoded.raw(keyAndCall.array(), 0, keyAndCall.size());
+    encodedBytes = keyAndCall.size();
+    if (encodedBytes > OWN_BYTES) encoded = arrays.take(encodedBytes);
+    System.arraycopy(keyAndCall.array(), 0, encoded, 0, encodedBytes);
   }
 
-  void dropBytes() {
-    if (encoded.array().length > KEPT_BYTES) encoded.release();
+  void dropBytes(ArrayPool arrays) {
+    if (encodedBytes <= OWN_BYTES) return;
+    arrays.giveBack(encoded);
+    encoded = own;
   }
 
   @Override
@@ -133,7 +176,12 @@ final class PendingCall implements Calls.Ticket {
   }
 
   boolean hasPayload() {
-    return kind == CallKind.SEND || kind == CallKind.ADMIT;
+    return kind.hasPayload();
+  }
+
+  /** 0 for a light tenant's long poll, since idle workers make those. */
+  long competingAccount() {
+    return parks() && heavyIn == null ? 0 : account;
   }
 
   /** Since when a shard that has the latest attempt has had no reason to keep its answer. */
@@ -148,7 +196,8 @@ final class PendingCall implements Calls.Ticket {
   /** A receive waits only for what is left, and asks for whatever an earlier attempt claimed. */
   void nextAttempt(Ask ask, LeaderCache lead, long nowMillis) {
     int waitMillis = waitLeftMillis(nowMillis);
-    if (kind == CallKind.RECEIVE) CallHead.again(encoded, keyBytes, waitMillis, attempts > 0);
+    if (kind == CallKind.RECEIVE && (attempts > 0 || waitMillis != fullWaitMillis))
+      CallHead.again(encoded, keyBytes, waitMillis, attempts > 0);
     attempts++;
     sentMillis = nowMillis;
     int waitedMillis = fullWaitMillis - waitMillis;
@@ -159,9 +208,11 @@ final class PendingCall implements Calls.Ticket {
     ask.attempt.number = attempts;
     ask.attempt.via = lead.via;
     ask.term = lead.term;
+    ask.isHeavy = heavyIn != null;
+    ask.account = competingAccount();
     ask.subject = subject;
     ask.version = version;
-    ask.key.borrow(encoded.array(), 0, keyBytes);
-    ask.call.borrow(encoded.array(), keyBytes, encoded.size() - keyBytes);
+    ask.key.borrow(encoded, 0, keyBytes);
+    ask.call.borrow(encoded, keyBytes, encodedBytes - keyBytes);
   }
 }

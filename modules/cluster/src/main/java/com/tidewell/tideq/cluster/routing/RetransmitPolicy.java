@@ -1,7 +1,7 @@
 package com.tidewell.tideq.cluster.routing;
 
 /**
- * Tells one route's lost attempts from late ones. Repeating every overdue call would multiply the
+ * Tells one window's lost attempts from late ones. Repeating every overdue call would multiply the
  * load on a shard that is only slow.
  */
 final class RetransmitPolicy {

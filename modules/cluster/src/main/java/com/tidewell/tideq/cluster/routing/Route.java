@@ -5,11 +5,11 @@ import static com.tidewell.tideq.cluster.rpc.Lobby.STALL_MILLIS;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.ReplyKind;
-import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A call is sent only to a node that has said that it leads, so an outage costs small probes and
  * no payloads. A probe also subscribes: a replica that wins an election tells the routers that
  * probed it lately. That is how parked polls leave a leader that is paused or cut off.
+ *
+ * <p>A held call is in one of four places: with the {@link Pacer}, in line for credit, under way,
+ * or backing off after a replica has handed it back.
  */
 final class Route {
   /** A silence after which something may be wrong. */
@@ -30,21 +33,24 @@ final class Route {
   /** Only a lost message needs this. It doubles, so that a slow shard is not buried. */
   private static final long RESEND_MILLIS = 1_000;
 
-  private static final long BACK_OFF_MILLIS = 25;
+  /** After a replica has handed a call back. It doubles. */
+  private static final long BACK_OFF_MILLIS = 5;
 
-  /**
-   * A shard's buffers can be full for a moment far below its capacity, so a call waits that out.
-   */
-  private static final long BUSY_MILLIS = 2_000;
+  private static final int MOST_DOUBLINGS = 5;
+
+  /** A call that gets its turn with less time left is refused, since its work could be in vain. */
+  private static final long LEAST_LEFT_MILLIS = 1_000;
 
   /** What the routes of one router share. */
   record Shared(
       ShardTransport transport,
       Topology topology,
       Budget budget,
-      Lines lines,
+      Pacer pacer,
+      ArrayDeque<Route> awaitingLinks,
       Outcomes outcomes,
-      ArrayPool arrays,
+      CallSlots calls,
+      CallIds ids,
       Ask ask) {}
 
   private final int shard;
@@ -52,14 +58,22 @@ final class Route {
   private final ClusterClock clock;
   private final Topology topology;
   private final Budget budget;
-  private final Lines lines;
+  private final FlowControl flow;
+  private final Pacer pacer;
+  private final ArrayDeque<Route> awaitingLinks;
+  private final CallIds ids;
   private final Outcomes outcomes;
   private final Ask ask;
   private final int self;
   private final Pinned pinned;
   private final LeaderCache lead = new LeaderCache();
-  private final RetransmitPolicy losses = new RetransmitPolicy();
   private final CallSlots calls;
+  private final Window sends;
+  private final Window others;
+
+  /** Of the calls that it holds. */
+  private int size;
+
   private long bytes;
 
   /** How many calls should be answered promptly, and since when there have been any. */
@@ -68,6 +82,13 @@ final class Route {
   private long promptSinceMillis;
   private long probedMillis = LeaderCache.NEVER;
   private long servedMillis = LeaderCache.NEVER;
+
+  /** When the shard last came back within reach, or ended a silence. */
+  private long resumedMillis = LeaderCache.NEVER;
+
+  private boolean awaitsLink;
+  private boolean isBackingOff;
+  private boolean probedThisTick;
 
   /** The node last probed on its own. Asking it once a tick keeps stale hints from looping. */
   private int guess;
@@ -83,13 +104,18 @@ final class Route {
     transport = shared.transport;
     topology = shared.topology;
     budget = shared.budget;
-    lines = shared.lines;
+    flow = transport.flow();
+    pacer = shared.pacer;
+    awaitingLinks = shared.awaitingLinks;
+    ids = shared.ids;
+    sends = new Window(true, lead.credit, flow);
+    others = new Window(false, lead.credit, flow);
     outcomes = shared.outcomes;
     ask = shared.ask;
     clock = transport.loop().clusterClock();
     self = transport.peers().self();
     pinned = new Pinned(budget);
-    calls = new CallSlots(slot -> new PendingCall(this, slot, shared.arrays));
+    calls = shared.calls;
   }
 
   /** 0 while unknown. */
@@ -113,37 +139,65 @@ final class Route {
 
   /** An empty slot, which must be given to {@link #hold} once it is filled. */
   PendingCall newCall() {
-    return calls.take();
+    var call = calls.take(shard);
+    call.route = this;
+    return call;
+  }
+
+  /** What its calls wait for, for the log. */
+  String describe() {
+    return "shard %d, leader %s, %d calls, of which %d sends and %d others are in line%s"
+        .formatted(
+            shard,
+            lead.node == 0 ? "unknown" : lead.node,
+            size,
+            sends.waitingCalls(),
+            others.waitingCalls(),
+            awaitsLink ? ", link congested" : "");
+  }
+
+  /** Whether a leader that answers has less credit for this router than it has calls. */
+  boolean isShortOfCredit(long now) {
+    return sends.waitingCalls() + others.waitingCalls() > 0 && now - servedMillis < QUIET_MILLIS;
   }
 
   /** Returns false if the call is going to be refused. */
   boolean hold(PendingCall call, Encoder keyAndCall, int callAt) {
-    call.expect(keyAndCall);
-    boolean mayWait = mayWait(call);
-    if (!mayWait || !budget.take(call.bytes, bytes)) {
+    var refusal = reserve(call);
+    if (refusal != null) {
       calls.abandon(call);
-      outcomes.refuseSoon(call, mayWait ? Refusal.OVERLOADED : Refusal.NO_ROOM_TO_WAIT);
+      if (refusal == Refusal.OVERLOADED) flow.refused.incrementAndGet();
+      outcomes.refuseSoon(call, refusal);
       return false;
     }
-    call.keep(keyAndCall, callAt);
-    long now = call.startMillis;
-    bytes += call.bytes;
-    pinned.add(call.pinnedBytes);
+    call.keep(keyAndCall, callAt, transport.arrays());
+    call.id = ids.next();
     call.isHeld = true;
-    if (!call.parks() && prompt++ == 0) promptSinceMillis = now;
-    send(call, now);
-    if (!lead.isUsable(now) && guess == 0) {
-      probeGuess(lead.node != 0 ? lead.node : topology.placement(shard).preferred(), now);
-    }
+    size++;
+    long now = call.startMillis;
+    if (pacer.admits(call, now)) enter(call, now);
+    else postpone(call, now + Pacer.MAX_HOLD_MILLIS);
     return true;
+  }
+
+  /** Takes a call back from the pacer. The time that it spent there is not held against it. */
+  void paced(PendingCall call, long now) {
+    call.extendPatience(now - call.startMillis);
+    enter(call, now);
+  }
+
+  /** Sends what the link will take. It asks to be called again if some has to wait. */
+  void retryLink(long now) {
+    awaitsLink = false;
+    advance(sends, now);
   }
 
   /** Stops holding a call that has no answer, if it still does. */
   void withdraw(PendingCall call) {
     if (!call.isHeld) return;
+    int node = call.sentTo != 0 ? call.sentTo : lead.node;
     release(call);
     calls.abandon(call);
-    int node = call.sentTo != 0 ? call.sentTo : lead.node;
     if (call.parks() && call.attempts > 0 && node != 0)
       transport.cancel(node, lead.via, shard, call.id);
   }
@@ -156,28 +210,33 @@ final class Route {
       lead.claimed(beacon, now);
     } else {
       lead.disclaimed(beacon, now, self);
-      if (!calls.isEmpty() && !lead.isUsable(now) && beacon.leader != 0)
-        probeGuess(beacon.leader, now);
+      if (size > 0 && !lead.isUsable(now) && beacon.leader != 0) probeGuess(beacon.leader, now);
     }
     if (attempt != null) answered(attempt, reply, now);
-    if (lead.isUsable(now) && (lead.epoch != epoch || !wasUsable)) {
-      for (var call : calls.select(held -> held.sentTo == 0 || held.epoch != lead.epoch))
-        send(call, now);
-    }
+    if (lead.epoch != epoch && lead.node == 0) probeAllOnce(now);
+    if (!lead.isUsable(now)) return;
+    if (lead.epoch != epoch || !wasUsable) lineUpAgain(now);
+    advance(others, now);
+    advance(sends, now);
   }
 
   void linkLost(int node, long now) {
     int epoch = lead.epoch;
     lead.linkLost(node);
-    if (lead.epoch != epoch && !calls.isEmpty()) probeAll(now);
+    if (lead.epoch != epoch && size > 0) probeAll(now);
   }
 
   /** Returns whether it still holds calls. */
   boolean tick(long now) {
     guess = 0;
+    probedThisTick = false;
     if (now >= dueMillis) attendToCalls(now);
-    calls.trim();
-    if (calls.isEmpty()) {
+    // A call that is cancelled gives its credit back with no answer to send the next.
+    advance(others, now);
+    advance(sends, now);
+    if (size == 0) {
+      sends.audit(0, 0);
+      others.audit(0, 0);
       lead.stopProbing();
       pinned.setRationed(false);
       return false;
@@ -187,7 +246,7 @@ final class Route {
         prompt > 0 && now - Math.max(lead.heardMillis, promptSinceMillis) > QUIET_MILLIS;
     if (quiet || !lead.isUsable(now) || lead.ignoredMillis(now) > QUIET_MILLIS) {
       if (now - probedMillis >= PROBE_MILLIS) probeAll(now);
-    } else if ((calls.size() > prompt || lead.via != 0)
+    } else if ((size > prompt || lead.via != 0)
         && now / SUBSCRIBE_MILLIS != probedMillis / SUBSCRIBE_MILLIS) {
       // All routes renew in the same tick, and so in one write a peer.
       probeAll(now);
@@ -201,59 +260,131 @@ final class Route {
     boolean wasRationed = pinned.isRationed();
     pinned.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
     if (wasRationed || pinned.hasRoomFor(0)) return;
-    for (var call : calls.select(_ -> true).reversed()) {
-      if (pinned.hasRoomFor(0) || calls.size() <= 1) return;
+    for (var call : calls.select(shard, _ -> true).reversed()) {
+      if (pinned.hasRoomFor(0) || size <= 1) return;
       if (call.pinnedBytes > 0) giveUp(call, Refusal.NO_ROOM_TO_WAIT);
     }
   }
 
-  /** One call may always wait, or nothing would show that the stall is over. */
-  private boolean mayWait(PendingCall call) {
-    return calls.size() == 1 || call.pinnedBytes == 0 || pinned.hasRoomFor(call.pinnedBytes);
+  /** Charges the call to the budgets, or says why not. */
+  private @Nullable Refusal reserve(PendingCall call) {
+    // One call may always wait, or nothing would show that a stall is over.
+    if (size > 0 && call.pinnedBytes > 0 && !pinned.hasRoomFor(call.pinnedBytes))
+      return Refusal.NO_ROOM_TO_WAIT;
+    if (isOverShare(call) || !budget.take(call.bytes, bytes)) return Refusal.OVERLOADED;
+    bytes += call.bytes;
+    pinned.add(call.pinnedBytes);
+    if (call.heavyIn != null && !call.parks()) call.heavyIn.heldBytes += call.bytes;
+    return null;
+  }
+
+  /** Long polls, and calls that wait out an outage, have budgets of their own. */
+  private boolean isOverShare(PendingCall call) {
+    var tenant = call.heavyIn;
+    if (tenant == null || call.parks() || call.pinnedBytes == 0) return false;
+    return hasServedSince(call.startMillis - STALL_MILLIS)
+        && !budget.admitsHeavy(tenant.heldBytes, call.bytes, call.hasPayload());
+  }
+
+  private void enter(PendingCall call, long now) {
+    call.isPrompt = !call.parks();
+    if (call.isPrompt && prompt++ == 0) promptSinceMillis = now;
+    sendOrLineUp(call, now);
+    if (!lead.isUsable(now) && guess == 0) {
+      probeGuess(lead.node != 0 ? lead.node : topology.placement(shard).preferred(), now);
+    }
   }
 
   private void answered(Attempt attempt, Decoder reply, long now) {
     var call = calls.find(attempt.slot, attempt.id);
-    if (call == null) return;
+    if (call == null || !equals(call.route)) return;
     boolean latest = attempt.number == call.attempts;
-    losses.answered(call, latest, now);
+    windowOf(call).losses.answered(call, latest, now);
     if (!latest && call.needsLatestAnswer()) return;
     var kind = ReplyKind.peek(reply);
-    var refusal =
-        kind == ReplyKind.REFUSED ? ((Reply.Refused) Reply.decode(reply)).refusal() : null;
-    boolean busy = refusal == Refusal.OVERLOADED && now - call.startMillis < BUSY_MILLIS;
-    if (!busy && kind != ReplyKind.RETRY) {
-      servedMillis = now;
-      pinned.setRationed(false);
-      release(call);
-      if (refusal == null) {
-        calls.recycle(call);
-        outcomes.reply(call, reply);
-      } else {
-        calls.abandon(call);
-        outcomes.refuse(call, refusal);
-      }
-    } else if (latest && call.attempts == 1 && !busy) {
-      send(call, now);
-    } else if (latest) {
-      call.sentTo = 0;
-      postpone(call, now + (BACK_OFF_MILLIS << Math.clamp(call.attempts - 2, 0, 3)));
+    if (kind == ReplyKind.RETRY) {
+      if (latest && call.sentTo != 0) handedBack(call, now);
+      return;
+    }
+    if (call.heavyIn != null) pacer.hear(lead.credit);
+    if (now - servedMillis > STALL_MILLIS) resumedMillis = now;
+    servedMillis = now;
+    pinned.setRationed(false);
+    release(call);
+    if (kind == ReplyKind.REFUSED) {
+      calls.abandon(call);
+      outcomes.refuse(call, ((Reply.Refused) Reply.decode(reply)).refusal());
+    } else {
+      calls.recycle(call);
+      outcomes.reply(call, reply);
+    }
+  }
+
+  /** The lead may be passing to another replica, which then tells those who have probed it. */
+  private void handedBack(PendingCall call, long now) {
+    endAttempt(call);
+    probeAllOnce(now);
+    if (call.attempts == 1) {
+      sendOrLineUp(call, now);
+      return;
+    }
+    long delayMillis = BACK_OFF_MILLIS << Math.min(call.attempts - 2, MOST_DOUBLINGS);
+    postpone(call, now + delayMillis);
+    if (isBackingOff) return;
+    isBackingOff = true;
+    transport.loop().schedule(delayMillis, this::endBackOff);
+  }
+
+  private void endBackOff() {
+    isBackingOff = false;
+    long now = clock.nowMillis();
+    if (now >= dueMillis) attendToCalls(now);
+  }
+
+  /** Attempts that went to another leader are lost, and their credit with them. */
+  private void lineUpAgain(long now) {
+    resumedMillis = now;
+    for (var call : calls.select(shard, held -> !isPaced(held))) {
+      if (call.sentTo != 0 && call.epoch == lead.epoch) continue;
+      if (call.sentTo != 0) endAttempt(call);
+      if (call.chain != null) windowOf(call).leave(call);
+      lineUp(call);
     }
   }
 
   private void attendToCalls(long now) {
     dueMillis = Long.MAX_VALUE;
+    var tally = new Tally();
+    var due = calls.select(shard, held -> isDue(tally.count(held), now));
+    sends.audit(tally.sendBytes, tally.sendsInLine);
+    others.audit(tally.otherBytes, tally.othersInLine);
     var late = new ArrayList<PendingCall>();
-    for (var call : calls.select(held -> isDue(held, now))) {
+    for (var call : due) {
       if (now >= call.giveUpMillis) {
         late.add(call);
-      } else if (call.sentTo == 0 || losses.picksToRepeat(call, now)) {
+      } else if (isPaced(call)) {
+        pacer.remove(call);
+        paced(call, now);
+      } else if (call.sentTo == 0) {
+        if (call.chain == null) sendOrLineUp(call, now);
+      } else if (mayBeLost(call, now) && windowOf(call).losses.picksToRepeat(call, now)) {
         send(call, now);
       } else {
         postpone(call, now);
       }
     }
-    late.forEach(call -> giveUp(call, Refusal.UNAVAILABLE));
+    boolean isServing = now - servedMillis < STALL_MILLIS;
+    for (var call : late)
+      giveUp(call, isServing && call.attempts == 0 ? Refusal.OVERLOADED : Refusal.UNAVAILABLE);
+  }
+
+  /** No call is repeated into a congested link, or while it may be in its leader's backlog. */
+  private boolean mayBeLost(PendingCall call, long now) {
+    if (!lead.isUsable(now) || isHeldByLink(call) || clock.isBeforeGap(call.arrivedMillis))
+      return false;
+    long waitedMillis = now - call.answerableMillis();
+    return now - lead.backlogMillis > RESEND_MILLIS
+        || waitedMillis > Backlog.MAX_WAIT_MILLIS + RESEND_MILLIS;
   }
 
   /** Notes when the others will be. */
@@ -263,30 +394,89 @@ final class Route {
     return false;
   }
 
-  private void send(PendingCall call, long now) {
-    if (call.hasPayload() && lead.node != self && lines.mustWait(lead.firstHop())) {
-      lines.join(lead.firstHop(), call, () -> sendInTurn(call, clock.nowMillis()));
-      call.sentTo = 0;
-      postpone(call, call.giveUpMillis);
+  private Window windowOf(PendingCall call) {
+    return call.hasPayload() ? sends : others;
+  }
+
+  private boolean isPaced(PendingCall call) {
+    return call.chain != null && !windowOf(call).holds(call);
+  }
+
+  private void sendOrLineUp(PendingCall call, long now) {
+    var window = windowOf(call);
+    if (window.waitingCalls() == 0 && mayGo(window, call, now)) {
+      start(call, now);
     } else {
-      lines.leave(call);
-      sendInTurn(call, now);
+      if (lead.isUsable(now)) flow.waitedForCredit.incrementAndGet();
+      lineUp(call);
     }
   }
 
-  private void sendInTurn(PendingCall call, long now) {
-    if (clock.isBeforeGap(call.arrivedMillis)) call.giveUpMillis = now;
-    if (!lead.isUsable(now) || now >= call.giveUpMillis) {
-      call.sentTo = 0;
-      postpone(call, call.giveUpMillis);
-    } else {
-      call.nextAttempt(ask, lead, now);
-      call.sentTo = lead.node;
-      call.epoch = lead.epoch;
-      postpone(
-          call, now + call.waitLeftMillis(now) + (RESEND_MILLIS << Math.min(call.attempts - 1, 2)));
-      transport.ask(lead.node, lead.via, shard, ask);
+  private void lineUp(PendingCall call) {
+    windowOf(call).join(call);
+    postpone(call, call.giveUpMillis);
+  }
+
+  /** Sends the calls for which there is credit, in turns by tenant. */
+  private void advance(Window window, long now) {
+    for (PendingCall call; (call = window.next()) != null && mayGo(window, call, now); ) {
+      if (isInVain(call, now)) {
+        flow.refused.incrementAndGet();
+        withdraw(call);
+        outcomes.refuseSoon(call, Refusal.OVERLOADED);
+      } else {
+        window.takeTurn(call);
+        // A shard takes a first attempt whose ID is not the newest for a copy.
+        if (call.attempts == 0) call.id = ids.next();
+        start(call, now);
+      }
     }
+  }
+
+  /** Calls that have waited out an outage get their chance, however little time is left. */
+  private boolean isInVain(PendingCall call, long now) {
+    if (call.attempts > 0) return false;
+    return call.isAbandoned()
+        || (call.giveUpMillis - now < LEAST_LEFT_MILLIS && now - resumedMillis > LEAST_LEFT_MILLIS);
+  }
+
+  private boolean mayGo(Window window, PendingCall call, long now) {
+    if (!lead.isUsable(now) || !window.hasRoomFor(call)) return false;
+    if (!isHeldByLink(call)) return true;
+    if (!awaitsLink) awaitingLinks.add(this);
+    awaitsLink = true;
+    return false;
+  }
+
+  private boolean isHeldByLink(PendingCall call) {
+    return call.hasPayload() && lead.node != self && transport.peers().isCongested(lead.firstHop());
+  }
+
+  private void start(PendingCall call, long now) {
+    if (clock.isBeforeGap(call.arrivedMillis)) call.giveUpMillis = now;
+    if (now >= call.giveUpMillis) {
+      postpone(call, now);
+    } else {
+      windowOf(call).use(call);
+      send(call, now);
+    }
+  }
+
+  /** The call has its credit. */
+  private void send(PendingCall call, long now) {
+    if (call.attempts > 0) flow.resent.incrementAndGet();
+    call.nextAttempt(ask, lead, now);
+    ask.isRouterBusy = windowOf(call).isBusy();
+    call.sentTo = lead.node;
+    call.epoch = lead.epoch;
+    postpone(
+        call, now + call.waitLeftMillis(now) + (RESEND_MILLIS << Math.min(call.attempts - 1, 2)));
+    transport.ask(lead.node, lead.via, shard, ask);
+  }
+
+  private void endAttempt(PendingCall call) {
+    windowOf(call).giveBack(call);
+    call.sentTo = 0;
   }
 
   private void postpone(PendingCall call, long untilMillis) {
@@ -297,15 +487,20 @@ final class Route {
   private void giveUp(PendingCall call, Refusal refusal) {
     // An earlier callback may have cancelled it.
     if (!call.isHeld) return;
+    if (refusal == Refusal.OVERLOADED) flow.refused.incrementAndGet();
     withdraw(call);
     outcomes.refuse(call, refusal);
   }
 
   private void release(PendingCall call) {
     call.isHeld = false;
-    call.dropBytes();
-    lines.leave(call);
-    if (!call.parks()) prompt--;
+    size--;
+    call.dropBytes(transport.arrays());
+    if (call.sentTo != 0) endAttempt(call);
+    else if (isPaced(call)) pacer.remove(call);
+    else if (call.chain != null) windowOf(call).leave(call);
+    if (call.isPrompt) prompt--;
+    if (call.heavyIn != null && !call.parks()) call.heavyIn.heldBytes -= call.bytes;
     bytes -= call.bytes;
     pinned.add(-call.pinnedBytes);
     budget.giveBack(call.bytes);
@@ -318,6 +513,11 @@ final class Route {
     transport.probe(node, 0, shard);
   }
 
+  private void probeAllOnce(long now) {
+    if (!probedThisTick && size > 0) probeAll(now);
+    probedThisTick = true;
+  }
+
   private void probeAll(long now) {
     probedMillis = now;
     lead.probed(now);
@@ -325,5 +525,21 @@ final class Route {
     for (int node : hosts) transport.probe(node, 0, shard);
     if (lead.node != 0 && (lead.via != 0 || !hosts.contains(lead.node)))
       transport.probe(lead.node, lead.via, shard);
+  }
+
+  /** What the calls themselves say of the credit that they use. */
+  private final class Tally {
+    long sendBytes;
+    long otherBytes;
+    int sendsInLine;
+    int othersInLine;
+
+    PendingCall count(PendingCall call) {
+      if (call.sentTo != 0 && call.hasPayload()) sendBytes += call.creditBytes;
+      else if (call.sentTo != 0) otherBytes += call.creditBytes;
+      if (sends.holds(call)) sendsInLine++;
+      if (others.holds(call)) othersInLine++;
+      return call;
+    }
   }
 }

@@ -16,11 +16,15 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Revocations;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.cluster.rpc.Lobby;
 import com.tidewell.tideq.queue.Engine;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Holds one loop's calls until their shards have answered them. It belongs to that loop. */
 public final class Router implements Calls {
@@ -31,13 +35,16 @@ public final class Router implements Calls {
     void refresh(CallContext context, Consumer<Refusal> done);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final long TICK_MILLIS = 50;
 
   /** The beat on which an idle loop wakes anyway, for its heartbeats. */
   private static final long PARKED_TICK_MILLIS = 100;
 
-  /** A silent leader is replaced a little later than this. */
-  private static final long OUTAGE_MILLIS = 400;
+  /**
+   * A shard that has answered nothing for this long is logged, by each loop once in ten times that.
+   */
+  private static final long WARN_MILLIS = 1_000;
 
   private final ShardTransport transport;
   private final Loop loop;
@@ -45,7 +52,13 @@ public final class Router implements Calls {
   private final Topology topology;
   private final Revocations revocations;
   private final Route.Shared shared;
-  private final Lines lines;
+  private final Contention contention;
+  private final TenantRates rates = new TenantRates();
+  private final Pacer pacer;
+
+  /** The routes whose sends wait for a congested link. */
+  private final ArrayDeque<Route> awaitingLinks = new ArrayDeque<>();
+
   private final @Nullable Route[] routes;
 
   /** Every call is written here first, where the memory is warm, and then held at its true size. */
@@ -63,23 +76,23 @@ public final class Router implements Calls {
   private List<Route> ticking = new ArrayList<>();
 
   private boolean timerSet;
-  private long tickedMillis;
-  private long lastId;
-  private long troubleMillis;
+  private long warnedMillis = LeaderCache.NEVER;
 
-  /** The budget is the node's. This router may keep {@code spareBytes} more for its next calls. */
+  /** How many ticks in a row have found calls short of credit. */
+  private int shortTicks;
+
+  /** The budget is the node's. */
   public Router(
-      ShardTransport transport,
-      Topology topology,
-      Revocations revocations,
-      Budget budget,
-      long spareBytes) {
+      ShardTransport transport, Topology topology, Revocations revocations, Budget budget) {
     this.transport = transport;
     this.loop = transport.loop();
     clock = loop.clusterClock();
     this.topology = topology;
     this.revocations = revocations;
-    lines = new Lines(transport.peers());
+    var flow = transport.flow();
+    contention = flow.contention;
+    var ownBudget = budget.share();
+    pacer = new Pacer(loop, flow, ownBudget);
     var ask = new Ask();
     ask.attempt.node = transport.peers().self();
     ask.attempt.lane = transport.lane();
@@ -87,18 +100,18 @@ public final class Router implements Calls {
         new Route.Shared(
             transport,
             topology,
-            budget.share(),
-            lines,
+            ownBudget,
+            pacer,
+            awaitingLinks,
             new Outcomes(loop),
-            new ArrayPool(spareBytes),
+            new CallSlots(PendingCall::new),
+            new CallIds(),
             ask);
     routes = new Route[topology.shards()];
   }
 
   public void start() {
-    // So that an answer meant for an earlier run of this node, or another loop, matches nothing.
-    lastId = loop.random().nextLong();
-    troubleMillis = clock.nowMillis();
+    shared.ids().startAt(loop.random().nextLong());
     transport.start(this::receive);
     transport.peers().onLinkLost(this::linkLost);
   }
@@ -136,9 +149,9 @@ public final class Router implements Calls {
     return route(shard).hasServedSince(clock.nowMillis() - withinMillis);
   }
 
-  /** How long ago this node started, was paused, lost a link or saw a shard stall. */
-  public long millisSinceTrouble() {
-    return clock.nowMillis() - troubleMillis;
+  @Override
+  public boolean isSaturated() {
+    return pacer.isPacing() || shortTicks * TICK_MILLIS >= Lobby.STALL_MILLIS;
   }
 
   /** How this loop's engines reach other shards. */
@@ -161,14 +174,14 @@ public final class Router implements Calls {
     head.read(written.borrow(scratch.array(), callAt, scratch.size() - callAt));
 
     long now = clock.nowMillis();
-    noticePause(now);
-    lines.advance();
+    if (!awaitingLinks.isEmpty()) retryLinks(now);
     var route = route(shard);
     var pending = route.newCall();
-    pending.id = ++lastId;
     pending.subject = subject;
     pending.version = version;
     pending.begin(context, head, now, patienceMillis);
+    pending.expect(scratch);
+    classify(pending, now);
     if (route.hold(pending, scratch, callAt) && !route.ticking) {
       route.ticking = true;
       ticking.add(route);
@@ -176,6 +189,24 @@ public final class Router implements Calls {
     }
     if (scratch.size() > ArrayPool.MAX_POOLED_BYTES) scratch.release();
     return pending;
+  }
+
+  private void classify(PendingCall call, long now) {
+    call.heavyIn = null;
+    if (call.account == 0) return;
+    var bucket = rates.bucketOf(call.account, now);
+    if (bucket != null) {
+      if (bucket.isOverflowing(now) || pacer.holdsCallsOf(call.account)) call.heavyIn = bucket;
+      bucket.fill(call.weight(), now);
+    }
+    if (call.competingAccount() != 0) contention.note(call.account, call.heavyIn != null, loop);
+  }
+
+  /** A link that is full at every tick still has gaps, and new calls must not take them all. */
+  private void retryLinks(long now) {
+    for (int left = awaitingLinks.size(); left > 0; left--) awaitingLinks.remove().retryLink(now);
+    // So that the next gap is another route's.
+    if (awaitingLinks.size() > 1) awaitingLinks.add(awaitingLinks.remove());
   }
 
   private Route route(int shard) {
@@ -189,7 +220,6 @@ public final class Router implements Calls {
 
   private void receive(int sender, Decoder message) {
     long now = clock.nowMillis();
-    noticePause(now);
     beacon.read(message);
     boolean isAnswer = message.remaining() > 0;
     if (isAnswer) answered.read(message);
@@ -198,7 +228,6 @@ public final class Router implements Calls {
 
   private void linkLost(int node) {
     long now = clock.nowMillis();
-    troubleMillis = now;
     for (var route : routes) {
       if (route != null) route.linkLost(node, now);
     }
@@ -207,27 +236,35 @@ public final class Router implements Calls {
   private void setTimer(long now) {
     if (timerSet) return;
     timerSet = true;
-    tickedMillis = now;
-    boolean parked = ticking.stream().allMatch(route -> route.isParked(now));
+    boolean parked = true;
+    for (int i = 0; parked && i < ticking.size(); i++) parked = ticking.get(i).isParked(now);
     loop.onNextBeat(parked ? PARKED_TICK_MILLIS : TICK_MILLIS, this::tick);
   }
 
   private void tick() {
     long now = clock.nowMillis();
-    noticePause(now);
     timerSet = false;
+    retryLinks(now);
     var due = ticking;
     ticking = new ArrayList<>();
+    boolean isShort = false;
     for (var route : due) {
       route.ticking = route.tick(now);
       if (route.ticking) ticking.add(route);
-      if (route.unansweredMillis(now) > OUTAGE_MILLIS) troubleMillis = now;
+      isShort |= route.isShortOfCredit(now);
+      if (route.unansweredMillis(now) > WARN_MILLIS) warn(route, now);
     }
-    lines.advance();
+    shared.calls().trim();
+    shortTicks = isShort ? shortTicks + 1 : 0;
     if (!ticking.isEmpty()) setTimer(now);
   }
 
-  private void noticePause(long now) {
-    if (timerSet && now - tickedMillis > OUTAGE_MILLIS) troubleMillis = now;
+  private void warn(Route route, long now) {
+    if (now - warnedMillis < 10 * WARN_MILLIS) return;
+    warnedMillis = now;
+    LOG.atWarn()
+        .addKeyValue("millis", route.unansweredMillis(now))
+        .addKeyValue("calls", route.describe())
+        .log("A shard answers none of this loop's calls");
   }
 }

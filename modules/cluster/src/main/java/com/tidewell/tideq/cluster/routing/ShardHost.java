@@ -32,6 +32,8 @@ public final class ShardHost {
   private final SendMeter sends = new SendMeter();
   private final WorkMeter work = new WorkMeter();
   private final OpenCalls calls;
+  private final CreditPolicy credit;
+  private final Contention contention;
   private final Ask ask = new Ask();
   private final CallHead head = new CallHead();
   private final Answer answer = new Answer();
@@ -58,7 +60,11 @@ public final class ShardHost {
     this.transport = transport;
     this.engine = engine;
     this.state = state;
-    calls = new OpenCalls(engine, this::answer);
+    var flow = transport.flow();
+    var backlog = new Backlog(transport.loop(), flow);
+    credit = new CreditPolicy(transport.loop(), flow, backlog);
+    contention = flow.contention;
+    calls = new OpenCalls(engine, transport, backlog, credit, this::answer, this::retry);
   }
 
   public void start() {
@@ -82,6 +88,7 @@ public final class ShardHost {
     transport.peers().stopListening(Ports.shard(shard));
     stopWatchingLinks.run();
     stopWatchingKeys.run();
+    calls.returnWaiting();
   }
 
   private void receive(Decoder message) {
@@ -108,6 +115,8 @@ public final class ShardHost {
     if (refusesKey(attempt, revocations.objection(ask.key))) return;
     boolean leads = state.isLeader();
     if (leads) work.count(head);
+    if (ask.isRouterBusy) credit.countAsBusy(attempt.node, attempt.lane);
+    if (ask.account != 0) contention.note(ask.account, ask.isHeavy, transport.loop());
     if (head.kind() == CallKind.SEND)
       sends.count(ask.subject, head.count(), transport.loop().nowMillis());
     if (!leads || !Deadlines.isPlausible(ask, head.waitMillis(), engine)) {
@@ -121,7 +130,7 @@ public final class ShardHost {
     } else if (OpenCalls.isExclusive(head)) {
       handleUnlessLate(attempt);
     } else {
-      handle();
+      calls.begin(ask, head);
     }
   }
 
@@ -136,15 +145,8 @@ public final class ShardHost {
     } else if (repeats.isTooMany(attempt, head.kind(), nowMillis)) {
       answer(attempt, OVERLOADED);
     } else if (!repeats.isOvertaken(attempt, head.kind(), nowMillis) && !calls.join(attempt)) {
-      handle();
+      calls.begin(ask, head);
     }
-  }
-
-  /** A link drops what it cannot hold, and by then a receive has claimed its messages. */
-  private void handle() {
-    if (head.expectsLargeReply() && transport.peers().isCongested(ask.attempt.firstHop()))
-      answer(ask.attempt, OVERLOADED);
-    else calls.begin(ask, head);
   }
 
   /** The gateway may not have heard of a revocation yet. */
@@ -158,7 +160,7 @@ public final class ShardHost {
 
   /** Other calls under way are about to end, and may have taken effect. */
   private void endRevokedPolls() {
-    for (var poll : calls.select(OpenCalls.Open::isPoll))
+    for (var poll : calls.select(OpenCall::isPoll))
       refusesKey(poll, revocations.objection(poll.key()));
   }
 
@@ -173,7 +175,7 @@ public final class ShardHost {
   }
 
   private void answer(Attempt attempt, Encodable reply) {
-    updateBeacon(attempt.via);
+    updateBeacon(attempt.node, attempt.lane, attempt.via);
     answer.attempt.copyFrom(attempt);
     answer.reply = reply;
     transport.answer(answer);
@@ -181,14 +183,17 @@ public final class ShardHost {
   }
 
   private void sendBeacon(Caller to) {
-    updateBeacon(to.via());
+    updateBeacon(to.node(), to.lane(), to.via());
     transport.beacon(to, answer.beacon);
   }
 
   private void leaderChanged() {
     term = state.status().term();
+    calls.returnWaiting();
     if (!state.isLeader()) return;
     forgetOldWatchers();
+    // All of them are about to send what they have held through the outage.
+    for (var watcher : watchers.keySet()) credit.countAsBusy(watcher.node(), watcher.lane());
     watchers.keySet().forEach(this::sendBeacon);
   }
 
@@ -198,7 +203,7 @@ public final class ShardHost {
       watchers.pollFirstEntry();
   }
 
-  private void updateBeacon(int via) {
+  private void updateBeacon(int node, int lane, int via) {
     var beacon = answer.beacon;
     beacon.shard = shard;
     beacon.sender = transport.peers().self();
@@ -207,5 +212,8 @@ public final class ShardHost {
     beacon.term = term;
     beacon.streamMillis = engine.streamMillis();
     beacon.stateMillis = engine.stateMillis();
+    credit.grant(node, lane, beacon.stateMillis, beacon.credit);
+    beacon.credit.loadPercent = contention.loadPercent();
+    beacon.credit.isContended = contention.isContended();
   }
 }

@@ -1,16 +1,62 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.base.Ports;
 
 /**
  * One loop's way to and from shards. Messages for this node take the same way as all others, so
  * neither a router nor an engine is ever entered from inside the other.
  */
-public record ShardTransport(int lane, Loop loop, Peers peers) {
+public final class ShardTransport {
+  private static final int MAX_SPARE_CALLS = 2_048;
+
+  private final int lane;
+  private final Loop loop;
+  private final Peers peers;
+  private final FlowControl flow;
+  private final ArrayPool arrays;
+  private final Pool<OpenCall> spareCalls;
+
+  /** It may keep {@code spareBytes} for the next calls that have to be held, at either end. */
+  public ShardTransport(int lane, Loop loop, Peers peers, FlowControl flow, long spareBytes) {
+    this.lane = lane;
+    this.loop = loop;
+    this.peers = peers;
+    this.flow = flow;
+    arrays = new ArrayPool(spareBytes);
+    spareCalls = new Pool<>(MAX_SPARE_CALLS, () -> new OpenCall(arrays));
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  int lane() {
+    return lane;
+  }
+
+  FlowControl flow() {
+    return flow;
+  }
+
+  ArrayPool arrays() {
+    return arrays;
+  }
+
+  /** All shards of the loop share them, so that the next call gets one that is in the cache. */
+  Pool<OpenCall> spareCalls() {
+    return spareCalls;
+  }
+
   void start(Peers.Receiver router) {
     peers.listen(Ports.replies(lane), router);
     if (lane == 0) peers.listen(Ports.RELAY, (_, message) -> relay(message));

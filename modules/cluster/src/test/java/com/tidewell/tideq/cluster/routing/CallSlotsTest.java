@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.base.ArrayPool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +13,7 @@ class CallSlotsTest {
 
   @Test
   void oneLongPollDoesNotKeepTheSlotsOfAPastBurst() {
-    var poll = slots.take();
+    var poll = slots.take(0);
     poll.isHeld = true;
     serveAtOnce(10_000);
 
@@ -28,7 +27,7 @@ class CallSlotsTest {
 
   @Test
   void aSteadyLoadKeepsItsSlots() {
-    slots.take().isHeld = true;
+    slots.take(0).isHeld = true;
 
     for (int tick = 0; tick < TICKS; tick++) {
       if (tick % 3 == 0) serveAtOnce(1_000);
@@ -39,12 +38,11 @@ class CallSlotsTest {
   }
 
   private void serveAtOnce(int calls) {
-    Stream.generate(slots::take).limit(calls).toList().forEach(slots::recycle);
+    Stream.generate(() -> slots.take(0)).limit(calls).toList().forEach(slots::recycle);
   }
 
-  @SuppressWarnings("NullAway") // Only a cancelled call needs its route.
   private PendingCall newCall(int slot) {
     made++;
-    return new PendingCall(null, slot, new ArrayPool(0));
+    return new PendingCall(slot);
   }
 }

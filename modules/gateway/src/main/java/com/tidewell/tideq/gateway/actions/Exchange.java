@@ -295,6 +295,10 @@ public final class Exchange implements Queues, Encodable {
     return request;
   }
 
+  boolean isAbandoned() {
+    return http.isAbandoned();
+  }
+
   /** The caller's. */
   long account() {
     return account;
@@ -419,7 +423,6 @@ public final class Exchange implements Queues, Encodable {
   /** Goes on once the node has that much more room for the answer. */
   CompletableFuture<?> reserve(long bytes) {
     var reserved = context.answerLine().reserve(http, bytes);
-    if (!reserved.isDone()) pass.parks();
     return reserved.thenAccept(hasRoom -> {
       if (!hasRoom) {
         throw SqsError.UNAVAILABLE.because(
@@ -447,16 +450,13 @@ public final class Exchange implements Queues, Encodable {
   }
 
   void noteCall(int width, int shard) {
-    pass.reachesShard();
     calledShard = width == 1 ? shard : NO_SHARD;
   }
 
   /** Has a receive ended if its client goes, and one that waits also if its key stops working. */
   void onEndOfWait(Runnable endWait, boolean waits) {
     http.onAbandon(endWait);
-    if (!waits) return;
-    pass.parks();
-    pass.onLosingStanding(endWait);
+    if (waits) pass.onLosingStanding(endWait);
   }
 
   @Override

@@ -177,6 +177,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   }
 
   @Override
+  public final boolean isAbandoned() {
+    return exchange().isAbandoned();
+  }
+
+  @Override
   public final long arrivedMillis() {
     return exchange().arrivedMillis();
   }

@@ -50,7 +50,8 @@ public final class Refusals {
               "The queue's owner has made as many sends in 5 minutes as its share of memory allows."
                   + " Receives and deletes still work.");
       case OVERLOADED ->
-          SqsError.UNAVAILABLE.because("The queue's shard is overloaded. Try again shortly.");
+          SqsError.UNAVAILABLE.because(
+              "The queue's shard is saturated, and this tenant is asking for more than its share. Try again shortly.");
       case NO_ROOM_TO_WAIT ->
           SqsError.UNAVAILABLE.because(
               "The queue's shard or the catalog does not answer, and too many calls wait for it."
@@ -70,7 +71,7 @@ public final class Refusals {
         : failure;
   }
 
-  static boolean is(Throwable failure, Refusal refusal) {
+  public static boolean is(Throwable failure, Refusal refusal) {
     return unwrap(failure) instanceof RefusedException refused && refused.refusal() == refusal;
   }
 

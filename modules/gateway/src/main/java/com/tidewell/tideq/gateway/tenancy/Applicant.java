@@ -10,11 +10,6 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 public interface Applicant {
   int bodyBytes();
 
-  /** A guess from the head, which decides only the order within a tenant's line. */
-  boolean looksLikeSend();
-
-  boolean isAbandoned();
-
   /**
    * Counts its connection among a tenant's, or closes it after the answer if there are too many.
    */

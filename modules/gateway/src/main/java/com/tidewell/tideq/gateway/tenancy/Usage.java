@@ -7,7 +7,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /** What tenants are using of one node. Safe for any thread. */
@@ -21,13 +20,6 @@ public final class Usage {
 
   private final Queue<Share> shares = new ConcurrentLinkedQueue<>();
   private final Map<Long, Meter> meters = new ConcurrentHashMap<>();
-  private final AtomicLong waitingBytes = new AtomicLong();
-  private final long maxWaitingBytes;
-
-  /** Calls that wait for their turn may hold that much memory. */
-  public Usage(long maxWaitingBytes) {
-    this.maxWaitingBytes = maxWaitingBytes;
-  }
 
   /** By account. They may lack the last moment's calls, since the loops count without a fence. */
   public Map<Long, Totals> totals() {
@@ -42,19 +34,6 @@ public final class Usage {
     var share = new Share(account, meters.computeIfAbsent(account, _ -> new Meter()));
     shares.add(share);
     return share;
-  }
-
-  boolean hasRoomToWait() {
-    return waitingBytes.get() < maxWaitingBytes;
-  }
-
-  /** The {@link Shield} leaves half of the room, or it would get waiting calls refused. */
-  boolean hasRoomToHold() {
-    return waitingBytes.get() < maxWaitingBytes / 2;
-  }
-
-  void addWaiting(long bytes) {
-    waitingBytes.addAndGet(bytes);
   }
 
   /**
@@ -73,7 +52,7 @@ public final class Usage {
 
     volatile int connections;
 
-    /** Its calls that are under way or waiting. */
+    /** Its calls that are under way or waiting, beyond each loop's slack. */
     volatile int calls;
 
     /** When the calls so far would have been made, had they kept to the rate. */
@@ -102,8 +81,8 @@ public final class Usage {
       return paidUntilNanos - nowMillis * NANOS_PER_MILLI >= NANOS_PER_SECOND;
     }
 
-    void charge(long nowMillis, int requestsPerSecond) {
-      long costNanos = NANOS_PER_SECOND / requestsPerSecond;
+    void charge(long nowMillis, int requests, int requestsPerSecond) {
+      long costNanos = requests * NANOS_PER_SECOND / requestsPerSecond;
       long paid;
       do {
         paid = paidUntilNanos;

@@ -143,8 +143,7 @@ final class Wire {
         queues,
         backend.directory(),
         backend.tenants(),
-        backend.admin(),
-        backend.activity());
+        backend.admin());
   }
 
   private static @Nullable Refusal refusalIn(@Nullable Throwable failure) {

@@ -22,6 +22,9 @@ public final class Workload {
   /** The million seeds from this one on may have a second tenant, which hoards leases. */
   public static final long FIRST_HOARDING_SEED = 8_000_000;
 
+  /** The million seeds from this one on have a second tenant, which floods. */
+  public static final long FIRST_FLOODING_SEED = 9_000_000;
+
   private final World world;
   private final Dice dice;
   private final History history;
@@ -38,6 +41,7 @@ public final class Workload {
   private final int busyGapMicros;
   private @Nullable Redrives redrives;
   private @Nullable LeaseHoarder leaseHoarder;
+  private @Nullable Flooder flooder;
   private @Nullable CatalogFiller catalogFiller;
   private final Map<TestQueue, Widening> widenings = new HashMap<>();
   private int gapMicros;
@@ -90,12 +94,17 @@ public final class Workload {
       leaseHoarder.takeAllItCan();
       weigh(dice.between(2, 10), leaseHoarder::act);
     }
+    if (world.simulation.seed() / 1_000_000 == FIRST_FLOODING_SEED / 1_000_000)
+      flooder = new Flooder(client);
   }
 
   /** Calls come in bursts, over connections that fail. */
   public void hustle() {
     wire.flaky = true;
     pace(busyGapMicros);
+    if (flooder == null) return;
+    for (int floods = dice.between(1, 3); floods > 0; floods--)
+      world.simulation.afterMillis(dice.between(0, 5_000), flooder::strike);
   }
 
   /** A call every few seconds, for letting minutes pass cheaply. */
@@ -117,6 +126,7 @@ public final class Workload {
     long fromNanos = world.nowNanos();
     wire.flaky = false;
     wire.backPressure.watching = true;
+    if (flooder != null && dice.oneIn(2)) flooder.strike();
     pace(busyGapMicros);
     world.simulation.runFor(millis);
     rest();
@@ -152,6 +162,7 @@ public final class Workload {
       history.add(new Event.Drained(queue.id()));
     }
     if (leaseHoarder != null) leaseHoarder.leave();
+    if (flooder != null) flooder.drainAndCheck();
     awaitAnswers();
   }
 

@@ -1,0 +1,225 @@
+package com.tidewell.tideq.cluster.routing;
+
+import static com.tidewell.tideq.cluster.routing.Contention.SATURATED_PERCENT;
+
+import com.tidewell.tideq.base.Loop;
+
+/**
+ * Spaces out the calls of one router's heavy tenants, while they saturate a node that light tenants
+ * use too. Turns alone get a light tenant its share, but only a node with time to spare is quick.
+ *
+ * <p>The pace follows the load that leaders report with their credit, and this node's own. A slow
+ * disk or link adds nothing to that, so neither is taken for a flood.
+ *
+ * <p>A backlog looks just like a flood, so a mistake must be cheap. Pacing refuses nothing, holds
+ * no call for over two seconds, and leaves heavy tenants twice their {@link BaselineRate}, and on
+ * top of that as much as all light ones get.
+ */
+final class Pacer {
+  static final long MAX_HOLD_MILLIS = 2_000;
+
+  /** The load at which a light tenant's slowest calls take less than twice as long as alone. */
+  private static final int TARGET_PERCENT = 40;
+
+  private static final long ROUND_MILLIS = 100;
+
+  /** A burst, or the backlog of a failover, is worked off at full speed for this long. */
+  private static final int ROUNDS_TO_BEGIN = 10;
+
+  /** Pacing ends once no call has had to wait at the end of so many rounds. */
+  private static final int ROUNDS_TO_END = 10;
+
+  /** Enough to catch up after an outage, with the calls of a lost node on top. */
+  private static final int TIMES_USUAL = 2;
+
+  /** The part of their saturated rate at which pacing begins. */
+  private static final double FIRST_KEPT = 0.2;
+
+  /** Of the saturated rate. If the load is high even then, it is not the heavy tenants' doing. */
+  private static final double LEAST_KEPT = 0.1;
+
+  /**
+   * Then heavy tenants are spared until they let up. A backlog that grows faster than the pace
+   * would otherwise never be worked off.
+   */
+  private static final long LONGEST_MILLIS = 300_000;
+
+  private static final long LET_UP_MILLIS = 10_000;
+
+  /** What an error of the whole target does to the pace in each round. */
+  private static final double INTEGRAL_GAIN = 0.08;
+
+  /** And what it does once. That makes up for the four rounds by which a load lags. */
+  private static final double PROPORTIONAL_GAIN = 4 * INTEGRAL_GAIN;
+
+  /** In weight a millisecond. It evens out the paces of routers that began with different ones. */
+  private static final double STEP = 0.005;
+
+  /** How much unused time may be made up for. A loop's timers are no more exact. */
+  private static final int BURST_MILLIS = 3;
+
+  /** How much of what light tenants have earned the heavy ones can be saved up. */
+  private static final int MOST_EARNED = 256;
+
+  private final Loop loop;
+  private final FlowControl flow;
+  private final Budget budget;
+  private final FairQueue waiting = new FairQueue();
+  private final BaselineRate baseline = new BaselineRate();
+  private final Runnable endRound = this::endRound;
+  private final Runnable tick = this::tick;
+
+  private boolean isPacing;
+  private double weightPerMillis;
+  private double leastPerMillis;
+  private double lastError;
+  private long beganMillis;
+  private long sparedUntilMillis = LeaderCache.NEVER;
+
+  /** The calls so far would have left by then, had they kept to the pace. */
+  private double paidUntilMillis;
+
+  private int earned;
+
+  // Of this round.
+  private long heavyWeight;
+  private int highestPercent;
+
+  /** The same, of the nodes for which tenants compete. */
+  private int contendedPercent;
+
+  /** How many rounds in a row have spoken for beginning to pace, or for ending it. */
+  private int rounds;
+
+  /** What heavy tenants asked for in the rounds that have spoken for beginning. */
+  private long saturatedWeight;
+
+  private boolean isInRound;
+  private boolean isTicking;
+
+  Pacer(Loop loop, FlowControl flow, Budget budget) {
+    this.loop = loop;
+    this.flow = flow;
+    this.budget = budget;
+  }
+
+  boolean isPacing() {
+    return isPacing;
+  }
+
+  boolean holdsCallsOf(long account) {
+    return isTicking && waiting.holdsCallsOf(account);
+  }
+
+  /** Takes the credit that has come with a heavy tenant's answer. */
+  void hear(Credit credit) {
+    hear(credit.loadPercent, credit.isContended);
+  }
+
+  /** Returns false if it keeps the call, to give it to its route later. */
+  boolean admits(PendingCall call, long now) {
+    if (call.heavyIn == null) {
+      if (isPacing) earned = Math.min(earned + call.weight(), MOST_EARNED);
+      return true;
+    }
+    if (!isInRound) beginRound();
+    heavyWeight += call.weight();
+    if (!isPacing || (waiting.isEmpty() && pay(call, now))) return true;
+    waiting.add(call);
+    flow.waitingForPace.incrementAndGet();
+    flow.waitedForPace.incrementAndGet();
+    if (!isTicking) loop.schedule(1, tick);
+    isTicking = true;
+    return false;
+  }
+
+  void remove(PendingCall call) {
+    waiting.remove(call);
+    flow.waitingForPace.decrementAndGet();
+  }
+
+  private boolean pay(PendingCall call, long now) {
+    if (earned > 0) {
+      earned -= call.weight();
+      return true;
+    }
+    if (paidUntilMillis > now) return false;
+    double pace = Math.max(weightPerMillis, (double) waiting.weight() / MAX_HOLD_MILLIS);
+    paidUntilMillis = Math.max(paidUntilMillis, (double) now - BURST_MILLIS) + call.weight() / pace;
+    return true;
+  }
+
+  private void tick() {
+    long now = loop.clusterClock().nowMillis();
+    boolean letsGo = !isPacing || budget.isScarce();
+    for (PendingCall call; (call = waiting.peek()) != null && (letsGo || pay(call, now)); ) {
+      waiting.take(call);
+      flow.waitingForPace.decrementAndGet();
+      call.route.paced(call, now);
+    }
+    isTicking = !waiting.isEmpty();
+    if (isTicking) loop.schedule(1, tick);
+  }
+
+  private void beginRound() {
+    isInRound = true;
+    loop.schedule(ROUND_MILLIS, endRound);
+  }
+
+  private void hear(int percent, boolean isContended) {
+    highestPercent = Math.max(highestPercent, percent);
+    if (isContended) contendedPercent = Math.max(contendedPercent, percent);
+  }
+
+  private void endRound() {
+    long now = loop.nowMillis();
+    hear(flow.contention.loadPercent(), flow.contention.isContended());
+    baseline.add(heavyWeight, !isPacing && highestPercent < SATURATED_PERCENT, now);
+    if (isPacing) steer(now);
+    else watch(now);
+    isInRound = false;
+    if (isPacing || rounds > 0) beginRound();
+    heavyWeight = 0;
+    highestPercent = 0;
+    contendedPercent = 0;
+  }
+
+  private void watch(long now) {
+    rounds = contendedPercent >= SATURATED_PERCENT && heavyWeight > 0 ? rounds + 1 : 0;
+    saturatedWeight = rounds == 0 ? 0 : saturatedWeight + heavyWeight;
+    if (rounds < ROUNDS_TO_BEGIN) return;
+    double saturatedPerMillis = (double) saturatedWeight / (rounds * ROUND_MILLIS);
+    rounds = 0;
+    saturatedWeight = 0;
+    if (now < sparedUntilMillis) {
+      sparedUntilMillis = now + LET_UP_MILLIS;
+      return;
+    }
+    leastPerMillis =
+        Math.max(LEAST_KEPT * saturatedPerMillis, TIMES_USUAL * baseline.weightPerMillis());
+    weightPerMillis = Math.max(leastPerMillis, FIRST_KEPT * saturatedPerMillis);
+    lastError = error();
+    earned = 0;
+    beganMillis = now;
+    isPacing = true;
+  }
+
+  private double error() {
+    return (double) (TARGET_PERCENT - contendedPercent) / TARGET_PERCENT;
+  }
+
+  /** With nobody left to gain from it, no load counts, and the pace soon rises. */
+  private void steer(long now) {
+    double error = error();
+    double change = INTEGRAL_GAIN * error + PROPORTIONAL_GAIN * (error - lastError);
+    lastError = error;
+    // A pace that nobody is waiting for must not grow, or it would take long to bind again.
+    if (change < 0 || !waiting.isEmpty())
+      weightPerMillis = Math.max(leastPerMillis, weightPerMillis * Math.exp(change) + STEP);
+    rounds = waiting.isEmpty() ? rounds + 1 : 0;
+    if (now - beganMillis > LONGEST_MILLIS) sparedUntilMillis = now + LET_UP_MILLIS;
+    else if (rounds < ROUNDS_TO_END) return;
+    rounds = 0;
+    isPacing = false;
+  }
+}

@@ -1,0 +1,321 @@
+package com.tidewell.tideq.cluster.routing;
+
+import static com.tidewell.tideq.cluster.routing.LoadModel.CAPACITY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.data.Percentage.withPercentage;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.cluster.routing.FlowControl.Stats;
+import com.tidewell.tideq.cluster.routing.LoadModel.Flow;
+import com.tidewell.tideq.cluster.routing.LoadModel.Kind;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whom a router slows for the sake of a quiet tenant, and whom not. All times are simulated. */
+class PacingTest {
+  private final LoadModel model = new LoadModel();
+  private final Flow quiet = model.flow(1, Kind.SEND, 200);
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEND", "DELETE", "POLL"})
+  void aQuietTenantIsHardlySlowedByAFlood(Kind kind) {
+    model.measure(5);
+    long aloneMillis = quiet.p99Millis();
+
+    var flood = flood(2, kind);
+    model.runFor(5_000);
+    model.measure(10);
+
+    assertThat(quiet.refused).isZero();
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * aloneMillis);
+    assertThat(flood.refused).isZero();
+    assertThat(flood.done()).isGreaterThan(10 * CAPACITY / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 8})
+  void severalFloodersThroughSeveralNodesAreSlowedAlike(int count) {
+    var floods = IntStream.range(0, count).mapToObj(i -> flood(2 + i, Kind.SEND)).toList();
+    for (int i = 0; i < count; i++) {
+      floods.get(i).via = 1 + i % 2;
+      floods.get(i).connections = 400 + 100 * (i / 2);
+    }
+
+    assertQuietIsShieldedAfter(5_000);
+
+    int mean = floods.stream().mapToInt(Flow::done).sum() / count;
+    assertThat(floods)
+        .allSatisfy(flood -> assertThat(flood.done()).isCloseTo(mean, withPercentage(20)))
+        .allMatch(flood -> flood.refused == 0);
+  }
+
+  @Test
+  void aFloodThatFollowsAnOutageIsSlowed() {
+    model.runFor(2_000);
+    model.host(LoadModel.LEADER).process().pause();
+    model.runFor(2_000);
+    model.host(LoadModel.LEADER).process().resume();
+    flood(2, Kind.SEND);
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aFloodThroughANodeThatHasJustStartedIsSlowed() {
+    flood(2, Kind.SEND).via = 2;
+    model.runFor(5_000);
+    model.restart(2);
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 6_000})
+  void aFloodOverFewOrManyConnectionsIsSlowedAllTheSame(int connections) {
+    var flood = flood(2, Kind.SEND);
+    flood.connections = connections;
+
+    assertQuietIsShieldedAfter(5_000);
+
+    assertThat(flood.refused).isZero();
+    assertThat(flood.p99Millis()).isLessThan(Pacer.MAX_HOLD_MILLIS + 100);
+  }
+
+  @Test
+  void aFloodIsSlowedForTenantsWhoCallOtherNodes() {
+    flood(2, Kind.SEND).via = 2;
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aFloodThatAHiccupLetsThroughIsCaughtAgain() {
+    flood(2, Kind.SEND);
+    model.runFor(3_000);
+    model.stalled = true;
+    model.runFor(1_500);
+    model.stalled = false;
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aFloodThatTakesFiveSecondsToStartDoesNotPassForUsual() {
+    var tenant = flood(2, Kind.SEND);
+    tenant.perSecond = CAPACITY / 2;
+    model.runFor(5_000);
+    tenant.perSecond = 10 * CAPACITY;
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aTenantsRateOfAMinuteAgoDoesNotExcuseItsFlood() {
+    var tenant = flood(2, Kind.SEND);
+    tenant.perSecond = CAPACITY * 8 / 10;
+    model.runFor(12_000);
+    tenant.perSecond = 0;
+    model.runFor(60_000);
+    tenant.perSecond = 10 * CAPACITY;
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aFloodHasTheWholeClusterOnceItsNeighbourHasGone() {
+    var flood = flood(2, Kind.SEND);
+    model.runFor(10_000);
+    quiet.perSecond = 0;
+    model.runFor(6_000);
+
+    model.measure(5);
+
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
+  }
+
+  @Test
+  void idleWorkersAndOtherFloodersAreNoReasonToSlowAFlood() {
+    quiet.perSecond = 0;
+    model.flow(9, Kind.PARKED, 100);
+    var first = flood(2, Kind.SEND);
+    var second = flood(3, Kind.SEND);
+    second.via = 2;
+    model.runFor(8_000);
+
+    model.measure(5);
+
+    assertThat(first.done() + second.done()).isGreaterThan(5 * CAPACITY * 95 / 100);
+  }
+
+  @Test
+  void aSecondFlooderGetsNoMoreThanTheOneThatWasSlowedFirst() {
+    var first = flood(2, Kind.SEND);
+    model.runFor(5_000);
+    var second = flood(3, Kind.SEND);
+
+    assertQuietIsShieldedAfter(3_000);
+
+    assertThat(second.done()).isCloseTo(first.done(), withPercentage(10));
+  }
+
+  @Test
+  void theLargestOfManyTenantsThatTogetherSaturateKeepsItsTurns() {
+    var others =
+        IntStream.range(10, 90).mapToObj(account -> model.flow(account, Kind.SEND, 100)).toList();
+    var largest = flood(2, Kind.SEND);
+    model.runFor(5_000);
+
+    model.measure(5);
+
+    int done = largest.done() + quiet.done() + others.stream().mapToInt(Flow::done).sum();
+    assertThat(done).isGreaterThan(5 * CAPACITY * 95 / 100);
+    assertThat(others).allMatch(flow -> flow.refused == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 0, 0", "60, 0, 0", "400, 0, 0", "3, 300, 33", "3, 600, 55", "3, 1200, 100"})
+  void aSlowDiskOrLinkDoesNotGetALargeTenantSlowed(
+      int floorMillis, int lateMillis, int latePercent) {
+    var large = model.flow(2, Kind.SEND, CAPACITY * 3 / 10);
+    model.runFor(1_000);
+    model.floorMillis = floorMillis;
+    model.lateMillis = lateMillis;
+    model.latePercent = latePercent;
+
+    model.measure(10);
+
+    assertThat(large.refused).isZero();
+    assertThat(model.total(Stats::waitedForPace)).isZero();
+  }
+
+  /** The surviving nodes get half as many calls again, so the rate rises during the stall. */
+  @ParameterizedTest
+  @CsvSource({
+    "2000, 1500, 2000",
+    "2000, 9000, 500",
+    "2000, 9000, 2000",
+    "5000, 1500, 100000",
+    "5000, 9000, 2000"
+  })
+  void aSteadyTenantIsRefusedNothingAfterAFailoverAndCatchesUp(
+      int perSecond, int stallMillis, int connections) {
+    var steady = sendThroughAStall(perSecond, connections, 10_000, stallMillis);
+
+    model.runFor(35_000);
+
+    assertThat(steady.refused).isZero();
+    assertThat(steady.backlog()).isZero();
+    assertNothingWaits();
+  }
+
+  @Test
+  void aLargeTenantCatchesUpAfterABurstThatLooksLikeAFlood() {
+    var large = model.flow(2, Kind.SEND, CAPACITY / 2);
+    large.connections = 10_000;
+    model.runFor(10_000);
+    large.perSecond = 3 * CAPACITY;
+    model.runFor(3_000);
+    large.perSecond = CAPACITY / 2;
+    model.runFor(15_000);
+
+    assertThat(large.refused).isZero();
+    assertNothingWaits();
+  }
+
+  /** It has no usual rate yet, so its backlog is slowed like a flood. */
+  @Test
+  void aNewTenantBelowThePaceIsRefusedNothingAfterAStallAndCatchesUp() {
+    var young = sendThroughAStall(2_000, 2_000, 4_000, 9_000);
+
+    model.runFor(40_000);
+
+    assertThat(model.total(Stats::waitedForPace)).isPositive();
+    assertThat(young.refused).isZero();
+    assertThat(young.backlog()).isZero();
+    assertNothingWaits();
+  }
+
+  @Test
+  void aBacklogThatOutgrowsThePaceIsWorkedOffAfterFiveMinutesAndALaterFloodIsSlowedAgain() {
+    model.servedPerMillis = 4;
+    var tenant = flood(2, Kind.SEND);
+    model.runFor(290_000);
+    tenant.dropBacklog();
+    tenant.perSecond = 3_200;
+    model.runFor(10_000);
+    assertThat(tenant.backlog()).isGreaterThan(5_000);
+
+    model.runFor(60_000);
+    assertThat(tenant.backlog()).isZero();
+    assertThat(tenant.refused).isZero();
+
+    tenant.perSecond = 0;
+    model.runFor(60_000);
+    tenant.perSecond = 10 * CAPACITY;
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aFloodThatMetColdNodesGetsMoreOnceTheyAreWarm() {
+    model.servedPerMillis = 2;
+    var flood = flood(2, Kind.SEND);
+    flood.connections = 1_000;
+    model.runFor(10_000);
+    model.servedPerMillis = CAPACITY / 1000;
+    model.runFor(5_000);
+    assertThat(flood.refused).isZero();
+
+    model.measure(5);
+
+    assertThat(flood.done()).isGreaterThan(5 * CAPACITY / 4);
+  }
+
+  @Test
+  void aFlooderThatLetsUpIsLetGo() {
+    var flood = flood(2, Kind.SEND);
+    model.runFor(5_000);
+    flood.dropBacklog();
+    flood.perSecond = CAPACITY / 5;
+    model.runFor(4_000);
+
+    flood.perSecond = CAPACITY * 8 / 10;
+
+    assertNothingWaits();
+  }
+
+  private void assertQuietIsShieldedAfter(long millis) {
+    model.runFor(millis);
+    model.measure(5);
+    assertThat(quiet.refused).isZero();
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+  }
+
+  private void assertNothingWaits() {
+    long waited = model.waited();
+    model.measure(3);
+    assertThat(model.waited()).isEqualTo(waited);
+  }
+
+  @CanIgnoreReturnValue
+  private Flow flood(int account, Kind kind) {
+    var flow = model.flow(account, kind, 10 * CAPACITY);
+    flow.connections = 1_500;
+    return flow;
+  }
+
+  /** The tenant sends half as much again from the start of the stall. */
+  private Flow sendThroughAStall(int perSecond, int connections, int calmMillis, int stallMillis) {
+    var flow = model.flow(2, Kind.SEND, perSecond);
+    flow.connections = connections;
+    model.runFor(calmMillis);
+    model.stalled = true;
+    flow.perSecond = perSecond * 3 / 2;
+    model.runFor(stallMillis);
+    model.stalled = false;
+    return flow;
+  }
+}
