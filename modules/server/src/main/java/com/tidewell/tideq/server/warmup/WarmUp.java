@@ -27,10 +27,12 @@ public final class WarmUp {
 
   private static final long LEAST_DISK_BYTES = 2L << 30;
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
-  private static final Duration ASK_EVERY = Duration.ofMillis(250);
+  private static final Duration ASK_EVERY = Duration.ofMillis(500);
 
-  /** A follower on a busy node lags now and then, and that is no reason to stop. */
-  private static final long NEEDED_AFTER_MILLIS = 1_000;
+  /** A busy follower lags now and then, and a busy node may miss an answer. */
+  private static final int TIMES_NEEDED_TO_STOP = 2;
+
+  private static final long LONG_REBUILD_MILLIS = 8_000;
 
   private static final long CLEAR_AWAY_SECONDS = 2;
 
@@ -53,20 +55,52 @@ public final class WarmUp {
     var scratchDir = nodeDir.resolve("warm-up");
     try {
       Rehearsal.clear(scratchDir);
-      if (config.totalMemoryMb() < LEAST_MEMORY_MB || !awaitSignsOfLoad(rush)) return;
-      if (Files.getFileStore(nodeDir).getUsableSpace() < LEAST_DISK_BYTES) {
-        LOG.warn("Node {} does not warm up, since its disk is nearly full", config.id());
-        return;
-      }
+      if (config.totalMemoryMb() < LEAST_MEMORY_MB || !isWorthIt(rush)) return;
+      if (Files.getFileStore(nodeDir).getUsableSpace() >= LEAST_DISK_BYTES) rehearse(scratchDir);
+      else LOG.warn("Node {} does not warm up, since its disk is nearly full", config.id());
     } catch (IOException e) {
       LOG.warn("Node {} cannot warm up: {}", config.id(), e.toString());
-      return;
+    } finally {
+      node.declineLeads(false);
     }
+  }
+
+  /**
+   * Watches the catch-up, which comes first, and returns whether to rehearse after it. Code that is
+   * not compiled serves a quiet cluster well enough.
+   */
+  private boolean isWorthIt(Future<?> rush) {
+    long beganMillis = uptimeMillis();
+    var rate = new SendRate();
+    while (hasTime()) {
+      boolean lastLook = rush.isDone();
+      var readings = readShards();
+      readings.forEach(rate::add);
+      node.declineLeads(rate.isHigh());
+      if (lastLook) {
+        // A node in a long rebuild has seen no traffic, but has time.
+        boolean isLong = uptimeMillis() - beganMillis > LONG_REBUILD_MILLIS;
+        return rate.isHigh()
+            || (isLong && readings.stream().anyMatch(SendRate.Reading::beingRebuilt));
+      }
+      Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
+    }
+    return false;
+  }
+
+  private List<SendRate.Reading> readShards() {
+    var asked =
+        node.shards().stream()
+            .map(shard -> CompletableFuture.supplyAsync(() -> SendRate.read(shard), shard.loop()))
+            .toList();
+    return asked.stream().map(CompletableFuture::join).toList();
+  }
+
+  private void rehearse(Path scratchDir) {
     node.declineLeads(true);
-    LOG.info("Node {} warms up, since its shards are busy", config.id());
+    LOG.info("Node {} warms up before it takes clients", config.id());
     var rehearsal = new Rehearsal(config, scratchDir);
     String reason = watch(rehearsal);
-    node.declineLeads(false);
     LOG.info(
         "Node {} ends its warm-up after {} messages: {}",
         config.id(),
@@ -74,38 +108,16 @@ public final class WarmUp {
         reason);
   }
 
-  /** Code that is not compiled serves a quiet cluster well enough. */
-  private boolean awaitSignsOfLoad(Future<?> rush) {
-    var rate = new SendRate();
-    while (hasTime()) {
-      boolean lastLook = rush.isDone();
-      var readings =
-          node.shards().stream()
-              .map(shard -> CompletableFuture.supplyAsync(() -> SendRate.read(shard), shard.loop()))
-              .toList()
-              .stream()
-              .map(CompletableFuture::join)
-              .toList();
-      readings.forEach(rate::add);
-      if (rate.isHigh()) return true;
-      // A node that is still being rebuilt has seen no traffic, but has time.
-      if (lastLook) return readings.stream().anyMatch(SendRate.Reading::beingRebuilt);
-      Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
-    }
-    return false;
-  }
-
   /** Ends the rehearsal, and says why. */
   private String watch(Rehearsal rehearsal) {
     var ended = rehearsal.start();
-    long sparedMillis = uptimeMillis();
+    int timesNeeded = 0;
     var obstacles = askForObstacles();
     while (!ended.isDone() && hasTime()) {
       Uninterruptibles.sleepUninterruptibly(ASK_EVERY);
       if (!obstacles.isDone()) continue;
-      if (obstacles.join().isEmpty()) {
-        sparedMillis = uptimeMillis();
-      } else if (uptimeMillis() - sparedMillis > NEEDED_AFTER_MILLIS) {
+      timesNeeded = obstacles.join().isEmpty() ? 0 : timesNeeded + 1;
+      if (timesNeeded == TIMES_NEEDED_TO_STOP) {
         rehearsal.stop();
         return "it is needed. " + obstacles.join().getFirst();
       }
