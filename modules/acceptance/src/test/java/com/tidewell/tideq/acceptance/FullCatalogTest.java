@@ -40,6 +40,9 @@ class FullCatalogTest {
       urls.subList(0, 225).parallelStream()
           .forEach(url -> greedy.deleteQueue(queue -> queue.queueUrl(url)));
       Tenant.assertRefused("OverLimit", () -> greedy.createQueue(queue -> queue.queueName("more")));
+      var status = cluster.run("status", "--check");
+      assertThat(status.status()).isOne();
+      assertThat(status.output()).contains("Memory for the catalog is nearly spent: node 1.");
       try (var neighbour = new Tenant(cluster)) {
         assertThat(neighbour.sqs().createQueue(queue -> queue.queueName("jobs")).queueUrl())
             .endsWith("/jobs");

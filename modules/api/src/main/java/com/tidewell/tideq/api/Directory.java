@@ -34,6 +34,9 @@ public interface Directory {
   /** The queue that has this subject, as far as this node's copy knows. */
   @Nullable Queue queueOf(long subject);
 
+  /** Whether the queue with this subject is another's dead-letter queue, by this node's copy. */
+  boolean takesDeadLetters(long subject);
+
   /** Gives the new queue, or the one that has the name already. */
   CompletableFuture<Queue> create(long account, String name, QueueSettings settings);
 

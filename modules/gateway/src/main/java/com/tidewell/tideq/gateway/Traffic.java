@@ -13,6 +13,7 @@ public final class Traffic {
   public static final List<Integer> BOUNDS_MILLIS =
       List.of(1, 2, 5, 10, 20, 50, 100, 250, 500, 1_000, 2_500, 10_000);
 
+  private static final long RECENT_WINDOW_NANOS = 5_000_000_000L;
   private static final int[] BOUNDS = Ints.toArray(BOUNDS_MILLIS);
   private static final int BUCKETS = BOUNDS_MILLIS.size() + 1;
 
@@ -21,6 +22,16 @@ public final class Traffic {
       new AtomicLongArray(Kind.values().length * (BUCKETS + 1));
 
   private final AtomicLongArray failures = new AtomicLongArray(SqsError.values().length);
+
+  /** The server errors of one window of time, and of the window before it. */
+  private record Recent(long window, long errors, long earlierErrors) {
+    Recent at(long nowNanos) {
+      long now = Math.floorDiv(nowNanos, RECENT_WINDOW_NANOS);
+      return now <= window ? this : new Recent(now, 0, now == window + 1 ? errors : 0);
+    }
+  }
+
+  private volatile Recent recent = new Recent(Long.MIN_VALUE, 0, 0);
 
   void succeeded(Kind kind, long millis) {
     int bucket = 0;
@@ -32,6 +43,17 @@ public final class Traffic {
 
   void failed(SqsError error) {
     add(failures, slot(error), 1);
+    if (error.isSendersFault()) return;
+    var now = recent.at(System.nanoTime());
+    recent = new Recent(now.window, now.errors + 1, now.earlierErrors);
+  }
+
+  /** Those of the last 5 to 10 seconds. */
+  public static long recentServerErrors(List<Traffic> loops) {
+    return loops.stream()
+        .map(loop -> loop.recent.at(System.nanoTime()))
+        .mapToLong(now -> now.errors + now.earlierErrors)
+        .sum();
   }
 
   /** The successful calls in each bucket. Like the other readers, it is safe for any thread. */

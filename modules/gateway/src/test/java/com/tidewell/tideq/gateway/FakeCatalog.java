@@ -93,6 +93,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public boolean takesDeadLetters(long subject) {
+    return false;
+  }
+
+  @Override
   public @Nullable Queue queueOf(long subject) {
     return current.values().stream()
         .filter(queue -> queue.parts().getFirst().subject() == subject)

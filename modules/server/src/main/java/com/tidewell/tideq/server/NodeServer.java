@@ -107,6 +107,7 @@ public final class NodeServer implements AutoCloseable {
                 files.clientConnections()),
             monitor,
             monitor::watch);
+    monitor.watchTenants(gateway::callsByTenant);
   }
 
   /** Opens and locks a node's data directory. */

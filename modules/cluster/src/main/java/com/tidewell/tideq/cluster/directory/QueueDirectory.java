@@ -54,6 +54,16 @@ record QueueDirectory(
   }
 
   @Override
+  public boolean takesDeadLetters(long subject) {
+    var queue = index.withSubject(subject);
+    return queue != null
+        && !index
+            .deadLetterLinks()
+            .sourcesOf(new QueueName(queue.account(), queue.name()))
+            .isEmpty();
+  }
+
+  @Override
   public CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
     return start(job -> changes.create(job, new QueueName(account, name), settings, false));
   }

@@ -2,9 +2,13 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Ascii;
+import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.gateway.wire.Result;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What operators can do with the admin key. These exist only in JSON. */
@@ -12,21 +16,11 @@ final class AdminActions {
   private AdminActions() {}
 
   static CompletableFuture<Result> status(Exchange exchange) {
-    return exchange
-        .admin()
+    var admin = exchange.admin();
+    return admin
         .status()
-        .thenApply(status ->
-            out -> {
-              out.structures(
-                  "nodes", "node", status.nodes().stream().map(AdminActions::node).toList());
-              out.structure("catalog", group(status.catalog()));
-              out.structures(
-                  "shards", "shard", status.shards().stream().map(AdminActions::shard).toList());
-              out.structures(
-                  "busyQueues",
-                  "queue",
-                  status.busyQueues().stream().map(AdminActions::busyQueue).toList());
-            });
+        .thenApply(
+            status -> status(status, admin.nodes().stream().map(Admin.NodeLoad::member).toList()));
   }
 
   static CompletableFuture<Result> queueInfo(Exchange exchange) {
@@ -40,6 +34,33 @@ final class AdminActions {
 
   static CompletableFuture<Result> nodeInfo(Exchange exchange) {
     return completedFuture(node(exchange.admin().self()));
+  }
+
+  private static Result status(ClusterStatus status, List<Member> members) {
+    var diagnosis = new Diagnosis(status, members);
+    return out -> {
+      out.structures("nodes", "node", status.nodes().stream().map(AdminActions::node).toList());
+      out.structure("catalog", judged(group(status.catalog()), diagnosis.ofCatalog()));
+      out.structures(
+          "shards",
+          "shard",
+          status.shards().stream().map(each -> judged(shard(each), diagnosis.of(each))).toList());
+      out.structures(
+          "busyQueues",
+          "queue",
+          status.busyQueues().stream().map(AdminActions::busyQueue).toList());
+      out.texts("problems", "problem", diagnosis.problems());
+      out.texts("warnings", "warning", diagnosis.warnings());
+    };
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Clients only sort by it.
+  private static Result judged(Result shard, Diagnosis.Condition condition) {
+    return out -> {
+      shard.write(out);
+      out.text("condition", Ascii.toLowerCase(condition.name()));
+      out.number("urgency", Diagnosis.Condition.SOUND.ordinal() - condition.ordinal());
+    };
   }
 
   private static Result node(ClusterStatus.NodeStatus node) {

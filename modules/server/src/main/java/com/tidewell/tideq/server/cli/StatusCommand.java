@@ -1,14 +1,17 @@
 package com.tidewell.tideq.server.cli;
 
 import com.google.common.collect.HashMultiset;
-import java.util.List;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "status",
@@ -29,24 +32,21 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    var status = tideq().admin("Status", Map.of()).asObject();
-    var diagnosis = new Diagnosis(status);
-    var problems = diagnosis.problems();
-    problems.forEach(status.putArray("problems")::add);
+    var status = tideq().admin("Status", Map.of());
     // The verdict comes last, where it stays on the screen.
     output.print(
         status,
-        _ ->
-            shards(diagnosis)
-                + nodes(status)
-                + busyQueues(status)
-                + "\n\n"
-                + verdict(status, problems));
-    return check && !problems.isEmpty() ? 1 : 0;
+        _ -> shards(status) + nodes(status) + busyQueues(status) + "\n\n" + verdict(status));
+    return check && !status.path("problems").isEmpty() ? 1 : 0;
   }
 
-  private static String verdict(JsonNode status, List<String> problems) {
-    if (!problems.isEmpty()) return String.join("\n", problems);
+  private static String verdict(JsonNode status) {
+    var findings =
+        Stream.concat(
+                status.path("problems").valueStream().map(JsonNode::asString),
+                status.path("warnings").valueStream().map(each -> "Warning: " + each.asString()))
+            .toList();
+    if (!findings.isEmpty()) return String.join("\n", findings);
     return "All is well: %s up, and %s led and up to date."
         .formatted(
             Terminal.counted(status.path("nodes").size(), "node"),
@@ -73,25 +73,48 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     return count.isMissingNode() ? "-" : Terminal.bytes(count.asLong());
   }
 
-  private String shards(Diagnosis diagnosis) {
-    var shards = all ? diagnosis.shards() : diagnosis.notableShards();
+  private String shards(JsonNode status) {
+    var catalog = JsonMapper.shared().createObjectNode().put("shard", "catalog");
+    catalog
+        .put("urgency", status.at("/catalog/urgency").asInt())
+        .set("state", status.path("catalog"));
+    var every = Stream.concat(Stream.of(catalog), status.path("shards").valueStream());
+    var shards =
+        (all
+                ? every
+                : every
+                    .filter(shard -> urgency(shard) > 0)
+                    .sorted(Comparator.comparingInt(shard -> -urgency(shard))))
+            .toList();
+    var down =
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(node -> !node.path("up").asBoolean())
+            .map(node -> node.path("id").asInt())
+            .collect(Collectors.toSet());
     if (shards.isEmpty()) return "";
     int shown = all ? shards.size() : Math.min(shards.size(), SHARDS_SHOWN);
     var table = new Table("SHARD", "STREAM (* leads)", "STATE", "MOVE");
     for (var shard : shards.subList(0, shown))
       table.row(
-          shard.name(),
-          group(shard.stream(), diagnosis),
-          group(shard.state(), diagnosis),
+          shard.path("shard").asString(),
+          group(shard.path("stream"), down),
+          group(shard.path("state"), down),
           move(shard));
     return table
         + (shown < shards.size() ? "\nand " + (shards.size() - shown) + " more: see --all" : "")
         + "\n\n";
   }
 
-  private static String move(Diagnosis.Shard shard) {
-    return ((shard.leaving() == 0 ? "" : "from " + shard.leaving())
-            + (shard.joining() == 0 ? "" : " to " + shard.joining()))
+  private static int urgency(JsonNode shard) {
+    return shard.path("urgency").asInt();
+  }
+
+  private static String move(JsonNode shard) {
+    int leaving = shard.path("leaving").asInt(0);
+    int joining = shard.path("joining").asInt(0);
+    return ((leaving == 0 ? "" : "from " + leaving) + (joining == 0 ? "" : " to " + joining))
         .strip();
   }
 
@@ -108,7 +131,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     return "\n\n" + table;
   }
 
-  private static String group(JsonNode group, Diagnosis diagnosis) {
+  private static String group(JsonNode group, Set<Integer> down) {
     if (group.isMissingNode()) return "";
     int leader = group.path("leader").asInt();
     var replicas =
@@ -116,7 +139,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
             .path("replicas")
             .valueStream()
             .map(replica ->
-                diagnosis.isDown(replica)
+                down.contains(replica.path("node").asInt())
                     ? replica.path("node") + "(down)"
                     : replica(replica, leader));
     return (leader == 0 ? "NO LEADER " : "") + replicas.collect(Collectors.joining(" "));
@@ -125,7 +148,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
   private static String replica(JsonNode replica, int leader) {
     int node = replica.path("node").asInt();
     long lag = replica.path("lag").asLong();
-    long missing = Diagnosis.missingBodies(replica);
+    long missing = replica.path("missingBodies").asLong();
     return node
         + (node == leader ? "*" : "")
         + (lag > 0 ? "(lag " + lag + ")" : "")

@@ -13,12 +13,14 @@ import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.tenancy.Admins;
+import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.transport.LoopGroup;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -50,6 +52,7 @@ public final class Monitor implements Pages {
   private final List<Traffic> traffic = new CopyOnWriteArrayList<>();
   private final Supplier<List<ShardReading>> shards;
   private final Supplier<byte[]> nodeText;
+  private volatile Supplier<Map<Long, Usage.Totals>> callsByTenant = Map::of;
   private final Executor scraper =
       new ThreadPoolExecutor(
           0,
@@ -78,7 +81,7 @@ public final class Monitor implements Pages {
     nodeText =
         Suppliers.memoizeWithExpiration(
             () -> metrics.get().render(shards.get(), catalog()), Duration.ofSeconds(1));
-    node.shareVitals(() -> Vitals.of(storage, traffic));
+    node.shareVitals(() -> Vitals.of(node, storage, traffic));
   }
 
   /** Includes a loop's calls in the figures. */
@@ -86,11 +89,26 @@ public final class Monitor implements Pages {
     traffic.add(loopTraffic);
   }
 
+  public void watchTenants(Supplier<Map<Long, Usage.Totals>> source) {
+    callsByTenant = source;
+  }
+
   @Override
   public boolean serve(HttpCall call, Loop loop) {
     switch (call.path()) {
       case "/metrics" -> scrape(call, loop, nodeText);
-      case "/metrics/queues" -> serveQueues(call, loop);
+      case "/metrics/queues" -> withToken(call, loop, () -> serveQueues(call, loop));
+      case "/metrics/tenants" ->
+          withToken(
+              call,
+              loop,
+              () ->
+                  scrape(
+                      call,
+                      loop,
+                      () -> TenantMetrics.render(node.backend(0), callsByTenant.get())));
+      case "/metrics/targets" ->
+          withToken(call, loop, () -> call.respond(ScrapeTargets.of(node.backend(0).admin())));
       case "/", "/favicon.ico" -> {
         // Only a person's browser asks for these with no signature and no action.
         if (!call.method().equals("GET")
@@ -109,16 +127,22 @@ public final class Monitor implements Pages {
   private void serveQueues(HttpCall call, Loop loop) {
     var query = TENANT_QUERY.matcher(call.query());
     String tenant = query.matches() ? query.group(1) : null;
-    if (!hasToken(call, loop)) {
+    if (tenant == null && !call.query().isEmpty()) {
+      call.respond(Response.plain(400, "The only parameter is tenant=NAME.\n"));
+    } else {
+      scrape(call, loop, () -> queueMetrics.render(node.backend(0), shards.get(), tenant));
+    }
+  }
+
+  private void withToken(HttpCall call, Loop loop, Runnable serve) {
+    if (hasToken(call, loop)) {
+      serve.run();
+    } else {
       call.respond(
           Response.of(
               401,
               Response.PLAIN_TEXT + "WWW-Authenticate: Bearer\r\n",
               Bytes.utf8("This needs the bearer token that 'tideq metrics-token' prints.\n")));
-    } else if (tenant == null && !call.query().isEmpty()) {
-      call.respond(Response.plain(400, "The only parameter is tenant=NAME.\n"));
-    } else {
-      scrape(call, loop, () -> queueMetrics.render(node.backend(0), shards.get(), tenant));
     }
   }
 

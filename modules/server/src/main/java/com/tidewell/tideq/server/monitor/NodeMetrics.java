@@ -68,6 +68,7 @@ final class NodeMetrics {
     out.gauge(
         "tideq_ready", "1 if the node has caught up and is not cut off.", admin.isReady() ? 1 : 0);
     out.gauge("tideq_shards", "How many the cluster has.", shardCount);
+    out.gauge("tideq_nodes", "How many the cluster has.", admin.nodes().size());
     out.gauge("tideq_threads_active", "Threads that run loops now.", loops.activeThreads());
     out.gauge("tideq_threads_limit", "The most that can.", loops.loops().size());
     latencies(out);
@@ -147,6 +148,11 @@ final class NodeMetrics {
         "1 if this node leads the group.",
         groups,
         group -> group.leader() == self ? 1 : 0);
+    out.gauges(
+        "tideq_group_has_leader",
+        "1 if this replica leads, or hears from a leader.",
+        groups,
+        group -> group.leader() != 0 ? 1 : 0);
     out.gauges("tideq_group_term", "Rises with each election.", groups, ReplicaStatus::term);
     out.gauges(
         "tideq_group_suspect",
@@ -220,6 +226,11 @@ final class NodeMetrics {
         QueueMetrics.REFUSED_HELP,
         shards,
         each -> each.census().refusedReceipts());
+    out.counters(
+        "tideq_expired_messages",
+        QueueMetrics.EXPIRED_HELP,
+        shards,
+        each -> each.census().expiredMessages());
   }
 
   private static void disk(Families out, StorageStats disk) {

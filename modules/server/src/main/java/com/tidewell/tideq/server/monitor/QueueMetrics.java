@@ -1,8 +1,10 @@
 package com.tidewell.tideq.server.monitor;
 
+import com.google.common.collect.Comparators;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.queue.Census;
 import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ final class QueueMetrics {
   static final String LAPSED_HELP = "Leases that ended without a delete.";
   static final String REFUSED_HELP =
       "Deletes and visibility changes with a stale or lapsed receipt.";
+  static final String EXPIRED_HELP = "Messages that their retention has destroyed.";
   static final String NEARING_HELP = "Messages in the last fifth of their retention.";
 
   private static final int WORST = 100;
@@ -27,9 +30,17 @@ final class QueueMetrics {
         System.nanoTime());
     var labels = labels(backend, shards, tenant);
     var worst = new HashMap<Labels, Census.Figures>();
+    int most = tenant == null ? WORST : WORST_OF_A_TENANT;
     ranking
-        .among(List.copyOf(labels.keySet()), tenant == null ? WORST : WORST_OF_A_TENANT)
+        .among(List.copyOf(labels.keySet()), most)
         .forEach(queue -> worst.put(labels.get(queue), queue));
+    // A few dead letters matter, and would never be among the deepest queues.
+    var deadLetters = new HashMap<Labels, Census.Figures>();
+    labels.keySet().stream()
+        .filter(
+            queue -> queue.visible() > 0 && backend.directory().takesDeadLetters(queue.subject()))
+        .collect(Comparators.greatest(most, Comparator.comparingLong(Census.Figures::visible)))
+        .forEach(queue -> deadLetters.put(labels.get(queue), queue));
 
     var out = new Families();
     out.counters(
@@ -52,6 +63,13 @@ final class QueueMetrics {
     out.counters("tideq_queue_lapsed_leases", LAPSED_HELP, worst, Census.Figures::lapsedLeases);
     out.counters(
         "tideq_queue_refused_receipts", REFUSED_HELP, worst, Census.Figures::refusedReceipts);
+    out.counters(
+        "tideq_queue_expired_messages", EXPIRED_HELP, worst, Census.Figures::expiredMessages);
+    out.gauges(
+        "tideq_queue_dead_letters",
+        "Visible messages in a queue that takes another's dead letters.",
+        deadLetters,
+        Census.Figures::visible);
     return out.toText();
   }
 

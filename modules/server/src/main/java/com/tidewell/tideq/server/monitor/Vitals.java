@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.monitor;
 
+import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.gateway.Traffic;
 import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.wire.SqsError;
@@ -10,17 +11,30 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The few figures that each node adds to the cluster's status, which the console charts. */
+/**
+ * The few figures that each node adds to the cluster's status, for its diagnosis and the console's
+ * charts.
+ */
 final class Vitals {
   private Vitals() {}
 
-  static SortedMap<String, Long> of(NodeStorage storage, List<Traffic> traffic) {
+  static SortedMap<String, Long> of(Node node, NodeStorage storage, List<Traffic> traffic) {
     var vitals = new TreeMap<String, Long>();
     var disk = storage.stats();
     vitals.put("diskUsedBytes", disk.logBytes() + disk.pagesBytes());
     vitals.put("diskRoomBytes", disk.roomBytes());
     vitals.put("diskShort", disk.shortOfRoom() ? 1L : 0L);
     vitals.put("diskFull", disk.full() ? 1L : 0L);
+    vitals.put("diskStalledMillis", disk.stalledMillis());
+    vitals.put("damagedSegments", (long) disk.damagedSegments());
+    vitals.put("notReady", node.backend(0).admin().isReady() ? 0L : 1L);
+    var dedup = node.dedupBudget();
+    vitals.put("dedupPercent", percent(dedup.usedBytes(), dedup.limitBytes()));
+    var engine = node.queueMemory();
+    vitals.put("enginePercent", percent(engine.usedBytes(), engine.limitBytes()));
+    var catalog = node.catalogUsage();
+    vitals.put("catalogPercent", percent(catalog.usedBytes(), catalog.limitBytes()));
+    vitals.put("recentServerErrors", Traffic.recentServerErrors(traffic));
     vitals.put("receives", Arrays.stream(Traffic.buckets(traffic, Kind.RECEIVE)).sum());
     vitals.put("deletes", Arrays.stream(Traffic.buckets(traffic, Kind.DELETE)).sum());
     vitals.put(
@@ -35,5 +49,9 @@ final class Vitals {
     for (int i = 0; i < sends.length - 1; i++)
       vitals.put("sendsWithin" + Traffic.BOUNDS_MILLIS.get(i), sends[i]);
     return vitals;
+  }
+
+  private static long percent(long used, long limit) {
+    return 100 * used / Math.max(limit, 1);
   }
 }

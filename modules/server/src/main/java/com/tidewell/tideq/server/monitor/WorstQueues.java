@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
- * Picks the few queues that are worth exporting. Lapsed leases and refused receipts only add up, so
- * they rank by their recent growth: old trouble must not hide new.
+ * Picks the few queues that are worth exporting. Lapsed leases, refused receipts and expired
+ * messages only add up, so they rank by their recent growth: old trouble must not hide new.
  */
 final class WorstQueues {
   /** The window of the alerts. Growth is measured over one to two of these. */
@@ -38,7 +38,7 @@ final class WorstQueues {
     baseline = nextBaseline;
     nextBaseline = new HashMap<>();
     for (var queue : queues) {
-      if (queue.lapsedLeases() + queue.refusedReceipts() > 0)
+      if (queue.lapsedLeases() + queue.refusedReceipts() + queue.expiredMessages() > 0)
         nextBaseline.put(queue.subject(), queue);
     }
   }
@@ -54,7 +54,8 @@ final class WorstQueues {
       worst.addAll(greatest(queues, level, comparingLong(level), most));
     }
     for (var total :
-        List.<ToLongFunction<Figures>>of(Figures::lapsedLeases, Figures::refusedReceipts)) {
+        List.<ToLongFunction<Figures>>of(
+            Figures::lapsedLeases, Figures::refusedReceipts, Figures::expiredMessages)) {
       var order = comparingLong((Figures queue) -> growth(queue, total)).thenComparingLong(total);
       worst.addAll(greatest(queues, total, order, most));
     }

@@ -1,0 +1,284 @@
+package com.tidewell.tideq.gateway.actions;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
+import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.ClusterStatus.GroupStatus;
+import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
+import com.tidewell.tideq.api.ClusterStatus.ReplicaStatus;
+import com.tidewell.tideq.api.ClusterStatus.ShardStatus;
+import com.tidewell.tideq.api.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What is wrong with a cluster, going by its status, and what to do about it. The command line and
+ * the console both show these words.
+ */
+final class Diagnosis {
+  /** A replica under load is always a few entries behind. */
+  private static final long NOTABLE_LAG_ENTRIES = 1_000;
+
+  /** As in the alerts. The heaviest tenant is refused from 78%, or earlier if it asks for much. */
+  private static final long NEARLY_SPENT_PERCENT = 70;
+
+  private static final long NOTABLE_STALL_MILLIS = 5_000;
+  private static final long NOTABLE_ERRORS = 10;
+  private static final int NAMES_SHOWN = 8;
+  private static final String MAKE_ROOM =
+      "Drain or purge the deepest queues, or add room. Never delete files under data/.";
+
+  /** The worst that can be said of a shard. The most urgent comes first. */
+  enum Condition {
+    LEADERLESS,
+    SHORT,
+    SUSPECT,
+    LAGGING,
+    INCOMPLETE,
+    MOVING,
+    SOUND
+  }
+
+  /** A shard, or the catalog, which has one group. */
+  private record Shard(String name, List<GroupStatus> groups, int joining, int leaving) {
+    static Shard of(ShardStatus shard) {
+      return new Shard(
+          Integer.toString(shard.shard()),
+          List.of(shard.stream(), shard.state()),
+          shard.joining(),
+          shard.leaving());
+    }
+
+    Stream<ReplicaStatus> replicas() {
+      return groups.stream().flatMap(group -> group.replicas().stream());
+    }
+
+    /** The newcomer of a move starts empty, and nothing depends on it yet. */
+    Stream<ReplicaStatus> settled() {
+      return replicas().filter(replica -> replica.node() != joining);
+    }
+  }
+
+  private final List<NodeStatus> nodes;
+  private final List<Member> members;
+  private final Set<Integer> down;
+  private final Shard catalog;
+  private final List<Shard> shards = new ArrayList<>();
+
+  Diagnosis(ClusterStatus status, List<Member> members) {
+    this.members = members;
+    nodes = status.nodes();
+    down =
+        nodes.stream().filter(node -> !node.up()).map(NodeStatus::id).collect(Collectors.toSet());
+    catalog = new Shard("catalog", List.of(status.catalog()), 0, 0);
+    shards.add(catalog);
+    status.shards().forEach(shard -> shards.add(Shard.of(shard)));
+  }
+
+  Condition ofCatalog() {
+    return condition(catalog);
+  }
+
+  Condition of(ShardStatus shard) {
+    return condition(Shard.of(shard));
+  }
+
+  /** What is wrong now. A move is no problem. */
+  List<String> problems() {
+    var leaderless = shardsThatAre(Condition.LEADERLESS);
+    boolean allServe = List.of(catalog.name).containsAll(leaderless);
+    return Stream.of(
+            problem(
+                "No leader, so calls fail",
+                "shard",
+                leaderless,
+                "Bring two replicas of each back. If their data is gone, see 'tideq shard accept-loss --help'."),
+            problem(
+                "Down",
+                "node",
+                nodesThat(node -> !node.up()),
+                (allServe ? "Every queue is still served by the others. " : "")
+                    + "Read the end of the node's log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
+            problem(
+                "Disk full",
+                "node",
+                nodesWith("diskFull", 1),
+                "Its replicas fall behind, and a shard refuses sends unless two others have room. "
+                    + MAKE_ROOM),
+            problem(
+                "Disk nearly full",
+                "node",
+                nodesThat(node -> vital(node, "diskShort") > vital(node, "diskFull")),
+                "The tenants that hold the most may be refused. " + MAKE_ROOM),
+            problem(
+                "Memory for dedup keys is nearly spent",
+                "node",
+                nodesWith("dedupPercent", NEARLY_SPENT_PERCENT),
+                "The heaviest senders may be refused. Find them with 'tideq tenant top' and set a quota, raise memoryMb, or add nodes."),
+            problem(
+                "Memory for messages in flight is nearly spent",
+                "node",
+                nodesWith("enginePercent", NEARLY_SPENT_PERCENT),
+                "The tenants that hold the most leases, delays or long polls may be refused. Raise memoryMb, or add nodes."),
+            problem(
+                "Memory for the catalog is nearly spent",
+                "node",
+                nodesWith("catalogPercent", NEARLY_SPENT_PERCENT),
+                "The largest tenants may be refused new queues, tags and keys. Have some deleted, or raise memoryMb on the smallest nodes."),
+            problem(
+                "Calls have failed in the last 10 s",
+                "node",
+                nodesWith("recentServerErrors", NOTABLE_ERRORS),
+                "The node's log gives the reason. If it is overload, see 'tideq tenant top'."),
+            problem(
+                "Not ready",
+                "node",
+                nodesWith("notReady", 1),
+                "It is catching up or stopping, or hears no leader. If this lasts, check its peer port in both directions."),
+            problem(
+                "Disk stalls",
+                "node",
+                nodesWith("diskStalledMillis", NOTABLE_STALL_MILLIS),
+                "Look at dmesg and iostat. If the disk is failing, run 'tideq nodes drain ID'."),
+            problem(
+                "Damage in the log is not yet repaired",
+                "node",
+                nodesWith("damagedSegments", 1),
+                "It is mended from peers, so stop none. Then replace the disk."),
+            problem(
+                "One more failure would stop",
+                "shard",
+                shardsThatAre(Condition.SHORT),
+                "Stop no other node until 'tideq nodes can-stop ID' allows it."),
+            problem(
+                "A replica is being rebuilt",
+                "shard",
+                shardsThatAre(Condition.SUSPECT),
+                "This ends by itself once all of the shard's nodes are up. Stop none of them meanwhile."),
+            problem(
+                "A replica lacks message bodies",
+                "shard",
+                shardsWithReplica(replica -> replica.missingBodies() > replica.lostBodies()),
+                "It fetches them once a node that has them is up. Stop none of the shard's nodes meanwhile, and look at its disk."),
+            problem(
+                "Message bodies are lost on every replica",
+                "shard",
+                shardsWithReplica(replica -> replica.lostBodies() > 0),
+                "Those messages cannot be delivered, and stay until they expire or their queue is purged. See 'found no copy' in the nodes' logs."),
+            problem(
+                "A replica lags",
+                "shard",
+                shardsThatAre(Condition.LAGGING),
+                "If the lag does not fall, look at that node's disk and network, or run 'tideq nodes drain ID'."))
+        .flatMap(each -> each)
+        .toList();
+  }
+
+  /** What the cluster's layout would not survive, though nothing is wrong now. */
+  List<String> warnings() {
+    var zones = members.stream().map(Member::zone).distinct().sorted().toList();
+    var twins =
+        zones.stream()
+            .flatMap(zone ->
+                zones.stream()
+                    .filter(other -> abbreviates(zone, other))
+                    .map(other ->
+                        "Zones '%s' and '%s' may be one, and a shard may have replicas in both. If so, replace the misnamed nodes with 'tideq join --replaces'."
+                            .formatted(zone, other)));
+    return Stream.of(twins, crowded("zone", Member::zone), crowded("machine", Member::machine))
+        .flatMap(each -> each)
+        .toList();
+  }
+
+  /** A cluster that lies wholly in one zone or on one machine makes no claim to outlive it. */
+  private Stream<String> crowded(String level, Function<Member, String> name) {
+    var domains = new HashMap<Integer, String>();
+    for (var member : members) {
+      if (!name.apply(member).isEmpty()) domains.put(member.id(), name.apply(member));
+    }
+    if (Set.copyOf(domains.values()).size() < 2) return Stream.empty();
+    return problem(
+        "The loss of one %s would stop".formatted(level),
+        "shard",
+        shardsThat(shard -> sharesDomain(shard, domains)),
+        "Each has two replicas there. They are moved apart once there are nodes in three %ss."
+            .formatted(level));
+  }
+
+  /** A move within a domain has two replicas there for a while, of which only one counts. */
+  private static boolean sharesDomain(Shard shard, Map<Integer, String> domains) {
+    var used =
+        shard
+            .settled()
+            .map(ReplicaStatus::node)
+            .distinct()
+            .filter(
+                node -> domains.containsKey(node) && (shard.joining != 0 || node != shard.leaving))
+            .map(domains::get)
+            .toList();
+    return Set.copyOf(used).size() < used.size();
+  }
+
+  /** As b does eu-west-1b, and 1 does not 11. */
+  private static boolean abbreviates(String zone, String other) {
+    if (zone.isEmpty() || other.length() <= zone.length() || !other.endsWith(zone)) return false;
+    char before = other.charAt(other.length() - zone.length() - 1);
+    return Character.getType(before) != Character.getType(zone.charAt(0));
+  }
+
+  private Condition condition(Shard shard) {
+    if (shard.groups.stream().anyMatch(group -> group.leader() == 0)) return Condition.LEADERLESS;
+    if (shard.settled().anyMatch(replica -> down.contains(replica.node()))) return Condition.SHORT;
+    if (shard.settled().anyMatch(ReplicaStatus::suspect)) return Condition.SUSPECT;
+    if (shard.settled().anyMatch(replica -> replica.lag() > NOTABLE_LAG_ENTRIES))
+      return Condition.LAGGING;
+    if (shard.replicas().anyMatch(replica -> replica.missingBodies() > 0))
+      return Condition.INCOMPLETE;
+    return shard.joining != 0 || shard.leaving != 0 ? Condition.MOVING : Condition.SOUND;
+  }
+
+  private List<String> shardsThatAre(Condition wanted) {
+    return shardsThat(shard -> condition(shard) == wanted);
+  }
+
+  /** Whatever else is wrong with them. */
+  private List<String> shardsWithReplica(Predicate<ReplicaStatus> test) {
+    return shardsThat(shard -> shard.replicas().anyMatch(test));
+  }
+
+  private List<String> shardsThat(Predicate<Shard> test) {
+    return shards.stream().filter(test).map(Shard::name).toList();
+  }
+
+  private static long vital(NodeStatus node, String name) {
+    return node.vitals().getOrDefault(name, 0L);
+  }
+
+  private List<Integer> nodesWith(String vital, long atLeast) {
+    return nodesThat(node -> vital(node, vital) >= atLeast);
+  }
+
+  private List<Integer> nodesThat(Predicate<NodeStatus> test) {
+    return nodes.stream().filter(test).map(NodeStatus::id).toList();
+  }
+
+  private static Stream<String> problem(String what, String noun, List<?> names, String remedy) {
+    if (names.isEmpty()) return Stream.empty();
+    int unnamed = names.size() - NAMES_SHOWN;
+    return Stream.of(
+        "%s: %s %s%s. %s"
+            .formatted(
+                what,
+                names.size() == 1 ? noun : noun + "s",
+                Joiner.on(", ").join(Iterables.limit(names, NAMES_SHOWN)),
+                unnamed > 0 ? ", and " + unnamed + " more" : "",
+                remedy));
+  }
+}

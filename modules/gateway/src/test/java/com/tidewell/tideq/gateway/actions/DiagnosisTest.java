@@ -1,0 +1,147 @@
+package com.tidewell.tideq.gateway.actions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.gateway.actions.Diagnosis.Condition;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+class DiagnosisTest {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+  private static final String GROUP =
+      """
+      {"leader": 1, "replicas": [{"node": 1, "lag": 0}, {"node": 2, "lag": 7}, {"node": 3, "lag": 0}]}\
+      """;
+
+  private final ObjectNode status =
+      JSON.readTree(
+              """
+              {"nodes": [{"id": 1, LIVE}, {"id": 2, LIVE}, {"id": 3, LIVE}],
+               "catalog": GROUP,
+               "shards": [{"shard": 0, "stream": GROUP, "state": GROUP, "joining": 0, "leaving": 0},
+                          {"shard": 1, "stream": GROUP, "state": GROUP, "joining": 0, "leaving": 0}]}
+              """
+                  .replace("GROUP", GROUP)
+                  .replace("LIVE", "\"up\": true, \"vitals\": {}"))
+          .asObject();
+
+  @Test
+  void aLittleLagIsNoProblem() {
+    assertThat(problems()).isEmpty();
+    assertThat(conditions()).containsOnly(Condition.SOUND);
+  }
+
+  @Test
+  void aShardWithNoLeaderComesBeforeThoseThatLackAReplica() {
+    status.withObject("/nodes/2").put("up", false);
+    assertThat(problems().getFirst()).startsWith("Down: node 3. Every queue is still served");
+    status.withObject("/shards/1/stream").put("leader", 0);
+
+    assertThat(conditions()).containsExactly(Condition.SHORT, Condition.LEADERLESS);
+    assertThat(problems())
+        .noneMatch(problem -> problem.contains("still served"))
+        .map(DiagnosisTest::headline)
+        .containsExactly(
+            "No leader, so calls fail: shard 1",
+            "Down: node 3",
+            "One more failure would stop: shards catalog, 0");
+  }
+
+  @Test
+  void missingAndLostBodiesAreToldApartAndHideNoOtherProblem() {
+    status.withObject("/shards/0/stream/replicas/1").put("missingBodies", 2);
+    status.withObject("/shards/1/stream/replicas/1").put("missingBodies", 1).put("lostBodies", 1);
+    status.withObject("/shards/1/state/replicas/2").put("lag", 50_000);
+
+    assertThat(problems())
+        .map(DiagnosisTest::headline)
+        .containsExactly(
+            "A replica lacks message bodies: shard 0",
+            "Message bodies are lost on every replica: shard 1",
+            "A replica lags: shard 1");
+  }
+
+  @Test
+  void lagIsAProblemUnlessTheReplicaIsStillJoining() {
+    status.withObject("/shards/0/stream/replicas/2").put("lag", 50_000);
+    assertThat(problems()).singleElement().asString().startsWith("A replica lags: shard 0.");
+
+    status.withObject("/shards/0").put("joining", 3);
+    assertThat(problems()).isEmpty();
+    assertThat(conditions()).containsExactly(Condition.MOVING, Condition.SOUND);
+  }
+
+  @Test
+  void aFullDiskNamesItsNode() {
+    status.withObject("/nodes/1/vitals").put("diskFull", 1).put("diskShort", 1);
+
+    assertThat(problems()).singleElement().asString().startsWith("Disk full: node 2.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "diskShort, 1, Disk nearly full: node 2. The tenants that hold the most",
+    "dedupPercent, 70, Memory for dedup keys is nearly spent: node 2.",
+    "enginePercent, 70, Memory for messages in flight is nearly spent: node 2.",
+    "catalogPercent, 70, Memory for the catalog is nearly spent: node 2.",
+    "recentServerErrors, 10, Calls have failed in the last 10 s: node 2.",
+    "notReady, 1, Not ready: node 2.",
+    "diskStalledMillis, 5000, Disk stalls: node 2.",
+    "damagedSegments, 1, Damage in the log is not yet repaired: node 2."
+  })
+  void whateverMakesANodeRefuseIsAProblemThoughEveryShardIsLed(
+      String vital, int level, String words) {
+    status.withObject("/nodes/1/vitals").put(vital, level - 1);
+    assertThat(problems()).isEmpty();
+
+    status.withObject("/nodes/1/vitals").put(vital, level);
+    assertThat(problems()).singleElement().asString().startsWith(words);
+  }
+
+  @Test
+  void zonesThatWouldNotOutliveTheLossOfOneAreWarnedOf() {
+    assertThat(inZones("a", "b", "c").warnings()).isEmpty();
+    assertThat(inZones("a", "a", "a").warnings()).isEmpty();
+    assertThat(inZones("1", "11", "21").warnings()).isEmpty();
+
+    assertThat(inZones("a", "b", "a").warnings())
+        .map(DiagnosisTest::headline)
+        .containsExactly("The loss of one zone would stop: shards catalog, 0, 1");
+    assertThat(inZones("a", "b", "eu-west-1b").warnings())
+        .singleElement()
+        .asString()
+        .startsWith("Zones 'b' and 'eu-west-1b' may be one");
+  }
+
+  private List<String> problems() {
+    return inZones().problems();
+  }
+
+  private List<Condition> conditions() {
+    return parsed().shards().stream().map(inZones()::of).toList();
+  }
+
+  private Diagnosis inZones(String... zones) {
+    var members =
+        IntStream.range(0, zones.length)
+            .mapToObj(i -> new Member(i + 1, "", "", zones[i], "", Member.Role.ACTIVE));
+    return new Diagnosis(parsed(), members.toList());
+  }
+
+  private ClusterStatus parsed() {
+    return JSON.treeToValue(status, ClusterStatus.class);
+  }
+
+  private static String headline(String problem) {
+    return problem.substring(0, problem.indexOf('.'));
+  }
+}
