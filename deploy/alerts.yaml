@@ -16,8 +16,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up, or is cut off"
           runbook: docs/operations.md#tideqnodenotready
+      - alert: TideqNodesAreNotScraped
+        expr: count(up{job="tideq"}) < max(tideq_nodes)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster has nodes that Prometheus does not know"
+          runbook: docs/operations.md#tideqnodesarenotscraped
+      # Followers count too, so a leader that is not scraped pages nobody.
       - alert: TideqShardHasNoLeader
-        expr: max by (shard, store) (tideq_group_leading) == 0
+        expr: max by (shard, store) (tideq_group_has_leader) == 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -151,3 +159,17 @@ groups:
         annotations:
           summary: "Messages in {{ $labels.tenant }}/{{ $labels.queue }} will soon expire unprocessed: {{ $value }} so far"
           runbook: docs/operations.md#tideqmessagesnearretention
+      - alert: TideqDeadLetters
+        expr: sum by (tenant, queue) (tideq_queue_dead_letters) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.tenant }}/{{ $labels.queue }} holds {{ $value }} dead letters"
+          runbook: docs/operations.md#tideqdeadletters
+      # By shard, since a queue's series may begin with its first loss, which increase() would miss.
+      - alert: TideqMessagesExpired
+        expr: sum(increase(tideq_expired_messages_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Retention has destroyed messages that no worker had finished"
+          runbook: docs/operations.md#tideqmessagesexpired

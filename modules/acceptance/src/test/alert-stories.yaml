@@ -9,6 +9,9 @@ tests:
       - &shards {series: 'tideq_shards{instance="a"}', values: 1x60}
       - &catalog {series: 'tideq_group_leading{shard="catalog", store="catalog"}', values: 1x60}
       - &shard {series: 'tideq_group_leading{shard="0", store="state"}', values: 1x60}
+      - {series: 'tideq_group_has_leader{shard="0", store="state"}', values: 1x60}
+      - {series: 'tideq_nodes', values: 1x60}
+      - {series: 'tideq_expired_messages_total{shard="0"}', values: 0x5 500x55}
       - {series: 'tideq_ready', values: 1x60}
       - {series: 'tideq_group_term{shard="0"}', values: 500x60}
       - {series: 'tideq_group_missing_replicas{shard="0"}', values: 0x60}
@@ -61,6 +64,7 @@ tests:
       - *shards
       - *catalog
       - {series: 'tideq_group_leading{shard="0", store="state"}', values: 1x5 0x55}
+      - {series: 'tideq_group_has_leader{shard="0", store="state"}', values: 1x5 0x55}
       - {series: 'tideq_ready', values: 1x5 0x55}
       - {series: 'tideq_call_duration_seconds_count{action="send"}', values: 500x60}
       - {series: 'tideq_call_errors_total{fault="server"}', values: 0+60x60}
@@ -70,6 +74,21 @@ tests:
           - {labels: '{alertname="TideqShardHasNoLeader"}', value: 1}
           - {labels: '{alertname="TideqNodeNotReady"}', value: 1}
           - {labels: '{alertname="TideqCallsFail"}', value: 1}
+
+  - name: a new node that Prometheus does not know takes a lead, and nobody is paged
+    interval: 1m
+    input_series:
+      - *up
+      - *queues
+      - *shards
+      - *catalog
+      - {series: 'tideq_nodes', values: 1x5 2x55}
+      - {series: 'tideq_group_leading{shard="0", store="state"}', values: 1x5 0x55}
+      - {series: 'tideq_group_has_leader{shard="0", store="state"}', values: 1x60}
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - {labels: '{alertname="TideqNodesAreNotScraped"}', value: 1}
 
   - name: a shard has no series, and nobody scrapes the queues
     interval: 1m
@@ -132,9 +151,13 @@ tests:
       - {series: 'tideq_queue_lapsed_leases_total{queue="pings"}', values: 0+5x60}
       - {series: 'tideq_queue_lapsed_leases_total{queue="routes"}', values: 0+5x60}
       - {series: 'tideq_queue_nearing_retention_messages{queue="forgotten"}', values: 4x60}
+      - {series: 'tideq_queue_dead_letters{queue="failed"}', values: _x30 77x30}
+      - {series: 'tideq_expired_messages_total{shard="0"}', values: 0x35 1x25}
     promql_expr_test:
       - <<: *firing
         exp_samples:
           - {labels: '{alertname="TideqLeasesLapse", queue="slow"}', value: 1}
           - {labels: '{alertname="TideqReceiptsAreRefused", queue="slow"}', value: 1}
           - {labels: '{alertname="TideqMessagesNearRetention", queue="forgotten"}', value: 1}
+          - {labels: '{alertname="TideqDeadLetters", queue="failed"}', value: 1}
+          - {labels: '{alertname="TideqMessagesExpired"}', value: 1}

@@ -47,13 +47,15 @@ class PrometheusTest {
   }
 
   @Test
-  void everyPanelOfTheDashboardHasData(DevCluster cluster, Tenant tenant) throws Exception {
+  void everyNodeIsDiscoveredAndEveryPanelOfTheDashboardHasData(DevCluster cluster, Tenant tenant)
+      throws Exception {
     var empty =
         new ArrayList<>(
             JsonMapper.shared()
                 .readTree(DEPLOY.resolve("dashboard.json"))
                 .findValuesAsString("expr"));
     assertThat(empty).isNotEmpty();
+    empty.add("count(up{job=\"tideq\"} == 1) == 3 and count(up{job=\"tideq-tenants\"} == 1) == 3");
     String url = tenant.createQueue("careless");
     var prometheus = startPrometheus(cluster);
 
