@@ -2,21 +2,26 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The load generator's feature options, against the real rules of each feature. */
 @ExtendWith(SharedCluster.class)
 @Timeout(180)
 class BenchFeaturesTest {
   private final DevCluster cluster;
+  private final String name = "b" + UUID.randomUUID().toString().substring(0, 8);
   @TempDir private Path keysDir;
 
   BenchFeaturesTest(DevCluster cluster) {
@@ -52,7 +57,19 @@ class BenchFeaturesTest {
     assertThat(report.at("/checks/changed").asLong(-1)).isZero();
   }
 
+  @Test
+  void keysThatTheClusterNoLongerKnowsAreReplaced() throws Exception {
+    bench();
+    try (var files = Files.list(keysDir)) {
+      var keys = JsonMapper.shared().readTree(files.findFirst().orElseThrow());
+      cluster.admin("RevokeKey", Map.of("accessKey", keys.at("/0/accessKey").asString()));
+    }
+
+    bench();
+  }
+
   /** The command exits with an error if a message is lost, changed, doubled or left over. */
+  @CanIgnoreReturnValue
   private JsonNode bench(String... feature) throws Exception {
     var arguments =
         new ArrayList<>(
@@ -60,7 +77,7 @@ class BenchFeaturesTest {
                 "bench --queues 4 --tenants 2 --threads 2 --rate 100 --warmup 0 --duration 3s"
                     .split(" ")));
     arguments.add("--keys-dir=" + keysDir);
-    arguments.add("--name=b" + UUID.randomUUID().toString().substring(0, 8));
+    arguments.add("--name=" + name);
     arguments.addAll(List.of(feature));
     var report = cluster.tideq(arguments.toArray(String[]::new));
     assertThat(report.at("/counts/messages").asLong()).isPositive();

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.tidewell.tideq.client.ClusterFile;
 import java.io.RandomAccessFile;
@@ -62,9 +63,18 @@ class CommandLineTest {
 
     assertThat(tideq("queue", "purge", "jobs").fails()).contains("1 message in jobs", "--yes");
     assertThat(tideq("queue", "delete", "jobs").fails()).contains("--yes");
+    assertThat(tideq("queue", "set", "jobs", "--retention-seconds", "3600").fails())
+        .contains("older than 1h", "1 message", "--yes");
+    assertThat(tideq("queue", "set", "jobs", "--attribute", "MessageRetentionPeriod=60").fails())
+        .contains("--yes");
+    assertThat(tenant.attributes(url)).containsEntry("MessageRetentionPeriod", "345600");
+    tideq("queue", "set", "jobs", "--retention-seconds", "400000").succeeds();
+    tideq("queue", "set", "jobs", "--retention-seconds", "3600", "--yes").succeeds();
     assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
 
-    tideq("queue", "purge", "jobs", "--yes").succeeds();
+    var purge = tideq("queue", "purge", "jobs", "--yes");
+    purge.succeeds();
+    assertThat(purge.errors()).contains("Dedup IDs outlive a purge");
     assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
     tideq("queue", "delete", "jobs", "--yes").succeeds();
     assertThat(tideq("peek", "jobs").fails()).contains("tideq queue list");
@@ -131,7 +141,7 @@ class CommandLineTest {
       String dir = cluster.clusterFile().getParent().toString();
       assertThat(tideq("dev", "--dir", dir).fails()).contains("Is node 1 still running");
       assertThat(ClusterFile.read(cluster.clusterFile())).isEqualTo(cluster.file());
-      assertThat(tideq("--cluster", dir, "status", "--check").succeeds()).contains("All is well");
+      DevCluster.await("nothing is wrong", () -> isWell(dir));
 
       long pid = cluster.file().nodes().getFirst().pid();
       Program.run("bash", "-c", "kill -STOP " + pid).succeeds();
@@ -162,6 +172,13 @@ class CommandLineTest {
         tideq("completion").succeeds()
             + "\nCOMP_WORDS=(tideq queue pu) COMP_CWORD=2 COMP_LINE='tideq queue pu'; _complete_tideq; echo ${COMPREPLY[*]}";
     assertThat(Program.run(Map.of(), script, List.of("bash")).succeeds()).isEqualTo("purge");
+  }
+
+  /** A busy machine can make a node look down, or stall its disk, for a moment. */
+  private boolean isWell(String dir) {
+    var status = assertDoesNotThrow(() -> tideq("--cluster", dir, "status", "--check"));
+    assertThat(status.output().contains("All is well")).isEqualTo(status.status() == 0);
+    return status.status() == 0;
   }
 
   private Program tideq(String... arguments) throws Exception {

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class MetricsTest {
   private static final Pattern METRIC = Pattern.compile("\\b(tideq|jvm|process)_\\w+");
   private static final String QUEUE = "slow-invoices";
+  private static final String FAILED = "failed-invoices";
 
   private static DevCluster cluster;
   private static String token;
@@ -33,6 +36,15 @@ class MetricsTest {
     tenant.hide(url, first, 0);
     tenant.hide(url, tenant.take(url), 3_600);
     Tenant.assertRefused("ReceiptHandleIsInvalid", () -> tenant.delete(url, first));
+    String failed = tenant.createQueue(FAILED);
+    String jobs = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy(FAILED, 1));
+    tenant.deadLetter(jobs, failed, "invoice 882");
+    DevCluster.await(
+        "the census has the dead letter",
+        () ->
+            Pattern.compile("dead_letters.*" + FAILED + ".* 1.0")
+                .matcher(scrape("/metrics/queues"))
+                .find());
     DevCluster.await(
         "the census has the refusal",
         () ->
@@ -48,7 +60,8 @@ class MetricsTest {
         .containsPattern("tideq_queue_in_flight_messages.*" + QUEUE + ".* 1.0");
     assertThat(scrape("/metrics/queues?tenant=nobody")).doesNotContain(QUEUE);
 
-    assertThat(get(1, "/metrics/queues", "wrong").statusCode()).isEqualTo(401);
+    for (String page : List.of("queues", "tenants", "targets"))
+      assertThat(get(1, "/metrics/" + page, "wrong").statusCode()).isEqualTo(401);
     assertThat(get(1, "/metrics", "wrong").statusCode()).isEqualTo(200);
     assertThat(scrape("/metrics"))
         .doesNotContain(QUEUE, "tenant=", "queue=")
@@ -58,9 +71,33 @@ class MetricsTest {
   }
 
   @Test
+  void aTenantThatKeepsSendingIsNamedWithItsCallsAndBytes(Tenant tenant) throws Exception {
+    String url = tenant.createQueue("pings");
+    try (var sender = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          sender.scheduleWithFixedDelay(
+              () -> tenant.send(url, "x".repeat(5_000)), 0, 20, TimeUnit.MILLISECONDS);
+      // On a slow machine a whole watch may pass without a send.
+      boolean named = false;
+      for (int tries = 0; tries < 30 && !named; tries++) {
+        named =
+            cluster
+                .tideq("tenant", "top", "--seconds=1", "--limit=1000")
+                .path("tenants")
+                .valueStream()
+                .filter(row -> row.path("name").asString().equals(tenant.name()))
+                .anyMatch(row ->
+                    row.path("requestBytesPerSecond").asDouble()
+                        > 1_000 * row.path("callsPerSecond").asDouble());
+      }
+      assertThat(named).isTrue();
+    }
+  }
+
+  @Test
   void everyMetricInTheAlertsTheDashboardAndTheRunbookExists() throws IOException {
     var exported =
-        (scrape("/metrics") + scrape("/metrics/queues"))
+        (scrape("/metrics") + scrape("/metrics/queues") + scrape("/metrics/tenants"))
             .lines()
             .filter(line -> !line.startsWith("#"))
             .flatMap(MetricsTest::names)

@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A new tenant with stock clients. Each call goes to the next node, so no test favours one. */
 final class Tenant implements AutoCloseable {
+  private final String name = "t-" + UUID.randomUUID();
   private final DevCluster cluster;
   private final BlockingClient plain;
   private final Credentials credentials;
@@ -34,10 +35,7 @@ final class Tenant implements AutoCloseable {
     this.cluster = cluster;
     plain = new BlockingClient(cluster.file());
     var made =
-        plain.call(
-            cluster.file().admin(),
-            Actions.admin("CreateTenant"),
-            Map.of("name", "t-" + UUID.randomUUID()));
+        plain.call(cluster.file().admin(), Actions.admin("CreateTenant"), Map.of("name", name));
     credentials =
         new Credentials(made.get("accessKey").asString(), made.get("secretKey").asString());
     accountId = made.get("accountId").asString();
@@ -53,6 +51,10 @@ final class Tenant implements AutoCloseable {
         .isInstanceOfSatisfying(
             SqsException.class,
             e -> assertThat(e.awsErrorDetails().errorCode()).as(e.getMessage()).isEqualTo(code));
+  }
+
+  String name() {
+    return name;
   }
 
   String accountId() {

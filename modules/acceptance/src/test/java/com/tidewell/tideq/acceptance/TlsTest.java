@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.cert.Certificate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +60,23 @@ class TlsTest {
       worker.deleteMessage(
           delete -> delete.queueUrl(url).receiptHandle(messages.getFirst().receiptHandle()));
     }
+  }
+
+  @Test
+  void aTenantIsToldInOneLineHowToTrustThePrivateAuthority() throws Exception {
+    var environment =
+        new HashMap<>(
+            Map.of(
+                "TIDEQ_ENDPOINT", cluster.endpoint(1).toString(),
+                "TIDEQ_ACCESS_KEY", cluster.file().accessKey(),
+                "TIDEQ_SECRET_KEY", cluster.file().secretKey()));
+    var command = List.of(DevCluster.LAUNCHER, "queue", "list");
+    assertThat(Program.run(environment, "", command).fails())
+        .contains("TIDEQ_CA_FILE")
+        .hasLineCount(1);
+
+    environment.put("TIDEQ_CA_FILE", cluster.clusterFile().resolveSibling("ca.pem").toString());
+    Program.run(environment, "", command).succeeds();
   }
 
   @Test

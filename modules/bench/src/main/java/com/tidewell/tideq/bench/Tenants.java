@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +26,11 @@ import tools.jackson.databind.JsonNode;
  * private file, one for each cluster, name and part, and later runs reuse them.
  */
 final class Tenants {
-  private record Key(String accessKey, String secretKey) {}
+  private record Key(String accessKey, String secretKey) {
+    Credentials credentials() {
+      return new Credentials(accessKey, secretKey);
+    }
+  }
 
   private final Session session;
   private final Credentials admin;
@@ -49,7 +54,8 @@ final class Tenants {
                     clusterId));
     if (Files.exists(file)) {
       keys.putAll(Json.MAPPER.readValue(file, new TypeReference<Map<Integer, Key>>() {}));
-      session.say("reusing the tenants in " + file);
+      forgetUnknownKeys();
+      if (!keys.isEmpty()) session.say("reusing the tenants in " + file);
     }
     reused = Set.copyOf(keys.keySet());
   }
@@ -67,9 +73,22 @@ final class Tenants {
       save();
     }
     var credentials = new HashMap<Integer, Credentials>();
-    keys.forEach((tenant, key) ->
-        credentials.put(tenant, new Credentials(key.accessKey(), key.secretKey())));
+    keys.forEach((tenant, key) -> credentials.put(tenant, key.credentials()));
     return credentials;
+  }
+
+  /** The cluster's data may have been wiped since, or a tenant removed. */
+  private void forgetUnknownKeys() {
+    var cached = List.copyOf(keys.values());
+    var unknown = new HashSet<Key>();
+    byte[] request = Json.MAPPER.writeValueAsBytes(Map.of("MaxResults", 1));
+    session.tryAll(
+        cached.size(),
+        i -> new Call(cached.get(i).credentials(), Actions.sqs("ListQueues"), request),
+        (answer, i) -> {
+          if (answer.errorCode().equals("InvalidClientTokenId")) unknown.add(cached.get(i));
+        });
+    keys.values().removeAll(unknown);
   }
 
   /** A tenant whose answer was lost refuses the retry. The next round makes it under a new name. */

@@ -36,9 +36,7 @@ final class Advice {
   static String on(CallFailedException failure, CommandSpec command) {
     if (!(failure.outcome() instanceof Outcome.Answered answer)
         || answer.errorMessage().isEmpty()) {
-      return String.valueOf(failure.getMessage()).contains("NotSslRecordException")
-          ? "the node speaks plain HTTP. Begin its endpoint with http://."
-          : String.valueOf(failure.getMessage());
+      return onNoAnswer(String.valueOf(failure.getMessage()));
     }
     String text =
         INVALID
@@ -51,6 +49,14 @@ final class Advice {
             .matcher(text)
             .replaceFirst(match -> "This needs " + option(match.group(1), command));
     return text + remedy(failure) + " (" + answer.errorCode() + ")";
+  }
+
+  private static String onNoAnswer(String reason) {
+    if (reason.contains("NotSslRecordException"))
+      return "the node speaks plain HTTP. Begin its endpoint with http://.";
+    if (!reason.contains("certification path")) return reason;
+    return "the node's certificate is from an authority that is not trusted here. With TIDEQ_ENDPOINT, set"
+        + " TIDEQ_CA_FILE to the cluster's ca.pem. A cluster file needs it as caCertificate.";
   }
 
   /** The option or argument that sets the parameter, or its own name if the command has none. */

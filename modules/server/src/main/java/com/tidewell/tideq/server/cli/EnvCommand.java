@@ -1,6 +1,9 @@
 package com.tidewell.tideq.server.cli;
 
+import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -9,26 +12,32 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "env",
     description = "Point AWS SDKs and the AWS CLI at the cluster: eval \"$$(tideq env)\"")
-final class EnvCommand extends Subcommand implements Runnable {
+final class EnvCommand extends Subcommand implements Callable<Integer> {
   @Mixin private Output output = new Output();
 
   @Override
-  public void run() {
+  public Integer call() throws IOException {
     var key = TenantSession.key(tideq());
     var given = TenantSession.endpointFromEnvironment();
     var endpoint = given.orElseGet(() -> tideq().cluster().endpoints().getFirst());
     var variables =
         JsonMapper.shared()
             .createObjectNode()
-            .put("AWS_ENDPOINT_URL", endpoint.toString())
+            .put(
+                "AWS_ENDPOINT_URL",
+                given.isEmpty() ? publicUrl().orElse(endpoint.toString()) : endpoint.toString())
             .put("AWS_ACCESS_KEY_ID", key.accessKey())
             .put("AWS_SECRET_ACCESS_KEY", key.secretKey())
             .put("AWS_REGION", "us-east-1")
             .put("AWS_DEFAULT_REGION", "us-east-1");
-    var authority = tideq().clusterFile().toAbsolutePath().resolveSibling("ca.pem");
-    if (given.isEmpty() && endpoint.getScheme().equals("https") && Files.exists(authority)) {
-      variables.put("AWS_CA_BUNDLE", authority.toString());
-      variables.put("NODE_EXTRA_CA_CERTS", authority.toString());
+    var authority =
+        given.isEmpty()
+            ? tideq().clusterFile().resolveSibling("ca.pem")
+            : TenantSession.authorityFromEnvironment().orElse(null);
+    // Nodes behind a TLS proxy speak plain HTTP, and then the certificate is not the cluster's.
+    if (authority != null && endpoint.getScheme().equals("https") && Files.exists(authority)) {
+      variables.put("AWS_CA_BUNDLE", authority.toAbsolutePath().toString());
+      variables.put("NODE_EXTRA_CA_CERTS", authority.toAbsolutePath().toString());
     }
     output.print(
         variables,
@@ -37,6 +46,14 @@ final class EnvCommand extends Subcommand implements Runnable {
                 .propertyStream()
                 .map(each -> "export " + each.getKey() + "=" + quote(each.getValue().asString()))
                 .collect(Collectors.joining("\n")));
+    return 0;
+  }
+
+  private Optional<String> publicUrl() throws IOException {
+    var file = tideq().clusterFile();
+    return Files.isReadable(Founding.fileBeside(file))
+        ? Optional.ofNullable(Founding.readBeside(file).publicUrl())
+        : Optional.empty();
   }
 
   private static String quote(String text) {

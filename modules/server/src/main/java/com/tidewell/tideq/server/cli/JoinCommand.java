@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
       description = "Start it on this machine, in the background, and wait until it is ready.")
   private boolean start;
 
+  @Mixin private Confirmation confirmation = new Confirmation();
   @Mixin private Output output = new Output();
 
   @Override
@@ -104,7 +106,18 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
         "--replaces: the cluster file has no node " + replaces);
     founding.requireOf(tideq());
     var _ = founding.config(1, host);
+    if (zone != null) confirmIfNew(zone);
     Files.createDirectories(dir);
+  }
+
+  /** A second name for one zone would put two replicas where they fail together. */
+  private void confirmIfNew(String wanted) {
+    var zones = new TreeSet<>(tideq().admin("ListNodes", Map.of()).findValuesAsString("zone"));
+    if (zones.contains(wanted)) return;
+    confirmation.require(
+        "adds the zone %s, which must not fail together with any of %s"
+            .formatted(wanted, String.join(", ", zones)),
+        wanted);
   }
 
   private JsonNode admit(Founding founding, Hosts.Host host) {

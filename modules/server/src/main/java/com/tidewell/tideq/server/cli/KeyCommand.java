@@ -57,6 +57,8 @@ final class KeyCommand extends Subcommand {
   void revoke(@Parameters(paramLabel = "ACCESS_KEY") String accessKey, @Mixin Output output) {
     output.print(
         tideq().admin("RevokeKey", Map.of("accessKey", accessKey)), _ -> "Revoked " + accessKey);
+    output.note(
+        "What it granted to other tenants stays. The nodes' audit lines with its byKey list that.");
   }
 
   static Table issued(JsonNode key) {

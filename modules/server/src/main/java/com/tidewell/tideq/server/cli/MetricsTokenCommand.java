@@ -7,7 +7,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "metrics-token",
-    description = "Print the bearer token for /metrics/queues. It allows nothing else.")
+    description = "Print the bearer token for the pages under /metrics/. It allows nothing else.")
 final class MetricsTokenCommand extends Subcommand implements Runnable {
   @Mixin private Output output = new Output();
 

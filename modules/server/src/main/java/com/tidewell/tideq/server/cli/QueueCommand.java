@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server.cli;
 
+import com.google.common.primitives.Ints;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
 import java.time.Instant;
@@ -19,6 +20,10 @@ final class QueueCommand extends Subcommand {
   private static final String VISIBLE = "ApproximateNumberOfMessages";
   private static final String IN_FLIGHT = "ApproximateNumberOfMessagesNotVisible";
   private static final String DELAYED = "ApproximateNumberOfMessagesDelayed";
+  private static final String AGE = "ApproximateAgeOfOldestMessage";
+  private static final String RETENTION = "MessageRetentionPeriod";
+  private static final String DEDUP_OUTLIVES_PURGE =
+      "Dedup IDs outlive a purge: a message that is sent again within 5 minutes of its first send, with its ID or by content, is acknowledged and dropped.";
 
   @Command(
       description = "Create a queue, and print its URL. A name that ends in .fifo makes it FIFO.")
@@ -84,11 +89,15 @@ final class QueueCommand extends Subcommand {
   void set(
       @Parameters(paramLabel = "QUEUE") String queue,
       @Mixin QueueOptions options,
+      @Mixin Confirmation confirmation,
       @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
       var attributes = options.attributes(session);
       UserException.require(
           !attributes.isEmpty(), "name a setting to change. See 'tideq queue set --help'.");
+      Integer retentionSeconds = Ints.tryParse(attributes.getOrDefault(RETENTION, ""));
+      if (retentionSeconds != null)
+        confirmShortening(session.attributes(queue), retentionSeconds, queue, confirmation);
       var request = session.on(queue);
       request.put("Attributes", attributes);
       session.call("SetQueueAttributes", request);
@@ -96,7 +105,7 @@ final class QueueCommand extends Subcommand {
     }
   }
 
-  @Command(description = "Destroy all of a queue's messages.")
+  @Command(description = {"Destroy all of a queue's messages.", DEDUP_OUTLIVES_PURGE})
   void purge(
       @Parameters(paramLabel = "QUEUE") String queue,
       @Mixin Confirmation confirmation,
@@ -104,6 +113,7 @@ final class QueueCommand extends Subcommand {
     try (var session = new TenantSession(tideq())) {
       confirmation.require("destroys " + contents(session, queue), queue);
       output.print(session.call("PurgeQueue", session.on(queue)), _ -> "Purged " + queue + ".");
+      output.note(DEDUP_OUTLIVES_PURGE);
     }
   }
 
@@ -126,6 +136,19 @@ final class QueueCommand extends Subcommand {
     output.print(
         tideq().admin("QueueInfo", request),
         info -> new Table("Shards", Table.joined(info.path("shards"))));
+  }
+
+  private static void confirmShortening(
+      JsonNode current, int seconds, String queue, Confirmation confirmation) {
+    if (seconds >= current.path(RETENTION).asLong() || held(current) == 0) return;
+    confirmation.require(
+        "destroys each message in %s that is older than %s, now and later. It holds %s, and the oldest is %s old"
+            .formatted(
+                queue,
+                Terminal.age(seconds),
+                Terminal.counted(held(current), "message"),
+                Terminal.age(current.path(AGE).asLong())),
+        queue);
   }
 
   private static String contents(TenantSession session, String queue) {
@@ -156,9 +179,7 @@ final class QueueCommand extends Subcommand {
           counts.path(VISIBLE).asString(),
           counts.path(IN_FLIGHT).asString(),
           counts.path(DELAYED).asString(),
-          held(counts) == 0
-              ? "-"
-              : Terminal.age(counts.path("ApproximateAgeOfOldestMessage").asLong()));
+          held(counts) == 0 ? "-" : Terminal.age(counts.path(AGE).asLong()));
     }
     return table;
   }

@@ -20,11 +20,7 @@ final class Readiness {
   static void await(List<URI> endpoints, Trust trust, NodeChildren children)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + START_LIMIT.toNanos();
-    try (var http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(trust.sslContext())
-            .build()) {
+    try (var http = httpClient(trust)) {
       for (var endpoint : endpoints) {
         while (!isReady(http, endpoint)) {
           children.requireAlive();
@@ -35,6 +31,14 @@ final class Readiness {
         }
       }
     }
+  }
+
+  /** For a node's pages, which need no signature. */
+  static HttpClient httpClient(Trust trust) {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .sslContext(trust.sslContext())
+        .build();
   }
 
   private static boolean isReady(HttpClient http, URI endpoint) throws InterruptedException {

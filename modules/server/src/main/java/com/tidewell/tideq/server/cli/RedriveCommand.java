@@ -57,7 +57,8 @@ final class RedriveCommand extends Subcommand implements Callable<Integer> {
     request.put("SourceArn", source);
     request.put("DestinationArn", destination == null ? null : session.arn(destination));
     request.put("MaxNumberOfMessagesPerSecond", perSecond);
-    confirmation.require("hands the messages in " + queue + " to workers again", queue);
+    confirmation.require(
+        "hands the messages in " + queue + " to workers again, under new IDs", queue);
     session.call("StartMessageMoveTask", request);
   }
 

@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-@Command(name = "tenant", description = "Manage tenants.")
+@Command(name = "tenant", description = "Manage tenants.", subcommands = TopTenantsCommand.class)
 final class TenantCommand extends Subcommand {
   @Command(description = "Create a tenant, and print its first key.")
   void create(

@@ -3,10 +3,15 @@ package com.tidewell.tideq.server.cli;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.server.UserException;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +30,8 @@ final class TenantSession implements AutoCloseable {
     key = key(tideq);
     client =
         endpointFromEnvironment()
-            .map(endpoint -> new BlockingClient(List.of(endpoint)))
+            .map(endpoint ->
+                new BlockingClient(List.of(endpoint), trustFromEnvironment(), Call.DEFAULT_TIMEOUT))
             .orElseGet(() -> new BlockingClient(tideq.cluster()));
   }
 
@@ -36,6 +42,19 @@ final class TenantSession implements AutoCloseable {
         endpoint.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?"),
         "TIDEQ_ENDPOINT must look like https://queues.example.com:9324");
     return Optional.of(URI.create(endpoint));
+  }
+
+  static Optional<Path> authorityFromEnvironment() {
+    return Optional.ofNullable(System.getenv("TIDEQ_CA_FILE")).map(Path::of);
+  }
+
+  private static Trust trustFromEnvironment() {
+    var file = authorityFromEnvironment().orElse(null);
+    try {
+      return new Trust(file == null ? null : Files.readString(file));
+    } catch (IOException e) {
+      throw new UserException("TIDEQ_CA_FILE names " + file + ", which cannot be read.", e);
+    }
   }
 
   /** Members that are null are left out of the request. */

@@ -2,6 +2,8 @@ package com.tidewell.tideq.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.server.NodeConfig;
 import java.io.IOException;
@@ -82,6 +84,16 @@ class InitCommandTest {
 
     assertThat(errors.toString()).contains(complaint).hasLineCount(1);
     assertThat(dir.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  void twoZonesAreWarnedOfAndThreeAreNot() throws IOException {
+    assertThat(init(HOSTS.replace("9400, zone: east", "9400, zone: north"))).isZero();
+    assertThat(errors.toString()).isEmpty();
+    MoreFiles.deleteRecursively(dir.resolve("out"), RecursiveDeleteOption.ALLOW_INSECURE);
+
+    assertThat(init(HOSTS)).isZero();
+    assertThat(errors.toString()).contains("with two zones");
   }
 
   @Test
