@@ -2,7 +2,7 @@
 const assert = require("node:assert/strict");
 const { chromium } = require("playwright-core");
 
-const { ENDPOINT, ACCESS_KEY, SECRET_KEY, CHROMIUM, SCREENSHOTS } = process.env;
+const { ENDPOINT, ACCESS_KEY, SECRET_KEY, CHROMIUM, SCREENSHOTS, SERVING_PID } = process.env;
 const MARKUP = `<img src=x onerror="document.title='ran'"><b>bold</b> & ü`;
 
 const button = (page, name) => page.getByRole("button", { name, exact: true });
@@ -18,6 +18,24 @@ async function signIn(page, secretKey) {
 async function confirm(page, action, typed) {
   await page.getByLabel("to go ahead").fill(typed);
   await button(page, action).click();
+}
+
+/** Makes a call as another client of the tenant's would. */
+const call = (page, action, request) =>
+  page.evaluate(
+    async ([key, secret, ...rest]) => {
+      const { signIn } = await import("/console/api.js");
+      return (await signIn(key, secret)).call(...rest);
+    },
+    [ACCESS_KEY, SECRET_KEY, action, request],
+  );
+
+/** Has the handler answer these actions in the node's place, until the function that it gives is called. */
+async function intercept(page, actions, handler) {
+  const choose = (route) =>
+    actions.test(route.request().headers()["x-amz-target"]) ? handler(route) : route.fallback();
+  await page.route(`${ENDPOINT}/`, choose);
+  return () => page.unroute(`${ENDPOINT}/`, choose);
 }
 
 const stories = {
@@ -86,6 +104,69 @@ const stories = {
     await sees(page, "completed, 1 of 1 moved");
   },
 
+  async redriveElsewhere(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "failed" }).click();
+    await sees(page, "jobs-19 and more.");
+    await button(page, "Redrive…").click();
+    await sees(page, "gets a new ID");
+    await confirm(page, "Redrive", "failed");
+    await sees(page, "Some messages came from no other queue");
+    await button(page, "Redrive…").click();
+    await page.getByLabel("Destination queue").fill("jobs-10");
+    await picture(page, "redrive");
+    await confirm(page, "Redrive", "failed");
+    await sees(page, "completed, 1 of 1 moved");
+  },
+
+  async follow(page) {
+    await signIn(page, SECRET_KEY);
+    await sees(page, "doomed");
+    await call(page, "DeleteQueue", { QueueUrl: "doomed" });
+    await call(page, "CreateQueue", { QueueName: "wide", Attributes: { Width: "8" } });
+    await page.getByText("doomed").waitFor({ state: "detached" });
+    await page.getByRole("link", { name: "wide" }).click();
+    await sees(page, "No messages.");
+
+    // Six are all but sure to lie in several parts.
+    for (let i = 0; i < 6; i++) await call(page, "SendMessage", { QueueUrl: "wide", MessageBody: `load ${i}` });
+    for (let i = 0; i < 6; i++) await page.getByRole("row", { name: new RegExp(`Visible 0 .* load ${i}`) }).waitFor();
+    const receive = { QueueUrl: "wide", VisibilityTimeout: 3_600, WaitTimeSeconds: 10 };
+    const [{ Body, MessageId }] = (await call(page, "ReceiveMessage", receive)).Messages;
+    await page.getByRole("row", { name: new RegExp(`In flight for .* more 1 .* ${Body}`) }).waitFor();
+    await button(page, MessageId).click();
+    assert.equal(await page.locator("dialog pre").textContent(), Body);
+  },
+
+  async failures(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("row", { name: /jobs 0 0 0/ }).waitFor();
+    const refuse = (route) => route.fulfill({ status: 503, json: { message: "No majority answered." } });
+    const mend = await intercept(page, /GetQueue|ListMessages/, refuse);
+    await page.getByRole("row", { name: "jobs No majority answered." }).waitFor();
+
+    await page.getByRole("link", { name: "jobs" }).click();
+    await page.getByRole("alert").getByText("No majority answered.").first().waitFor();
+    await mend();
+    await sees(page, "No messages.");
+    await sees(page, "A receive hides a message");
+
+    const hung = new Promise((caught) => intercept(page, /SendMessage/, caught));
+    await button(page, "Send…").click();
+    await page.getByLabel("Body").fill("load 7");
+    await button(page, "Send").click();
+    const send = await hung;
+    await page.keyboard.press("Escape");
+    await sees(page, "Sending to jobs…");
+    await send.abort();
+    await sees(page, /Sending to jobs failed.*may have taken effect/);
+
+    await intercept(page, /GetQueue|ListMessages/, refuse);
+    await page.locator(".old .tiles").waitFor();
+    await sees(page, "Out of date");
+    await picture(page, "failures");
+  },
+
   async outage(page) {
     await signIn(page, SECRET_KEY);
     await sees(page, "2 of 3");
@@ -94,7 +175,21 @@ const stories = {
     await sees(page, "3 down");
     await sees(page, /Send [1-9]/);
     await sees(page, /99th percentile \d/);
+    await sees(page, "Down: node 3. Every queue is still served");
+    await sees(page, /^Shards short of a replica4$/);
     await picture(page, "outage");
+
+    // A second answer is asked for only once the first has been drawn.
+    await page.getByRole("heading", { name: "Send latency" }).selectText();
+    const isStatus = (answer) => answer.request().headers()["x-amz-target"] === "TideqAdmin.Status";
+    for (let i = 0; i < 2; i++) await page.waitForResponse(isStatus);
+    assert.equal(await page.evaluate(() => getSelection().toString().trim()), "Send latency, ms");
+
+    process.kill(Number(SERVING_PID), "SIGKILL");
+    await sees(page, "Out of date");
+    await page.locator(".old .tiles").waitFor();
+    await page.getByRole("link", { name: "node 2" }).waitFor();
+    await picture(page, "old");
   },
 };
 

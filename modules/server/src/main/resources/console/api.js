@@ -3,6 +3,7 @@
 const SCOPE = "console/sqs/aws4_request";
 const SIGNED_HEADERS = "host;x-amz-date;x-amz-target";
 const TIMEOUT_MILLIS = 20_000;
+const LOOKING = /^(Get|List|Status|NodeInfo)/;
 
 const utf8 = (text) => new TextEncoder().encode(text);
 const hex = (bytes) =>
@@ -50,7 +51,8 @@ export async function signIn(accessKey, secretKey) {
       body,
       signal: AbortSignal.timeout(TIMEOUT_MILLIS),
     }).catch(() => {
-      throw new Error("The node did not answer. If this lasts, open the console on another node.");
+      const doubt = LOOKING.test(action) ? "" : ", and the call may have taken effect";
+      throw new Error(`The node did not answer${doubt}. If this lasts, open the console on another node.`);
     });
     const answer = await response.json().catch(() => null);
     if (!response.ok || !answer)

@@ -40,6 +40,7 @@ function view(signal) {
 }
 
 function show() {
+  document.querySelectorAll("#notices .good").forEach((notice) => notice.remove());
   shown.abort();
   shown = new AbortController();
   document.querySelector("main").replaceChildren(view(shown.signal));

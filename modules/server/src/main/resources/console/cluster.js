@@ -1,18 +1,18 @@
 // The operator's view. What is wrong comes first in each table.
 
 import { chart } from "./chart.js";
-import { alertBox, card, h, poll, row, table, tile } from "./dom.js";
+import { card, h, row, table, tile, update } from "./dom.js";
 import { bytes, count } from "./format.js";
+import { live } from "./live.js";
 import { sample } from "./rates.js";
 
 const POLL_MILLIS = 2_000;
 const MAX_SAMPLES = 150;
 const MAX_SHARD_ROWS = 200;
-/** A replica under load is always a few entries behind. */
-const NOTABLE_LAG_ENTRIES = 1_000;
+const OTHER_NODES_OFFERED = 5;
+const SHORT_OF_A_REPLICA = ["short", "suspect", "incomplete"];
 
 export function clusterView(session, signal) {
-  const errors = alertBox();
   const content = h("div", { class: "stack" });
   const samples = [];
   let previous;
@@ -24,22 +24,39 @@ export function clusterView(session, signal) {
     if (previous) samples.push(sample(previous, status));
     if (samples.length > MAX_SAMPLES) samples.shift();
     previous = status;
-    content.replaceChildren(...render(status, roster.nodes, samples));
+    update(content, ...render(status, roster.nodes, samples));
   }
-  poll(signal, POLL_MILLIS, () => errors.watch(refresh));
-  return h("div", { class: "stack" }, errors.element, content);
+  const reading = live(signal, POLL_MILLIS, content, refresh, () => otherConsoles(previous?.nodes ?? []));
+  return h("div", { class: "stack" }, reading.element, content);
+}
+
+function otherConsoles(nodes) {
+  const links = nodes
+    .filter(({ up, endpoint }) => up && /^https?:\/\//.test(endpoint) && endpoint !== location.origin)
+    .slice(0, OTHER_NODES_OFFERED)
+    .flatMap(({ id, endpoint }) => [", ", h("a", { href: `${endpoint}/console` }, `node ${id}`)]);
+  return links.length ? [" Try ", ...links.slice(1), "."] : [];
+}
+
+/** The words are the node's, and the same as those of 'tideq status'. */
+function verdict({ problems, warnings }) {
+  const lines = [
+    ...problems.map((text) => h("p", { class: "bad" }, text)),
+    ...warnings.map((text) => h("p", { class: "warn" }, `Warning: ${text}`)),
+  ];
+  return h("section", { class: "card verdict" }, lines.length ? lines : h("p", { class: "good" }, "All is well."));
 }
 
 function render(status, roster, samples) {
   const down = new Set(status.nodes.filter((node) => !node.up).map((node) => node.id));
-  const shards = [{ shard: "catalog", state: status.catalog }, ...status.shards].map((shard) =>
-    assess(shard, down),
-  );
+  const catalog = { ...status.catalog, shard: "catalog", state: status.catalog };
+  const { shards } = status;
   const troubleTile = (label, matches, tone) => {
     const found = shards.filter(matches).length;
     return tile(label, count(found), found ? tone : "");
   };
   return [
+    verdict(status),
     h(
       "div",
       { class: "tiles" },
@@ -48,9 +65,9 @@ function render(status, roster, samples) {
         `${status.nodes.length - down.size} of ${status.nodes.length}`,
         down.size ? "bad" : "good",
       ),
-      troubleTile("Shards with no leader", (shard) => shard.leaderless, "bad"),
-      troubleTile("Shards short of a replica", (shard) => shard.short, "warn"),
-      troubleTile("Moves under way", (shard) => shard.moving, ""),
+      troubleTile("Shards with no leader", (shard) => shard.condition === "leaderless", "bad"),
+      troubleTile("Shards short of a replica", (shard) => SHORT_OF_A_REPLICA.includes(shard.condition), "warn"),
+      troubleTile("Moves under way", (shard) => shard.joining || shard.leaving, ""),
     ),
     h(
       "div",
@@ -68,31 +85,20 @@ function render(status, roster, samples) {
     ),
     card("Nodes", nodeTable(status.nodes, roster, shards)),
     ...(status.busyQueues.length ? [card("Queues to widen", busyTable(status.busyQueues))] : []),
-    card("Shards", shardTable(shards, down)),
+    card("Shards, and the catalog", shardTable([catalog, ...shards], down)),
   ];
 }
 
-function assess(shard, down) {
-  const groups = [shard.stream, shard.state].filter(Boolean);
-  const replicas = groups.flatMap((group) => group.replicas);
-  const leaderless = groups.some((group) => !group.leader);
-  const short = replicas.some(
-    (replica) => replica.suspect || replica.missingBodies > 0 || down.has(replica.node),
-  );
-  // In a group with no leader, nobody knows how far a dead node had come.
-  const measured = replicas.filter((replica) => !leaderless || !down.has(replica.node));
-  const lag = Math.max(0, ...measured.map((replica) => replica.lag));
-  const moving = Boolean(shard.joining || shard.leaving);
-  const urgency = [lag > NOTABLE_LAG_ENTRIES, moving, short, leaderless].lastIndexOf(true);
-  return { ...shard, leaderless, short, lag, moving, urgency };
+/** In a group with no leader, nobody knows how far a dead node had come. */
+function lag({ stream, state, condition }, down) {
+  const replicas = [...(stream?.replicas ?? []), ...state.replicas];
+  const measured = replicas.filter((replica) => condition !== "leaderless" || !down.has(replica.node));
+  return Math.max(0, ...measured.map((replica) => replica.lag));
 }
 
 function nodeTable(nodes, roster, shards) {
   const members = new Map(roster.map((member) => [member.id, member]));
-  const led = Map.groupBy(
-    shards.filter((shard) => shard.stream),
-    (shard) => shard.state.leader,
-  );
+  const led = Map.groupBy(shards, (shard) => shard.state.leader);
   const rows = nodes
     .toSorted((a, b) => a.up - b.up)
     .map((node) => {
@@ -114,6 +120,7 @@ function nodeTable(nodes, roster, shards) {
 function nodeState(node, role) {
   if (!node.up) return h("span", { class: "bad" }, "● Down");
   if (node.vitals.diskFull) return h("span", { class: "bad" }, "● Disk full");
+  if (node.vitals.notReady) return h("span", { class: "warn" }, "● Not ready");
   return role === "draining"
     ? h("span", { class: "warn" }, "● Draining")
     : h("span", { class: "good" }, "● Up");
@@ -144,27 +151,28 @@ function shardTable(shards, down) {
     .map((shard) =>
       row(
         shard.shard,
-        replicaChips(shard.stream, down),
-        replicaChips(shard.state, down),
-        count(shard.lag),
+        replicaChips(shard.stream, down, shard.condition, lag(shard, down)),
+        replicaChips(shard.state, down, shard.condition, lag(shard, down)),
+        h("span", { class: shard.urgency > 1 ? "warn" : "quiet" }, shard.condition),
+        count(lag(shard, down)),
         move(shard),
       ),
     );
   const more =
-    shards.length > rows.length ? ` These are the ${rows.length} most urgent; 'tideq status' lists all.` : "";
+    shards.length > rows.length ? ` These are the ${rows.length} most urgent; 'tideq status --all' lists all.` : "";
   return [
-    table(["Shard", "Stream replicas", "State replicas", "Lag, entries", "Move"], rows),
+    table(["Shard", "Stream replicas", "State replicas", "Condition", "Lag, entries", "Move"], rows),
     h("p", { class: "quiet" }, `A filled number is the node that leads.${more}`),
   ];
 }
 
-function replicaChips(group, down) {
+function replicaChips(group, down, condition, worst) {
   if (!group) return "";
   const chips = group.replicas.map(({ node, lag, suspect, missingBodies }) => {
     if (down.has(node)) return h("span", { class: "chip bad" }, `${node} down`);
     if (suspect) return h("span", { class: "chip warn" }, `${node} suspect`);
     if (missingBodies > 0) return h("span", { class: "chip warn" }, `${node} lacks bodies`);
-    if (lag > NOTABLE_LAG_ENTRIES) return h("span", { class: "chip warn" }, `${node} behind`);
+    if (condition === "lagging" && lag === worst) return h("span", { class: "chip warn" }, `${node} behind`);
     return node === group.leader
       ? h("span", { class: "chip leader", title: "Leader" }, node)
       : h("span", { class: "chip" }, node);

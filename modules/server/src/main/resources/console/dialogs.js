@@ -1,7 +1,7 @@
-import { field, form, h, row, showDialog, table } from "./dom.js";
+import { announce, field, form, h, row, showDialog, table } from "./dom.js";
 
 /** Typing the queue's name shows that it is the one meant. */
-export function confirmDialog(action, name, consequence, run) {
+export function confirmDialog(action, name, consequence, run, ...fields) {
   const typed = h("input", { autofocus: "", autocomplete: "off", spellcheck: "false" });
   async function submit() {
     if (typed.value !== name) throw new Error("That is not the queue's name. Nothing was changed.");
@@ -10,7 +10,7 @@ export function confirmDialog(action, name, consequence, run) {
   }
   const dialog = showDialog(
     `${action} ${name}`,
-    form(action, submit, h("p", {}, consequence), field(`Type ${name} to go ahead`, typed)),
+    form(action, submit, h("p", {}, consequence), ...fields, field(`Type ${name} to go ahead`, typed)),
   );
 }
 
@@ -27,7 +27,11 @@ export function sendDialog(queue, sent) {
       MessageDeduplicationId: dedupId,
       MessageGroupId: isFifo ? group.value : undefined,
     };
-    sent((await queue.call("SendMessage", message)).MessageId);
+    await announce(`Sending to ${queue.name}`, async () => {
+      const { MessageId } = await queue.call("SendMessage", message);
+      return `Sent ${MessageId} to ${queue.name}.`;
+    });
+    sent();
     dialog.close();
   }
   const dialog = showDialog(

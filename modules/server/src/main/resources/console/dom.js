@@ -2,7 +2,7 @@
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    if (name.startsWith("on")) element[name] = value;
     else if (value !== false) element.setAttribute(name, value);
   }
   element.append(...children.flat().filter((child) => child !== false));
@@ -14,6 +14,27 @@ export const h = (tag, attributes = {}, ...children) =>
 
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+/** Gives the element these children, and keeps the nodes that it can, so that selection and focus stay. */
+export function update(element, ...children) {
+  const wanted = [...h("div", {}, ...children).childNodes];
+  wanted.forEach((fresh, i) => {
+    const old = element.childNodes[i];
+    if (!old) element.append(fresh);
+    else if (old.nodeName !== fresh.nodeName) old.replaceWith(fresh);
+    else if (old.attributes) adopt(old, fresh);
+    else if (old.data !== fresh.data) old.data = fresh.data;
+  });
+  while (element.childNodes.length > wanted.length) element.lastChild.remove();
+}
+
+function adopt(old, fresh) {
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes)
+    if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  old.onclick = fresh.onclick;
+  update(old, ...fresh.childNodes);
+}
 
 export const card = (title, ...children) => h("section", { class: "card" }, h("h2", {}, title), ...children);
 
@@ -88,34 +109,43 @@ export function showDialog(title, ...children) {
   return dialog;
 }
 
-/** Repeats the work while the tab is in view, until the signal ends it. Slow work is repeated less often. */
-export async function poll(signal, millis, work) {
-  while (!signal.aborted) {
-    const start = performance.now();
-    if (!document.hidden) await work();
-    await new Promise((resume) => setTimeout(resume, Math.max(millis, 2 * (performance.now() - start))));
+/** Shows a change while it is under way, and how it ended, even if its dialog or page has been left. */
+export async function announce(doing, work) {
+  const notices = document.querySelector("#notices");
+  notices.querySelectorAll(".good, .bad").forEach((ended) => ended.remove());
+  const notice = notices.appendChild(h("p", {}, `${doing}…`));
+  try {
+    notice.textContent = await work();
+    notice.className = "good";
+  } catch (error) {
+    notice.textContent = `${doing} failed. ${error.message}`;
+    notice.className = "bad";
+    throw error;
   }
 }
 
-/** Previous and Next buttons over a listing. `load` takes a page's token, and gives the page. */
-export function pager(errors, load, show) {
-  const previous = h("button", { disabled: "", onclick: () => open(tokens.slice(0, -1)) }, "Previous");
-  const next = h("button", { disabled: "", onclick: () => open([...tokens, nextToken]) }, "Next");
+/** Previous and Next buttons over a listing. `load` takes a page's token, and `moved` is told to call `fetch`. */
+export function pager(load, moved) {
+  const previous = h("button", { disabled: "", onclick: () => go(tokens.slice(0, -1)) }, "Previous");
+  const next = h("button", { disabled: "", onclick: () => go([...tokens, nextToken]) }, "Next");
   let tokens = [];
   let nextToken;
-  let newest = 0;
 
-  function open(wanted) {
-    const request = ++newest;
-    return errors.watch(async () => {
-      const page = await load(wanted.at(-1));
-      if (request !== newest) return;
-      tokens = wanted;
-      nextToken = page.NextToken;
-      previous.disabled = tokens.length === 0;
-      next.disabled = !nextToken;
-      await show(page);
-    });
+  function go(wanted) {
+    tokens = wanted;
+    previous.disabled = tokens.length === 0;
+    next.disabled = true;
+    moved();
   }
-  return { buttons: [previous, next], restart: () => open([]) };
+
+  /** Gives the page in view, or nothing if another has been asked for meanwhile. */
+  async function fetch() {
+    const asked = tokens;
+    const page = await load(asked.at(-1));
+    if (asked !== tokens) return undefined;
+    nextToken = page.NextToken;
+    next.disabled = !nextToken;
+    return page;
+  }
+  return { buttons: [previous, next], fetch, isFirst: () => tokens.length === 0, restart: () => go([]) };
 }

@@ -1,41 +1,79 @@
 // A queue's messages, listed and looked up without receiving them.
 
 import { messageDialog } from "./dialogs.js";
-import { alertBox, h, pager, row, table } from "./dom.js";
+import { alertBox, h, pager, row, table, update } from "./dom.js";
 import { age, bytes, count } from "./format.js";
+import { live } from "./live.js";
 
 const PAGE_SIZE = 20;
 const PREVIEW_CHARACTERS = 200;
+const POLL_MILLIS = 3_000;
+const MOST_CALLS_FOR_A_PAGE = 100;
 
-export function messageList(queue) {
+export function messageList(queue, signal) {
   const errors = alertBox();
   const listing = h("div");
   const isFifo = queue.name.endsWith(".fifo");
   const read = async (MessageId) => (await queue.call("GetMessage", { MessageId })).Message;
   const open = (id) => errors.watch(async () => messageDialog(await read(id)));
+  let page;
+  let previews = new Map();
 
-  /** Bodies arrive one by one after the table, and are not kept: each may be a megabyte. */
-  function messageRow(listed) {
-    const [ageCell, group, preview] = [h("td"), h("td"), h("td", { class: "text" })];
-    read(listed.MessageId).then(
-      (message) => {
-        if (!message) return preview.append(h("i", { class: "quiet" }, "gone"));
-        preview.append(message.Body.slice(0, PREVIEW_CHARACTERS));
-        ageCell.append(age((Date.now() - Number(message.Attributes.SentTimestamp)) / 1000));
-        group.append(message.Attributes.MessageGroupId ?? "");
-      },
-      (error) => preview.append(h("i", { class: "bad" }, error.message)),
-    );
-    const id = h("button", { class: "link", onclick: () => open(listed.MessageId) }, listed.MessageId);
-    const facts = [state(listed), count(listed.ReceiveCount), ageCell, bytes(listed.Size)];
-    return row(id, ...facts, ...(isFifo ? [group] : []), preview);
+  /** An answer may be short or empty and still lead on, as one from each part of a wide queue does. */
+  async function load(token) {
+    const found = { Messages: [], NextToken: token };
+    for (let calls = 0; calls < MOST_CALLS_FOR_A_PAGE; calls++) {
+      const MaxResults = PAGE_SIZE - found.Messages.length;
+      const answer = await queue.call("ListMessages", { MaxResults, NextToken: found.NextToken });
+      found.Messages.push(...answer.Messages);
+      found.NextToken = answer.NextToken;
+      if (!found.NextToken || found.Messages.length >= PAGE_SIZE) break;
+    }
+    return found;
   }
 
-  function show({ Messages }) {
-    const headings = ["ID", "State", "Receives", "Age", "Stored", ...(isFifo ? ["Group"] : []), "Body"];
-    listing.replaceChildren(
-      Messages.length ? table(headings, Messages.map(messageRow)) : h("p", { class: "quiet" }, "No messages."),
-    );
+  /** Bodies arrive one by one after the table. Only their start is kept: each may be a megabyte. */
+  function preview(id) {
+    const known = previews.get(id);
+    if (known && !known.failed) return known;
+    const made = { body: known?.body ?? "" };
+    read(id)
+      .then((message) => {
+        if (!message) return { body: "(gone)" };
+        const { SentTimestamp, MessageGroupId } = message.Attributes;
+        const sent = new Date(Number(SentTimestamp)).toLocaleString("sv");
+        // A slice alone would keep the whole body alive.
+        return { body: structuredClone(message.Body.slice(0, PREVIEW_CHARACTERS)), sent, group: MessageGroupId };
+      })
+      .catch((error) => ({ body: `(${error.message})`, failed: true }))
+      .then((facts) => {
+        Object.assign(made, facts);
+        draw();
+      });
+    return made;
+  }
+
+  function messageRow(listed) {
+    const { body, sent = "", group = "" } = previews.get(listed.MessageId);
+    const id = h("button", { class: "link", onclick: () => open(listed.MessageId) }, listed.MessageId);
+    const facts = [state(listed), count(listed.ReceiveCount), sent, bytes(listed.Size)];
+    return row(id, ...facts, ...(isFifo ? [group] : []), h("td", { class: "text" }, body));
+  }
+
+  function draw() {
+    const headings = ["ID", "State", "Receives", "Sent", "Stored", ...(isFifo ? ["Group"] : []), "Body"];
+    const end = pages.isFirst() ? "No messages." : "No more messages.";
+    const none = page.NextToken ? "None so far. Press Next to look further." : end;
+    const rows = page.Messages.map(messageRow);
+    update(listing, rows.length ? table(headings, rows) : h("p", { class: "quiet" }, none));
+  }
+
+  async function refresh() {
+    const fetched = await pages.fetch();
+    if (!fetched) return;
+    page = fetched;
+    previews = new Map(page.Messages.map(({ MessageId }) => [MessageId, preview(MessageId)]));
+    draw();
   }
 
   const hint = "Message ID";
@@ -45,19 +83,17 @@ export function messageList(queue) {
     open(wanted.value.trim());
   }
 
-  const load = (NextToken) => queue.call("ListMessages", { MaxResults: PAGE_SIZE, NextToken });
-  const pages = pager(errors, load, show);
+  const reading = live(signal, POLL_MILLIS, listing, refresh);
+  const pages = pager(load, reading.refresh);
   const heading = h(
     "div",
     { class: "row" },
     h("h2", {}, "Messages"),
     h("form", { class: "row", onsubmit }, wanted, h("button", {}, "Find")),
-    h("button", { onclick: pages.restart }, "Refresh"),
     pages.buttons,
   );
-  pages.restart();
   return {
-    element: h("section", { class: "card stack" }, heading, errors.element, listing),
+    element: h("section", { class: "card stack" }, heading, errors.element, reading.element, listing),
     reload: pages.restart,
   };
 }

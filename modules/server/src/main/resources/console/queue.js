@@ -1,97 +1,108 @@
 // One queue: its counts, its messages without receiving them, and what its owner can do to it.
 
 import { confirmDialog, sendDialog } from "./dialogs.js";
-import { alertBox, h, poll, queueLink, tile } from "./dom.js";
+import { announce, field, h, queueLink, tile, update } from "./dom.js";
 import { DEPTH_LABELS, age, count, depth } from "./format.js";
+import { live } from "./live.js";
 import { messageList } from "./messages.js";
 
 const POLL_MILLIS = 3_000;
+const SOURCES_POLL_MILLIS = 7_000;
 const SOURCES_SHOWN = 10;
 
+const PURGE =
+  "This destroys every message in the queue, for good. Dedup IDs outlive it: a message that is sent again " +
+  "within 5 minutes of its first send, with its ID or by content, is acknowledged and dropped.";
+const REDRIVE =
+  "Each message gets a new ID, and is run again. With no destination it goes back to the queue that it came " +
+  "from. A key with a prefix needs a destination, and so does a message that was sent straight here.";
+const REDRIVE_FAILURES = {
+  CouldNotDetermineMessageSource: "Some messages came from no other queue. Redrive again with a destination.",
+  CouldNotReadMessage: "No replica could read some messages.",
+  "AWS.SimpleQueueService.NonExistentQueue": "A queue that they go to is gone. Redrive again with a destination.",
+};
+
 export function queueView(session, signal, name) {
-  const errors = alertBox();
-  const view = h("div", { class: "stack" }, h("a", { href: "#/" }, "← Queues"), errors.element);
-  errors.watch(async () => {
-    const { QueueUrl } = await session.call("GetQueueUrl", { QueueName: name });
-    const call = (action, request) => session.call(action, { QueueUrl, ...request });
-    view.append(...sections({ name, call }, signal));
-  });
-  return view;
+  // A bare name stands for the caller's own queue, so nothing needs to succeed before the page is drawn.
+  const call = (action, request) => session.call(action, { QueueUrl: name, ...request });
+  return h("div", { class: "stack" }, h("a", { href: "#/" }, "← Queues"), ...sections({ name, call }, signal));
 }
 
 function sections(queue, signal) {
-  const errors = alertBox();
-  const tiles = h("div", { class: "tiles" });
-  const settings = h("p", { class: "quiet" });
+  const figures = h("div", { class: "stack" });
   const sources = h("p", { class: "quiet", hidden: "" });
-  const notice = h("p", { role: "status", class: "good" });
-  const progress = h("p", { role: "status" });
-  const messages = messageList(queue);
-  let arn;
+  const messages = messageList(queue, signal);
+
+  const attributes = async (...AttributeNames) =>
+    (await queue.call("GetQueueAttributes", { AttributeNames })).Attributes;
 
   async function measure() {
-    const { Attributes } = await queue.call("GetQueueAttributes", { AttributeNames: ["All"] });
-    arn = Attributes.QueueArn;
-    tiles.replaceChildren(...depth(Attributes).map((value, i) => tile(DEPTH_LABELS[i], value)));
-    settings.replaceChildren(...describe(Attributes));
+    const all = await attributes("All");
     // A key without the right to manage cannot see redrives, and needs no error about that.
-    const { Results = [] } = await queue.call("ListMessageMoveTasks", { SourceArn: arn }).catch(() => ({}));
-    progress.textContent = Results.map(describeRedrive).join("");
+    const { Results = [] } = await queue
+      .call("ListMessageMoveTasks", { SourceArn: all.QueueArn })
+      .catch(() => ({}));
+    const tiles = depth(all).map((value, i) => tile(DEPTH_LABELS[i], value));
+    update(
+      figures,
+      h("p", { class: "quiet" }, describe(all)),
+      h("p", { role: "status" }, Results.map(describeRedrive)),
+      h("div", { class: "tiles" }, tiles),
+    );
   }
-  function changed(text) {
-    notice.textContent = text;
-    errors.watch(measure);
+  const reading = live(signal, POLL_MILLIS, figures, measure);
+  function changed() {
+    reading.refresh();
     messages.reload();
   }
 
-  const send = () => sendDialog(queue, (id) => changed(`Sent ${id}.`));
   const purge = () =>
-    confirmDialog("Purge", queue.name, "This destroys every message in the queue, for good.", async () => {
-      await queue.call("PurgeQueue");
-      changed("Purged.");
+    confirmDialog("Purge", queue.name, PURGE, async () => {
+      await announce(`Purging ${queue.name}`, () => queue.call("PurgeQueue").then(() => `Purged ${queue.name}.`));
+      changed();
     });
-  const redrive = () =>
-    confirmDialog(
-      "Redrive",
-      queue.name,
-      "Each dead letter goes back to the queue that it came from, and is run again.",
-      async () => {
-        await queue.call("StartMessageMoveTask", { SourceArn: arn });
-        changed("");
-      },
-    );
+
+  function redrive() {
+    const destination = h("input", { autocomplete: "off", spellcheck: "false" });
+    async function start() {
+      const { QueueArn } = await attributes("QueueArn");
+      const to = destination.value.trim();
+      const DestinationArn = to ? QueueArn.slice(0, -queue.name.length) + to : undefined;
+      await queue.call("StartMessageMoveTask", { SourceArn: QueueArn, DestinationArn });
+      return `Began to redrive ${queue.name}.`;
+    }
+    const run = () => announce(`Redriving ${queue.name}`, start).then(changed);
+    confirmDialog("Redrive", queue.name, REDRIVE, run, field("Destination queue (optional)", destination));
+  }
   const redriveButton = h("button", { onclick: redrive, hidden: "" }, "Redrive…");
 
   /** Only a queue that others send their dead letters to can be redriven. */
   async function findSources() {
-    const { queueUrls } = await queue.call("ListDeadLetterSourceQueues", { MaxResults: SOURCES_SHOWN });
+    const { queueUrls, NextToken } = await queue.call("ListDeadLetterSourceQueues", {
+      MaxResults: SOURCES_SHOWN,
+    });
     const links = queueUrls.flatMap((url) => [", ", queueLink(url.split("/").at(-1))]).slice(1);
-    sources.replaceChildren("Takes dead letters from ", ...links, ".");
+    update(sources, "Takes dead letters from ", ...links, NextToken ? " and more." : ".");
     sources.hidden = redriveButton.hidden = links.length === 0;
   }
+  live(signal, SOURCES_POLL_MILLIS, sources, findSources);
 
   const buttons = [
-    h("button", { class: "primary", onclick: send }, "Send…"),
+    h("button", { class: "primary", onclick: () => sendDialog(queue, changed) }, "Send…"),
     redriveButton,
     h("button", { class: "bad", onclick: purge }, "Purge…"),
   ];
-
-  errors.watch(findSources);
-  poll(signal, POLL_MILLIS, () => errors.watch(measure));
   return [
     h("div", { class: "row" }, h("h1", {}, queue.name), buttons),
-    settings,
     sources,
-    errors.element,
-    notice,
-    progress,
-    tiles,
+    reading.element,
+    figures,
     messages.element,
   ];
 }
 
 function describe({ VisibilityTimeout, MessageRetentionPeriod, RedrivePolicy }) {
-  const text = `A receive hides a message for ${age(Number(VisibilityTimeout))}. Messages are kept for ${age(Number(MessageRetentionPeriod))}.`;
+  const text = `A receive hides a message for ${age(Number(VisibilityTimeout))}. Outages do not count toward “Oldest”, or the ${age(Number(MessageRetentionPeriod))} for which messages are kept.`;
   if (!RedrivePolicy) return [text];
   const { maxReceiveCount, deadLetterTargetArn } = JSON.parse(RedrivePolicy);
   const target = queueLink(deadLetterTargetArn.split(":").at(-1));
@@ -100,5 +111,6 @@ function describe({ VisibilityTimeout, MessageRetentionPeriod, RedrivePolicy }) 
 
 function describeRedrive(task) {
   const moved = `${count(task.ApproximateNumberOfMessagesMoved)} of ${count(task.ApproximateNumberOfMessagesToMove)} moved`;
-  return `Last redrive: ${task.Status.toLowerCase()}, ${moved}. ${task.FailureReason ?? ""}`;
+  const reason = REDRIVE_FAILURES[task.FailureReason] ?? task.FailureReason ?? "";
+  return `Last redrive: ${task.Status.toLowerCase()}, ${moved}. ${reason}`;
 }

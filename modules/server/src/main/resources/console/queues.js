@@ -1,7 +1,8 @@
 // A tenant's queues. Only the page in view is listed and counted, so their number does not matter.
 
-import { alertBox, h, pager, poll, queueLink, row, table } from "./dom.js";
+import { h, pager, queueLink, row, table, update } from "./dom.js";
 import { DEPTH_LABELS, depth } from "./format.js";
+import { live } from "./live.js";
 
 const PAGE_SIZE = 25;
 const POLL_MILLIS = 5_000;
@@ -10,41 +11,46 @@ const POLL_MILLIS = 5_000;
 let prefix = "";
 
 export function queuesView(session, signal) {
-  const errors = alertBox();
   const listing = h("section", { class: "card" });
-  let shown = [];
+
+  /** By URL: the figures of each queue in view, or why there are none. */
+  let shown = new Map();
 
   /** A queue whose shard is down spoils only its own row. */
-  async function measure({ url, cells }) {
-    try {
-      const { Attributes } = await session.call("GetQueueAttributes", {
-        QueueUrl: url,
-        AttributeNames: ["All"],
-      });
-      depth(Attributes).forEach((value, i) => cells[i].replaceChildren(value));
-    } catch (error) {
-      cells.forEach((cell) =>
-        cell.replaceChildren(h("span", { class: "bad", title: error.message }, "unknown")),
-      );
-    }
+  async function measure(QueueUrl) {
+    const facts = await session.call("GetQueueAttributes", { QueueUrl, AttributeNames: ["All"] }).then(
+      ({ Attributes }) => ({ figures: depth(Attributes) }),
+      (error) => ({ failure: error.message }),
+    );
+    if (shown.has(QueueUrl)) shown.set(QueueUrl, facts);
+    draw();
   }
-  const measureAll = () => Promise.all(shown.map(measure));
 
-  function show({ QueueUrls = [] }) {
-    shown = QueueUrls.map((url) => ({ url, cells: DEPTH_LABELS.map(() => h("td", {}, "…")) }));
-    const rows = shown.map(({ url, cells }) => row(queueLink(url.split("/").at(-1)), ...cells));
+  function queueRow([url, { figures = DEPTH_LABELS.map(() => "…"), failure }]) {
+    const cells = failure ? [h("td", { class: "bad", colspan: DEPTH_LABELS.length }, failure)] : figures;
+    return row(queueLink(url.split("/").at(-1)), ...cells);
+  }
+
+  function draw() {
     const none = prefix
       ? "No queue's name starts with that."
       : "No queues yet. Make one with: tideq queue create NAME";
-    listing.replaceChildren(
-      rows.length ? table(["Name", ...DEPTH_LABELS], rows) : h("p", { class: "quiet" }, none),
-    );
-    measureAll();
+    const rows = [...shown].map(queueRow);
+    update(listing, rows.length ? table(["Name", ...DEPTH_LABELS], rows) : h("p", { class: "quiet" }, none));
+  }
+
+  async function refresh() {
+    const page = await pages.fetch();
+    if (!page) return;
+    shown = new Map((page.QueueUrls ?? []).map((url) => [url, shown.get(url) ?? {}]));
+    draw();
+    await Promise.all([...shown.keys()].map(measure));
   }
 
   const load = (NextToken) =>
     session.call("ListQueues", { QueueNamePrefix: prefix, MaxResults: PAGE_SIZE, NextToken });
-  const pages = pager(errors, load, show);
+  const reading = live(signal, POLL_MILLIS, listing, refresh);
+  const pages = pager(load, reading.refresh);
   let typing;
   function oninput() {
     clearTimeout(typing);
@@ -63,13 +69,11 @@ export function queuesView(session, signal) {
     oninput,
   });
 
-  pages.restart();
-  poll(signal, POLL_MILLIS, measureAll);
   return h(
     "div",
     { class: "stack" },
     h("div", { class: "row" }, h("h1", {}, "Queues"), search, pages.buttons),
-    errors.element,
+    reading.element,
     listing,
   );
 }

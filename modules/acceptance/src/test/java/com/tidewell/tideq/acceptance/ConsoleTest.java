@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Credentials;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,30 @@ class ConsoleTest {
   }
 
   @Test
-  void anOperatorSeesADeadNodeAndTheTrafficOfAnother() throws Exception {
+  void aMessageThatCameFromNoQueueIsRedrivenToAChosenOne(Tenant tenant) throws Exception {
+    tenant.send(tenant.createQueue("failed"), "load 7");
+    for (int i = 10; i <= 20; i++)
+      tenant.createQueue("jobs-" + i, "RedrivePolicy", tenant.redrivePolicy("failed", 1));
+
+    play("redriveElsewhere", tenant);
+    assertThat(tenant.take("jobs-10").body()).isEqualTo("load 7");
+  }
+
+  @Test
+  void queuesAndMessagesAreFollowedAsTheyChangeAlsoAcrossAWideQueue(Tenant tenant)
+      throws Exception {
+    tenant.createQueue("doomed");
+    play("follow", tenant);
+  }
+
+  @Test
+  void everyFailureIsShownWithItsReasonAndThePageRecovers(Tenant tenant) throws Exception {
+    tenant.createQueue("jobs");
+    play("failures", tenant);
+  }
+
+  @Test
+  void anOperatorSeesADeadNodeAndIsToldWhenThePagesOwnNodeDies() throws Exception {
     try (var cluster = DevCluster.start(3, "--shards", "4");
         var client = new BlockingClient(List.of(cluster.endpoint(2)))) {
       var key = cluster.file().tenant().orElseThrow();
@@ -75,20 +98,25 @@ class ConsoleTest {
                 0,
                 50,
                 TimeUnit.MILLISECONDS);
-        play("outage", cluster.endpoint(1), cluster.file().admin());
+        play("outage", cluster.file().nodes().getFirst(), cluster.file().admin());
       }
     }
   }
 
   private static void play(String story, Tenant tenant) throws Exception {
-    play(story, tenant.endpoints().getFirst(), tenant.credentials());
+    play(
+        story,
+        new ClusterFile.Node(1, tenant.endpoints().getFirst(), null, null),
+        tenant.credentials());
   }
 
-  private static void play(String story, URI endpoint, Credentials key) throws Exception {
+  private static void play(String story, ClusterFile.Node node, Credentials key) throws Exception {
     var environment =
         Map.of(
             "ENDPOINT",
-            endpoint.toString(),
+            node.endpoint().toString(),
+            "SERVING_PID",
+            String.valueOf(node.pid()),
             "ACCESS_KEY",
             key.accessKey(),
             "SECRET_KEY",
