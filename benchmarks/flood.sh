@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Goodput at three times capacity, and a quiet tenant's latency beside a flood of ten times capacity.
+# Goodput at three times capacity, and a quiet tenant's latency beside floods of ten times capacity:
+# by one tenant, by several, and just after a node has been paused.
 # usage: benchmarks/flood.sh
 #
 # The three nodes get one loop and few cores each, so that a generator can outrun them.
@@ -9,6 +10,7 @@
 #   DURATION     the seconds measured in each step (15)
 #   QUIET_RATE   the quiet tenant's messages a second (200)
 #   QUIET_VIA    the nodes that it calls (1,2,3)
+#   FLOODERS     how many tenants flood at once in the second flood (4)
 #   CONNECTIONS  the most that the flood opens (6000)
 set -euo pipefail
 source "$(dirname "$0")/lib/cluster.sh"
@@ -18,13 +20,13 @@ warmup=8
 
 load() {
   taskset -c "${LOAD_CPUS:-3-$(($(nproc) - 1))}" "$root/bin/tideq" --cluster "$cluster_dir/cluster.json" \
-    bench --keys-dir "$cluster_dir/keys" --json --tenants 1 --queues 20 --duration "${duration}s" "$@" \
+    bench --keys-dir "$cluster_dir/keys" --json --tenants "${tenants:-1}" --queues 20 --duration "${duration}s" "$@" \
     2>>"$cluster_dir/bench.log"
 }
 
 # usage: flood TIMES_CAPACITY [bench options]
 flood() {
-  load --name flood --threads 4 --rate "$(($1 * capacity))" --connections "${CONNECTIONS:-6000}" "${@:2}"
+  load --name "flood${tenants:-}" --threads 4 --rate "$(($1 * capacity))" --connections "${CONNECTIONS:-6000}" "${@:2}"
 }
 
 # usage: quiet WARMUP_SECONDS
@@ -53,9 +55,20 @@ flood 3 --warmup "${warmup}s" | show "3 times capacity"
 # Syncs stall some ten seconds after a heavy load has ended, which would flatter the comparison.
 quiet 25 | show "quiet tenant alone"
 
+# usage: quiet_beside_flood TITLE TENANTS
 # The flood starts before the quiet tenant's measurement, and ends after it.
-duration=$((duration + warmup)) flood 10 --warmup 4s >"$cluster_dir/flood.json" &
-flood_pid=$!
-quiet "$warmup" | show "quiet tenant beside the flood"
-wait "$flood_pid"
-show "flood of 10 times capacity" <"$cluster_dir/flood.json"
+quiet_beside_flood() {
+  tenants=$2 duration=$((duration + warmup)) flood 10 --zipf 0 --warmup 4s >"$cluster_dir/flood.json" &
+  local flood_pid=$!
+  quiet "$warmup" | show "quiet tenant beside $1"
+  wait "$flood_pid"
+  show "$1" <"$cluster_dir/flood.json"
+}
+
+quiet_beside_flood "one flooder" 1
+quiet_beside_flood "${FLOODERS:-4} flooders" "${FLOODERS:-4}"
+paused=$(node_field 2 pid)
+kill -STOP "$paused"
+sleep 3
+kill -CONT "$paused"
+quiet_beside_flood "one flooder, after a pause" 1

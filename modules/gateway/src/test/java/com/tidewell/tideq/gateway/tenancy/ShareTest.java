@@ -1,0 +1,42 @@
+package com.tidewell.tideq.gateway.tenancy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.tidewell.tideq.base.Loop;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShareTest {
+  private static final int QUOTA = 100_000;
+
+  private long nowMillis = 1_000;
+  private final Loop clock = Reflection.newProxy(Loop.class, (_, _, _) -> nowMillis);
+  private final Usage usage = new Usage();
+  private final List<Share> loops = List.of(usage.newShare(7), usage.newShare(7));
+
+  @Test
+  void loopsThatPayAheadKeepToTheNodesRateWithinAThousandthEach() {
+    assertThat(admittedOf(3 * QUOTA, QUOTA)).isBetween(QUOTA, QUOTA + QUOTA / 500);
+
+    nowMillis += 500;
+
+    assertThat(admittedOf(3 * QUOTA, QUOTA)).isBetween(QUOTA * 498 / 1000, QUOTA * 502 / 1000);
+  }
+
+  @Test
+  void whatWasPaidAheadDoesNotOutlastALoweredQuota() {
+    assertThat(admittedOf(2, 1_000_000)).isEqualTo(2);
+    nowMillis += 1_000;
+
+    assertThat(admittedOf(100, 5)).isEqualTo(5);
+  }
+
+  private int admittedOf(int requests, int quota) {
+    int admitted = 0;
+    for (int i = 0; i < requests; i++) {
+      if (loops.get(i % 2).chargeRequest(quota, clock)) admitted++;
+    }
+    return admitted;
+  }
+}
