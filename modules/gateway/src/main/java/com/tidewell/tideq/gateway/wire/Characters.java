@@ -7,6 +7,8 @@ public final class Characters {
   /** By length: a smaller code point has a shorter encoding, so this one is illegal. */
   private static final int[] SMALLEST = {0, 0, 0x80, 0x800, 0x10000};
 
+  private static final int LONG_TEXT_BYTES = 256;
+
   private Characters() {}
 
   public static boolean isAllowed(int c) {
@@ -16,6 +18,22 @@ public final class Characters {
 
   /** Whether the bytes are well-formed UTF-8 for allowed characters. */
   public static boolean areAllowed(byte[] array, int at, int end) {
+    if (end - at < LONG_TEXT_BYTES) return areEachAllowed(array, at, end);
+    int from = startOfCharacter(array, at + 2 * Utf8Blocks.LOOK_BEHIND_BYTES);
+    int words = (end - from) / Long.BYTES;
+    return areEachAllowed(array, at, from)
+        && Utf8Blocks.areAllowed(array, from, words)
+        && areEachAllowed(array, startOfCharacter(array, from + words * Long.BYTES - 1), end);
+  }
+
+  /** Of the one that has this byte, if the text is well formed. */
+  private static int startOfCharacter(byte[] array, int at) {
+    int start = at;
+    while (at - start < Utf8Blocks.LOOK_BEHIND_BYTES && (array[start] & 0xC0) == 0x80) start--;
+    return start;
+  }
+
+  private static boolean areEachAllowed(byte[] array, int at, int end) {
     while (at < end) {
       if (array[at] >= ' ' && at + Long.BYTES <= end) {
         at += Words.firstMarked(markUnusual(Words.get(array, at)));

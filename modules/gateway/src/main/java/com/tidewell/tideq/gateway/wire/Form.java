@@ -4,17 +4,19 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.http.Words;
 import java.util.HexFormat;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over {@code name=value&...} with percent escapes, as in a query string or a form body.
  * It decodes in place, so the form is overwritten.
  */
 public final class Form {
-  private static final long EACH_BYTE = 0x0101010101010101L;
-  private static final long LOW_HALVES = 0x0F * EACH_BYTE;
+  /** Most values end within this many bytes, and are not worth a block. */
+  private static final int SHORT_BYTES = 128;
 
   private final Slice name = new Slice();
   private final Slice value = new Slice();
+  private @Nullable PercentBlocks blocks;
   private int from;
   private int to;
   private int end;
@@ -64,47 +66,49 @@ public final class Form {
   private void takeField(byte[] array) {
     int start = from;
     to = from;
-    takeBytes(array, '=');
+    takeBytes(array, '=', end);
     name.set(array, start, to - start);
     if (from < end && array[from] == '=') from++;
     start = from;
     to = from;
     doubts = 0;
-    takeWords(array);
-    takeBytes(array, '&');
+    takeBytes(array, '&', Math.min(from + SHORT_BYTES, end));
+    if (from < end && array[from] != '&') takeBlocks(array);
+    takeBytes(array, '&', end);
     value.set(array, start, to - start);
   }
 
-  /**
-   * Decodes eight bytes at a time, until the field's end or a bad escape is near. A body that is
-   * JSON has an escape every few bytes, so no branch depends on where they are.
-   */
-  private void takeWords(byte[] array) {
-    int in = from;
-    int out = to;
-    long dueDigits = 0;
-    for (; in + Long.BYTES + 2 <= end; in += Long.BYTES) {
-      long word = Words.get(array, in);
-      long high = Words.get(array, in + 1);
-      long low = Words.get(array, in + 2);
-      long escapes = Words.markEqual(word, '%');
-      if ((Words.markEqual(word, '&') | (escapes & ~(markHex(high) & markHex(low)))) != 0) break;
-      long plain = word ^ ((Words.markEqual(word, '+') >>> 7) * ('+' ^ ' '));
-      long escaped = hexValues(high) << 4 | hexValues(low);
-      long decoded = plain ^ ((plain ^ escaped) & Words.wholeBytes(escapes));
-      long digits = escapes << 8 | escapes << 16 | dueDigits;
-      Words.set(array, out, Long.compress(decoded, ~Words.wholeBytes(digits)));
-      out += Long.BYTES - Long.bitCount(digits);
-      dueDigits = escapes >>> 56 | escapes >>> 48;
-      doubts |= Characters.markUnusual(decoded);
-    }
-    from = in + Long.bitCount(dueDigits);
-    to = out;
+  /** Goes on until the field's end or a bad escape is near. */
+  private void takeBlocks(byte[] array) {
+    if (blocks == null) blocks = new PercentBlocks();
+    int words;
+    do {
+      int left = (end - from - PercentBlocks.LOOK_AHEAD_BYTES) / Long.BYTES;
+      words = Math.min(left, PercentBlocks.MOST_WORDS);
+      if (words <= 0) return;
+      if (!blocks.read(array, from, words)) doubts = 1;
+    } while (takeWords(array, blocks, words) == words);
   }
 
-  /** Stops at the delimiter, or at the field's end. */
-  private void takeBytes(byte[] array, char delimiter) {
-    for (; from < end && array[from] != delimiter && array[from] != '&'; from++) {
+  /**
+   * Drops the escapes' digits, and returns how many words it took. A body that is JSON has an
+   * escape every few bytes, so no branch depends on where they are.
+   */
+  private int takeWords(byte[] array, PercentBlocks block, int words) {
+    int out = to;
+    int word = 0;
+    for (; word < words && block.kept(word) != 0; word++) {
+      Words.set(array, out, Long.compress(block.decoded(word), block.kept(word)));
+      out += Long.bitCount(block.kept(word)) >>> 3;
+    }
+    from += word * Long.BYTES + block.digitsDueAt(word);
+    to = out;
+    return word;
+  }
+
+  /** Stops at the delimiter, at the field's end, or once it has passed the limit. */
+  private void takeBytes(byte[] array, char delimiter, int limit) {
+    for (; from < limit && array[from] != delimiter && array[from] != '&'; from++) {
       byte next = array[from];
       if (next == '%') next = (byte) (nextDigit(array) << 4 | nextDigit(array));
       else if (next == '+') next = ' ';
@@ -118,19 +122,6 @@ public final class Form {
       return HexFormat.fromHexDigit(array[from]);
     throw SqsError.MALFORMED_REQUEST.because(
         "A percent sign is not followed by two hexadecimal digits.");
-  }
-
-  private static long markHex(long word) {
-    return markBetween(word, '0', '9') | markBetween(word | (0x20 * EACH_BYTE), 'a', 'f');
-  }
-
-  private static long markBetween(long word, char first, char last) {
-    return Words.markBelow(word, last + 1) & ~Words.markBelow(word, first);
-  }
-
-  /** Of hexadecimal digits, only the letters have their seventh bit set. */
-  private static long hexValues(long word) {
-    return ((word & LOW_HALVES) + 9 * ((word >>> 6) & EACH_BYTE)) & LOW_HALVES;
   }
 
   private static Bytes wrap(Slice slice) {

@@ -13,7 +13,9 @@ final class PlainText {
   private static final int SHORT_BYTES = 128;
 
   private static final int BLOCK_WORDS = 128;
-  private static final int BLOCK_BYTES = BLOCK_WORDS * Long.BYTES;
+
+  /** The last text of a request has its closing quote there. */
+  private static final int SPARED_WORDS = 1;
 
   private PlainText() {}
 
@@ -22,7 +24,11 @@ final class PlainText {
     int shortEnd = from + SHORT_BYTES;
     for (int at = from; ; at += Long.BYTES) {
       if (at == shortEnd) {
-        while (at + BLOCK_BYTES <= end && isPlainBlock(array, at, kind)) at += BLOCK_BYTES;
+        for (int words;
+            (words = Math.min((end - at) / Long.BYTES - SPARED_WORDS, BLOCK_WORDS)) > 0; ) {
+          if (!isPlainBlock(array, at, words, kind)) break;
+          at += words * Long.BYTES;
+        }
       }
       if (at + Long.BYTES > end) return at;
       long marks = mark(Words.get(array, at), kind);
@@ -31,10 +37,9 @@ final class PlainText {
   }
 
   /** A loop with no exit, which the compiler turns into vector instructions. */
-  private static boolean isPlainBlock(byte[] array, int at, long kind) {
+  private static boolean isPlainBlock(byte[] array, int at, int words, long kind) {
     long marks = 0;
-    for (int i = 0; i < BLOCK_WORDS; i++)
-      marks |= mark(Words.get(array, at + i * Long.BYTES), kind);
+    for (int i = 0; i < words; i++) marks |= mark(Words.get(array, at + i * Long.BYTES), kind);
     return marks == 0;
   }
 

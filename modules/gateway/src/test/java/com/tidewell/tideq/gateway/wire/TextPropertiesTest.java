@@ -3,11 +3,14 @@ package com.tidewell.tideq.gateway.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import java.io.ByteArrayInputStream;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -18,6 +21,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.Tuple;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
@@ -136,6 +140,58 @@ class TextPropertiesTest {
   void bytesAreAllowedExactlyIfTheyDecodeToAllowedCharacters(@ForAll("nearlyText") byte[] bytes) {
     assertThat(Characters.areAllowed(bytes, 0, bytes.length))
         .isEqualTo(ReferenceParsers.isAllowed(bytes));
+  }
+
+  /** Long text is checked in blocks, whose edges fall anywhere in the doubtful part. */
+  @Property(tries = 20_000)
+  void soAreThoseOfALongText(
+      @ForAll("nearlyText") byte[] bytes,
+      @ForAll @IntRange(max = 300) int before,
+      @ForAll @IntRange(max = 9) int more) {
+    var text = new Encoder(16).raw(Bytes.utf8("x".repeat(before))).raw(Bytes.wrap(bytes));
+    byte[] whole = text.raw(Bytes.utf8("x".repeat(300 - before + more))).toBytes().toArray();
+
+    assertThat(Characters.areAllowed(whole, 0, whole.length))
+        .isEqualTo(ReferenceParsers.isAllowed(whole));
+  }
+
+  @Test
+  void everyStartOfACharacterIsJudgedAlikeInShortAndLongText() {
+    byte[] text = new byte[301];
+    for (int at : new int[] {0, 4, 133, 292, 297}) {
+      Arrays.fill(text, (byte) 'x');
+      for (int start = 0; start < 1 << 16; start++) {
+        for (int rest : new int[] {0x7878, 0x8078, 0xBD78, 0xBE78, 0xBF78, 0x8080}) {
+          ByteBuffer.wrap(text).putInt(at, start << 16 | rest);
+          if (Characters.areAllowed(text, 0, text.length)
+              != Characters.areAllowed(text, at, at + 4)) fail("%04x%04x at %d", start, rest, at);
+        }
+      }
+    }
+  }
+
+  @Property
+  void longValuesAreReadInBothProtocols(
+      @ForAll("allowedText") String piece,
+      @ForAll @IntRange(max = 3_000) int plain,
+      @ForAll @IntRange(max = 100) int times) {
+    String text = "x".repeat(plain) + piece.repeat(times);
+    String form = "a=" + URLEncoder.encode(text, UTF_8);
+    var json = JsonMapper.shared().writeValueAsBytes(Map.of("a", text));
+
+    assertThat(new Parser().readJson(Slice.of(json)).optionalText("a")).isEqualTo(text);
+    assertThat(
+            new Parser()
+                .readQuery(new Slice(), Slice.utf8(form + "&b=" + "c".repeat(plain)))
+                .optionalText("a"))
+        .isEqualTo(text);
+    assertThat(
+            new Parser()
+                .readQuery(new Slice(), Slice.utf8(form + "%01" + "c".repeat(plain)))
+                .isAllowed("a"))
+        .isFalse();
+    assertThatThrownBy(() -> new Parser().readQuery(new Slice(), Slice.utf8(form + "%4g" + form)))
+        .isInstanceOf(SqsException.class);
   }
 
   @Test
