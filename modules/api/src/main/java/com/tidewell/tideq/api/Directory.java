@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -24,6 +25,14 @@ public interface Directory {
    * #known} is not.
    */
   @Nullable QueueRoute route(long account, byte[] name, int start, int end);
+
+  /**
+   * Brings the routes with these {@linkplain QueueRoute#hash hashes} into the processor's cache.
+   * See {@link Prefetchable}.
+   */
+  default long prefetchRoutes(int[] hashes, int count) {
+    return 0;
+  }
 
   /**
    * Answers from this node's copy if it can, so the route may be stale until a shard has accepted a

@@ -2,13 +2,16 @@ package com.tidewell.tideq.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.tidewell.tideq.base.Prefetchable;
 import java.util.Arrays;
 
 /**
  * What a call on messages needs of a {@link Queue}, in one object. The queue itself is a dozen, and
  * each would be a cache miss.
  */
-public final class QueueRoute {
+public final class QueueRoute implements Prefetchable {
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
+
   private final Queue queue;
   private final byte[] name;
   private final long account;
@@ -40,6 +43,18 @@ public final class QueueRoute {
     waitSeconds = settings.waitSeconds();
     fifo = settings.rules().fifo();
     hasDocuments = !settings.documents().isEmpty();
+  }
+
+  /** Of an account and a name. */
+  public static int hash(long account, byte[] name, int start, int end) {
+    long hash = account * MIXER;
+    for (int at = start; at < end; at++) hash = 257 * hash + name[at];
+    return (int) (((hash ^ hash >>> 32) * MIXER) >>> 32);
+  }
+
+  @Override
+  public long prefetch() {
+    return account + waitSeconds + name.length;
   }
 
   public Queue queue() {

@@ -40,6 +40,7 @@ final class Dispatcher implements HttpService {
   private final RoutePrefetcher routes;
   private final ArrayDeque<SignedCall> arrived = new ArrayDeque<>();
   private final List<SignedCall> run = new ArrayList<>(RUN);
+  private final int[] keyPlaces = new int[RUN];
   private final Runnable serveRest = this::serveRest;
   private boolean scheduled;
   private boolean serving;
@@ -148,17 +149,17 @@ final class Dispatcher implements HttpService {
         turnAway(signed, e);
         continue;
       }
-      routes.guess(run.size(), signed.call);
+      routes.add(signed.call);
       run.add(signed);
     }
-    for (int i = 0; i < run.size(); i++) sum += prefetchCaller(run.get(i));
-    for (int i = 0; i < run.size(); i++) sum += routes.prefetch(i, run.get(i).call);
+    for (int i = 0; i < run.size(); i++) keyPlaces[i] = keyPlace(run.get(i));
+    sum += callers.prefetch(keyPlaces, run.size()) + routes.prefetch();
     for (int i = 0; i < run.size(); i++) serveSigned(run.get(i));
   }
 
-  private long prefetchCaller(SignedCall signed) {
+  private int keyPlace(SignedCall signed) {
     var signature = signed.signature;
-    return callers.prefetch(
+    return callers.placeOf(
         signed.call.headers().array(), signature.keyIdStart(), signature.keyIdEnd());
   }
 

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.actions.Context;
 import com.tidewell.tideq.gateway.actions.Exchange;
 import com.tidewell.tideq.gateway.actions.Outcome;
@@ -22,11 +23,10 @@ import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsException;
 
 /** A slot's attachment: it takes each of the slot's API calls from the gate to its answer. */
-final class SignedCall implements HttpCall.Attachment, Applicant, Outcome, Response {
+final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   private static final ResponseHead JSON_HEAD = successHead(Protocol.JSON);
   private static final ResponseHead QUERY_HEAD = successHead(Protocol.QUERY);
   private static final Bytes REQUEST_ID = latin1("x-amzn-RequestId: ");
-  private static final Bytes LEADER = latin1("\r\nTideq-Leader: ");
 
   final HttpCall call;
   final Signature signature;
@@ -107,23 +107,15 @@ final class SignedCall implements HttpCall.Attachment, Applicant, Outcome, Respo
 
   @Override
   public void writeHead(Encoder out) {
-    (isJson() ? JSON_HEAD : QUERY_HEAD).encode(out);
+    (exchange.protocol() == Protocol.JSON ? JSON_HEAD : QUERY_HEAD).encode(out);
     call.writeId(out.raw(REQUEST_ID));
-    String leader = exchange.nearerEndpoint();
-    if (leader != null) {
-      int at = out.raw(LEADER).extend(leader.length());
-      for (int i = 0; i < leader.length(); i++) out.array()[at + i] = (byte) leader.charAt(i);
-    }
+    out.raw(exchange.leaderHeader());
     out.u8('\r').u8('\n');
   }
 
   @Override
   public void writeBody(Encoder out) {
     exchange.encode(out);
-  }
-
-  private boolean isJson() {
-    return Protocol.of(call.headers()) == Protocol.JSON;
   }
 
   private static ResponseHead successHead(Protocol protocol) {

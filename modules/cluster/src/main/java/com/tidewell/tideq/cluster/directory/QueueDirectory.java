@@ -41,6 +41,11 @@ record QueueDirectory(
   }
 
   @Override
+  public long prefetchRoutes(int[] hashes, int count) {
+    return index.settled().prefetch(hashes, count);
+  }
+
+  @Override
   public CompletableFuture<Queue> queue(long account, String name) {
     var key = new QueueName(account, name);
     var known = routes.known(key);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +25,25 @@ final class RouteTable {
 
   @Nullable QueueRoute find(long account, byte[] name, int start, int end) {
     var table = slots;
-    int home = hash(account, name, start, end);
+    int home = QueueRoute.hash(account, name, start, end);
     for (int probe = 0; probe < MAX_PROBES; probe++) {
       var route = table.getAcquire((home + probe) & (table.length() - 1));
       if (route != null && route.isOf(account, name, start, end)) return route;
     }
     return null;
+  }
+
+  /** One level at a time, and with no branch that is hard to guess, so that the misses overlap. */
+  long prefetch(int[] hashes, int count) {
+    var table = slots;
+    int mask = table.length() - 1;
+    long sum = 0;
+    for (int i = 0; i < count; i++) sum += table.getPlain(hashes[i] & mask) == null ? 0 : 1;
+    for (int i = 0; i < count; i++) {
+      var route = table.getAcquire(hashes[i] & mask);
+      if (route != null) sum += route.prefetch();
+    }
+    return sum;
   }
 
   /** For a queue that is not in the table. */
@@ -42,7 +54,7 @@ final class RouteTable {
 
   void remove(Queue queue) {
     byte[] name = queue.name().getBytes(UTF_8);
-    int home = hash(queue.account(), name, 0, name.length);
+    int home = QueueRoute.hash(queue.account(), name, 0, name.length);
     for (int probe = 0; probe < MAX_PROBES; probe++) {
       int slot = (home + probe) & (slots.length() - 1);
       var route = slots.get(slot);
@@ -64,16 +76,10 @@ final class RouteTable {
 
   private static boolean place(AtomicReferenceArray<@Nullable QueueRoute> table, QueueRoute route) {
     byte[] name = route.queue().name().getBytes(UTF_8);
-    int home = hash(route.account(), name, 0, name.length);
+    int home = QueueRoute.hash(route.account(), name, 0, name.length);
     for (int probe = 0; probe < MAX_PROBES; probe++) {
       if (table.compareAndSet((home + probe) & (table.length() - 1), null, route)) return true;
     }
     return false;
-  }
-
-  private static int hash(long account, byte[] name, int start, int end) {
-    long hash = HashCommon.mix(account);
-    for (int at = start; at < end; at++) hash = 257 * hash + name[at];
-    return (int) HashCommon.murmurHash3(hash);
   }
 }

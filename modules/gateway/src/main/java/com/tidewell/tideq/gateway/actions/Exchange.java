@@ -2,7 +2,6 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.base.CharMatcher;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallStamp;
@@ -16,16 +15,17 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WidePolls;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.auth.Signature;
 import com.tidewell.tideq.gateway.http.AnswerCharge;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.RequestHead;
-import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -45,16 +45,11 @@ import org.jspecify.annotations.Nullable;
  * One authenticated request after another, and its way to the cluster. It is reused with its HTTP
  * slot, and encodes as the body of the successful answer.
  */
-public final class Exchange implements Queues, Encodable {
+public final class Exchange implements Queues, Encodable, Prefetchable {
   private static final Pattern HOST = Pattern.compile("[\\w.:\\[\\]-]{1,300}");
   private static final String SQS_TARGET = Actions.SQS_SERVICE + ".";
   private static final String QUEUE_URL = "QueueUrl";
   private static final int NO_SHARD = -1;
-
-  /** An operator names a node's endpoint freely, and this is what fits a header. */
-  private static final int MAX_ENDPOINT_CHARS = 128;
-
-  private static final CharMatcher VISIBLE = CharMatcher.inRange('!', '~');
 
   private final Context context;
   private final HttpCall http;
@@ -107,7 +102,7 @@ public final class Exchange implements Queues, Encodable {
     try {
       parsed = parse();
       var target = target(parsed);
-      type = messageActionType(target);
+      type = MessageActionType.named(protocol, target);
       if (type == null) {
         runOnFutures(target.toString())
             .whenComplete((answer, failure) -> {
@@ -132,10 +127,11 @@ public final class Exchange implements Queues, Encodable {
     context.workspace().output(protocol).writeAnswer(out, action, result, requestId);
   }
 
-  /** Brings its slot into the processor's cache, and returns a sum of what it read. */
+  @Override
   public long prefetch() {
-    long flags = (attempts.areInDoubt() ? 1 : 0) + (pass.caller() == null ? 1 : 0);
-    return request + calledShard + flags + (outcome instanceof Response ? 1 : 0) + http.prefetch();
+    int others =
+        Prefetchable.start(attempts) + Prefetchable.start(pass) + Prefetchable.start(outcome);
+    return request + calledShard + others + http.prefetch();
   }
 
   /** The same for the connection and the tenant of a call that is under way. */
@@ -154,15 +150,13 @@ public final class Exchange implements Queues, Encodable {
   }
 
   /**
-   * Where the client would spare a hop by sending its next call on this queue. Behind a public URL
-   * the nodes' own addresses are none of its business.
+   * Says where the client would spare a hop by sending its next call on this queue. Behind a public
+   * URL the nodes' own addresses are none of its business.
    */
-  public @Nullable String nearerEndpoint() {
-    if (calledShard == NO_SHARD || context.publicUrl() != null) return null;
+  public Bytes leaderHeader() {
+    if (calledShard == NO_SHARD || context.publicUrl() != null) return Bytes.EMPTY;
     String url = context.backend().calls().forwardsTo(calledShard);
-    return url != null && url.length() <= MAX_ENDPOINT_CHARS && VISIBLE.matchesAllOf(url)
-        ? url
-        : null;
+    return url == null ? Bytes.EMPTY : context.workspace().leaderHeaders.of(url);
   }
 
   Params parse() {
@@ -181,13 +175,6 @@ public final class Exchange implements Queues, Encodable {
     return protocol == Protocol.JSON
         ? view(head.start(Header.X_AMZ_TARGET), head.end(Header.X_AMZ_TARGET), text)
         : parsed.text("Action", text);
-  }
-
-  private @Nullable MessageActionType messageActionType(Slice target) {
-    if (protocol == Protocol.QUERY) return MessageActionType.named(target, 0);
-    return target.hasAt(0, SQS_TARGET)
-        ? MessageActionType.named(target, SQS_TARGET.length())
-        : null;
   }
 
   private CompletableFuture<Result> runOnFutures(String target) {
@@ -412,7 +399,7 @@ public final class Exchange implements Queues, Encodable {
     return (http.isEncrypted() ? "https://" : "http://") + host;
   }
 
-  Protocol protocol() {
+  public Protocol protocol() {
     return protocol;
   }
 

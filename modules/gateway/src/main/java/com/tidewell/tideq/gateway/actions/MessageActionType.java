@@ -2,10 +2,12 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.gateway.settings.Permission;
+import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Slice;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of the data path, each of which a {@link MessageAction} runs. */
+@SuppressWarnings("ImmutableEnumChecker") // Nothing moves a name.
 enum MessageActionType {
   SEND(Kind.SEND, Permission.SEND, false),
   RECEIVE(Kind.RECEIVE, Permission.RECEIVE, false),
@@ -25,19 +27,23 @@ enum MessageActionType {
   /** What XML calls a batch's successful entries. */
   final String resultEntry;
 
+  private final Slice queryName;
+  private final Slice target;
+
   MessageActionType(Kind kind, Permission permission, boolean isBatch) {
     this.kind = kind;
     this.permission = permission;
     this.isBatch = isBatch;
     action = permission.action() + (isBatch ? "Batch" : "");
+    queryName = Slice.utf8(action);
+    target = Slice.utf8(Actions.SQS_SERVICE + "." + action);
     resultEntry = action + "ResultEntry";
   }
 
-  /** The one that the text names from that index on. */
-  static @Nullable MessageActionType named(Slice text, int from) {
+  /** By its target in JSON, or by its name in the Query protocol. */
+  static @Nullable MessageActionType named(Protocol protocol, Slice text) {
     for (var type : ALL) {
-      if (text.length() - from == type.action.length() && text.hasAt(from, type.action))
-        return type;
+      if (text.is(protocol == Protocol.JSON ? type.target : type.queryName)) return type;
     }
     return null;
   }

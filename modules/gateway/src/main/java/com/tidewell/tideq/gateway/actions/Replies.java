@@ -57,9 +57,10 @@ final class Replies {
     if (delivering) return;
     delivering = true;
     try {
-      for (int i = 0; i < actions.size(); i++) sum += actions.get(i).prefetch();
+      // A branch on a kind of action would wait for its miss, so those come last.
       for (int i = 0; i < actions.size(); i++) sum += actions.get(i).exchange().prefetch();
       for (int i = 0; i < actions.size(); i++) sum += actions.get(i).exchange().prefetchClient();
+      for (int i = 0; i < actions.size(); i++) sum += actions.get(i).prefetch();
       for (int i = 0; i < actions.size(); i++)
         actions.get(i).conclude(view.borrow(bytes.array(), starts[i], starts[i + 1] - starts[i]));
     } finally {

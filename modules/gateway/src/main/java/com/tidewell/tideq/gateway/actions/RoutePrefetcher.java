@@ -1,6 +1,8 @@
 package com.tidewell.tideq.gateway.actions;
 
 import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Words;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -10,7 +12,7 @@ import com.tidewell.tideq.gateway.wire.Slice;
  * Brings the routes that a run of requests will need into the processor's cache. It only guesses,
  * from bodies that start with the queue's URL as most SDKs' do, and nothing depends on a guess.
  */
-public final class RoutePrefetcher {
+public final class RoutePrefetcher implements Prefetchable {
   private static final long OPENING = Words.of("{\"QueueU");
   private static final int URL_START = "{\"QueueUrl\":\"".length();
   private static final int MOST_BYTES = 256;
@@ -18,38 +20,32 @@ public final class RoutePrefetcher {
   private final Directory directory;
   private final Slice url = new Slice();
   private final Slice name = new Slice();
-  private final long[] owners;
-  private final int[] starts;
-  private final int[] ends;
+  private final int[] hashes;
+  private int count;
 
   public RoutePrefetcher(Directory directory, int mostCalls) {
     this.directory = directory;
-    owners = new long[mostCalls];
-    starts = new int[mostCalls];
-    ends = new int[mostCalls];
+    hashes = new int[mostCalls];
   }
 
-  /** Takes the call that has this place in the run. */
-  public void guess(int index, HttpCall call) {
-    owners[index] = -1;
+  public void add(HttpCall call) {
     byte[] body = call.bodyArray();
     int end = Math.min(call.bodyLength(), MOST_BYTES);
     if (end < URL_START + Long.BYTES || Words.get(body, 0) != OPENING) return;
     // Past the quote that follows a blank.
     int at = URL_START + 1;
-    long quotes = 0;
-    while (at + Long.BYTES <= end && (quotes = Words.markEqual(Words.get(body, at), '"')) == 0)
+    while (at + Long.BYTES <= end && Words.markEqual(Words.get(body, at), '"') == 0)
       at += Long.BYTES;
-    url.set(body, URL_START, at + Words.firstMarked(quotes) % Long.BYTES - URL_START);
-    owners[index] = QueueName.split(url, -1, name);
-    starts[index] = name.start();
-    ends[index] = name.end();
+    while (at < end && body[at] != '"') at++;
+    long owner = QueueName.split(url.set(body, URL_START, at - URL_START), -1, name);
+    if (owner >= 0) hashes[count++] = QueueRoute.hash(owner, body, name.start(), name.end());
   }
 
-  /** Returns a sum of what it read. */
-  public long prefetch(int index, HttpCall call) {
-    if (owners[index] < 0) return 0;
-    var route = directory.route(owners[index], call.bodyArray(), starts[index], ends[index]);
-    return route == null ? 0 : route.version() + route.width() + route.visibilitySeconds();
+  /** Fetches for the calls that have been added since the last time. */
+  @Override
+  public long prefetch() {
+    int added = count;
+    count = 0;
+    return directory.prefetchRoutes(hashes, added);
   }
 }

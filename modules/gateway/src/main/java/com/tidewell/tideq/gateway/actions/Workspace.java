@@ -40,6 +40,7 @@ public final class Workspace {
   final Replies replies;
 
   final Compression compression = new Compression();
+  final LeaderHeaders leaderHeaders = new LeaderHeaders();
   final Parser parser = new Parser();
   final Params item = new Params();
   final Slice text = new Slice();

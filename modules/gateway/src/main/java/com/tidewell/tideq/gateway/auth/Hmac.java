@@ -9,11 +9,14 @@ import java.util.Arrays;
  */
 public final class Hmac {
   private static final int BLOCK_BYTES = 64;
+  private static final int SHORT_BYTES = 192;
   private static final long INNER_PAD = 0x3636363636363636L;
   private static final long OUTER_PAD = 0x5c5c5c5c5c5c5c5cL;
 
   private final Digest sha256 = Digest.sha256();
-  private final byte[] inner = new byte[BLOCK_BYTES];
+
+  /** With room for a short text behind it, since each call of the hash has a cost of its own. */
+  private final byte[] inner = new byte[BLOCK_BYTES + SHORT_BYTES];
 
   /** With room for the inner hash behind it. */
   private final byte[] outer = new byte[BLOCK_BYTES + Digest.SHA256_BYTES];
@@ -28,8 +31,11 @@ public final class Hmac {
 
   /** The next call overwrites the result. */
   public byte[] sign(byte[] in, int offset, int length) {
-    sha256.update(inner, 0, BLOCK_BYTES);
-    System.arraycopy(sha256.finish(in, offset, length), 0, outer, BLOCK_BYTES, Digest.SHA256_BYTES);
+    int copied = Math.min(length, SHORT_BYTES);
+    System.arraycopy(in, offset, inner, BLOCK_BYTES, copied);
+    sha256.update(inner, 0, BLOCK_BYTES + copied);
+    byte[] hash = sha256.finish(in, offset + copied, length - copied);
+    System.arraycopy(hash, 0, outer, BLOCK_BYTES, Digest.SHA256_BYTES);
     return sha256.finish(outer, 0, outer.length);
   }
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.http;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,16 +22,11 @@ public final class HttpCall {
 
   private static final byte[] NO_BODY = new byte[0];
 
-  /** What the service keeps with a slot from one call to the next. */
-  public interface Attachment {
-    long prefetch();
-  }
-
   private final Connections owner;
   private final LoopBudget budget;
   private final RequestHead head = new RequestHead();
   private final AnswerCharge answer;
-  private @Nullable Attachment attachment;
+  private @Nullable Prefetchable attachment;
 
   /** Null once nobody will read an answer. */
   private @Nullable Connection connection;
@@ -53,11 +49,12 @@ public final class HttpCall {
     answer = new AnswerCharge(budget);
   }
 
-  public @Nullable Attachment attachment() {
+  /** What the service keeps with this slot from one call to the next. */
+  public @Nullable Prefetchable attachment() {
     return attachment;
   }
 
-  public void attach(Attachment value) {
+  public void attach(Prefetchable value) {
     attachment = value;
   }
 

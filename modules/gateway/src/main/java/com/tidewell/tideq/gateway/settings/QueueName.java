@@ -41,15 +41,18 @@ public record QueueName(long account, String name) {
    * Finds the name in such a URL, and returns the account, which is negative if it is malformed.
    */
   public static long split(Slice url, long caller, Slice name) {
-    int end = url.hasAt(url.length() - 1, "/") ? url.length() - 1 : url.length();
-    int slash = url.lastIndexOf('/', end);
-    name.set(url.array(), url.start() + slash + 1, end - slash - 1);
-    if (slash < 0) return caller;
+    byte[] text = url.array();
+    int first = url.start();
+    int end = url.end() > first && text[url.end() - 1] == '/' ? url.end() - 1 : url.end();
+    int slash = end - 1;
+    while (slash >= first && text[slash] != '/') slash--;
+    name.set(text, slash + 1, end - slash - 1);
+    if (slash < first) return caller;
     int start = slash - ACCOUNT_DIGITS;
-    if (start < 0 || (start > 0 && url.at(start - 1) != '/')) return -1;
+    if (start < first || (start > first && text[start - 1] != '/')) return -1;
     long account = 0;
-    for (int i = start; i < slash; i++) {
-      int digit = url.at(i) - '0';
+    for (int i = 0; i < ACCOUNT_DIGITS; i++) {
+      int digit = text[start + i] - '0';
       if (digit < 0 || digit > 9) return -1;
       account = 10 * account + digit;
     }

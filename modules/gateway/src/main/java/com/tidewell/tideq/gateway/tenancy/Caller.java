@@ -5,13 +5,14 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.base.Prefetchable;
 import com.tidewell.tideq.gateway.auth.Secret;
 
 /**
  * Whom a request says that it is from, as of one version of the tenants. It has its own copy of all
  * that a call needs, since each of the catalog's records would be a cache miss.
  */
-public final class Caller extends KeyTable.Entry {
+public final class Caller extends KeyTable.Entry implements Prefetchable {
   final long version;
   final Share share;
   final Usage.Meter meter;
@@ -46,9 +47,9 @@ public final class Caller extends KeyTable.Entry {
     full = tenant.full();
   }
 
-  /** Brings it and its tenant's counters into the processor's cache. */
+  @Override
   public long prefetch() {
-    return account + version + share.calls + meter.connections();
+    return account + version + share.calls + share.openCalls;
   }
 
   public Secret secret() {

@@ -54,10 +54,31 @@ public final class Callers {
     return caller;
   }
 
-  /** Brings what {@link #known} will give into the processor's cache. */
-  public long prefetch(byte[] text, int start, int end) {
-    var kept = byKeyId.get(text, start, end);
-    return kept == null ? 0 : kept.prefetch() + kept.secret().prefetch() + kept.keyId().length();
+  /** For {@link #prefetch}. It holds until the next look-up. */
+  public int placeOf(byte[] text, int start, int end) {
+    return byKeyId.home(text, start, end);
+  }
+
+  /**
+   * Brings what {@link #known} will give into the processor's cache. No branch is hard to guess, so
+   * the misses overlap.
+   */
+  public long prefetch(int[] places, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      var kept = byKeyId.firstAt(places[i]);
+      if (kept != null) sum += kept.version + kept.account();
+    }
+    for (int i = 0; i < count; i++) {
+      var kept = byKeyId.firstAt(places[i]);
+      if (kept != null)
+        sum +=
+            kept.prefetch()
+                + kept.meter.connections()
+                + kept.secret().prefetch()
+                + kept.keyId().length();
+    }
+    return sum;
   }
 
   public @Nullable Caller known(String keyId) {

@@ -11,6 +11,9 @@ final class KeyTable {
   private static final int FIRST_SLOTS = 64;
   private static final int WORDS = 3;
 
+  /** Nearly empty, as every other entry that a look-up meets is a cache miss. */
+  private static final int SLOTS_PER_KEY = 8;
+
   /** An ID's text is always followed by a word's worth of bytes that may be read. */
   abstract static class Entry {
     private long word0;
@@ -45,6 +48,15 @@ final class KeyTable {
     return null;
   }
 
+  /** Where an ID's entry usually is. */
+  int home(byte[] text, int start, int end) {
+    return slot(word(text, start, end, 0), word(text, start, end, 1), word(text, start, end, 2));
+  }
+
+  @Nullable Caller firstAt(int home) {
+    return slots[home];
+  }
+
   /** The ID must not be here. */
   void add(byte[] text, int start, int end, Caller caller) {
     Entry entry = caller;
@@ -53,7 +65,7 @@ final class KeyTable {
     entry.word2 = word(text, start, end, 2);
     entry.length = end - start;
     link(caller);
-    if (++size > slots.length / 2) grow();
+    if (++size > slots.length / SLOTS_PER_KEY) grow();
   }
 
   /** The caller must be here. */
@@ -110,11 +122,7 @@ final class KeyTable {
     return true;
   }
 
-  /** Filled up with zeros. */
   private static long word(byte[] text, int start, int end, int index) {
-    int at = start + index * Long.BYTES;
-    if (at >= end) return 0;
-    long word = Words.get(text, at);
-    return end - at >= Long.BYTES ? word : word & ((1L << (Byte.SIZE * (end - at))) - 1);
+    return Words.get(text, start + index * Long.BYTES, end);
   }
 }

@@ -103,13 +103,6 @@ public final class Slice implements Encodable {
     return from;
   }
 
-  /** The last index before that one which has the character, or else -1. */
-  public int lastIndexOf(char wanted, int before) {
-    int index = before - 1;
-    while (index >= 0 && array[start + index] != wanted) index--;
-    return index;
-  }
-
   /** Reads the digits between those indexes, after an optional minus. */
   public long toInt(int from, int to) {
     Objects.checkFromToIndex(from, to, length);
