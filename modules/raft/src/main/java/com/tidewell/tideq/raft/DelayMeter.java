@@ -26,9 +26,11 @@ final class DelayMeter {
 
   // The samples since then.
   private int samples;
+  private int diskSamples;
   private long loopSumMillis;
   private long diskSumMillis;
 
+  private long sampledAddress;
   private long syncedAddress;
   private boolean probing;
   private boolean probed;
@@ -61,11 +63,12 @@ final class DelayMeter {
     long lateMicros = 1000 * loopSumMillis / samples;
     for (long n = 0; n < periods; n++) {
       loopMicros[next] = lateMicros < LEAST_LATE_MICROS ? 0 : lateMicros;
-      diskMicros[next] = 1000 * diskSumMillis / samples;
+      diskMicros[next] = 1000 * diskSumMillis / Math.max(1, diskSamples);
       next = (next + 1) % TICKS;
     }
     recordedMillis = loop.nowMillis();
     samples = 0;
+    diskSamples = 0;
     loopSumMillis = 0;
     diskSumMillis = 0;
   }
@@ -93,7 +96,12 @@ final class DelayMeter {
   private void sample(long lateMillis) {
     samples++;
     loopSumMillis += lateMillis;
-    diskSumMillis += storage.stalledMillis();
+    boolean synced = storage.syncedAddress() != sampledAddress;
+    sampledAddress = storage.syncedAddress();
+    long waitMillis = Math.max(storage.stalledMillis(), synced ? storage.lastSyncMillis() : 0);
+    // An idle disk is not a quick one.
+    if (synced || waitMillis > 0) diskSamples++;
+    diskSumMillis += waitMillis;
   }
 
   private long quartile(long[] values, int which) {

@@ -23,7 +23,7 @@ final class LeaderWatch {
   private int silentTicks;
   private Trouble trouble = Trouble.NONE;
   private long troubleSinceMillis;
-  private long indexAtHeartbeat;
+  private long unansweredSinceMillis;
   private int stuckShift;
   private long stuckAtMillis;
 
@@ -48,13 +48,12 @@ final class LeaderWatch {
 
   void onHeartbeat(Heartbeat heartbeat) {
     long now = detector.nowMillis();
-    boolean excused = heartbeat.trouble() == Trouble.STUCK && mayBeWaitedFor();
-    if (heartbeat.trouble() != trouble || excused) {
-      if (trouble == Trouble.UNANSWERED) peer.noteGap(now - troubleSinceMillis);
-      troubleSinceMillis = now;
-    }
+    boolean unanswered = heartbeat.trouble() == Trouble.UNANSWERED;
+    if (trouble != Trouble.UNANSWERED) unansweredSinceMillis = now;
+    else if (!unanswered) peer.noteGap(now - unansweredSinceMillis);
+    // A leader that is stuck and slow as well says now one thing, and now the other.
+    if (trouble == Trouble.NONE || mayBeWaitedFor()) troubleSinceMillis = now;
     trouble = heartbeat.trouble();
-    indexAtHeartbeat = core.log.lastIndex();
   }
 
   void tick() {
@@ -76,26 +75,27 @@ final class LeaderWatch {
    * hears nothing, and its silence would be counted only from then.
    */
   long millisUntilFailing() {
-    long troubledMillis = detector.nowMillis() - troubleSinceMillis;
-    return switch (trouble) {
-      case NONE -> Long.MAX_VALUE;
-      // It has gone unanswered for a tick or two before it says so.
-      case UNANSWERED -> peer.timeoutMillis() - group.settings.heartbeatMillis() - troubledMillis;
-      case STUCK -> (STUCK_MILLIS << stuckShift) - troubledMillis;
-    };
+    if (trouble == Trouble.NONE) return Long.MAX_VALUE;
+    if (trouble == Trouble.STUCK) return millisUntilStuck();
+    // It has gone unanswered for a tick or two before it says so.
+    long timeoutMillis = peer.timeoutMillis() - group.settings.heartbeatMillis();
+    return Math.min(
+        unansweredSinceMillis + timeoutMillis - detector.nowMillis(), millisUntilStuck());
   }
 
-  /** Whether entries arrive here, or wait for this disk. */
+  private long millisUntilStuck() {
+    return troubleSinceMillis + (STUCK_MILLIS << stuckShift) - detector.nowMillis();
+  }
+
   private boolean mayBeWaitedFor() {
-    return core.log.lastIndex() != indexAtHeartbeat
-        || core.log.syncedIndex() < core.log.lastIndex()
+    return group.storage.stalledMillis() >= group.settings.heartbeatMillis() / 2
         || core.puller.isInstalling()
         || group.storage.isExhausted();
   }
 
   private void beginTerm(int node) {
     long now = detector.nowMillis();
-    if (trouble == Trouble.STUCK && millisUntilFailing() <= group.settings.heartbeatMillis()) {
+    if (trouble != Trouble.NONE && millisUntilStuck() <= group.settings.heartbeatMillis()) {
       stuckShift = Math.min(stuckShift + 1, MAX_STUCK_SHIFT);
       stuckAtMillis = now;
     } else if (now - stuckAtMillis > FORGIVE_MILLIS) {

@@ -113,6 +113,31 @@ class FailingLeaderTest {
   }
 
   @Story
+  void leaderThatLacksOnlyItsOwnDiskForAMajorityIsReplaced(long seed) {
+    settle(seed);
+    keepProposing();
+
+    trio.nodes.disk(old).stall(60_000);
+    trio.nodes.network().cut(old, followers().getFirst());
+
+    awaitSuccessor(1_200);
+  }
+
+  @Story
+  void leaderThatIsStuckAndSlowToHearIsReplaced(long seed) {
+    settle(seed);
+    keepProposing();
+
+    for (int node : followers()) trio.nodes.network().congest(old, node);
+    for (int round = 0; round < 4; round++) {
+      for (int node : followers()) trio.nodes.network().delay(node, old, 200L * (1 - round % 2));
+      trio.simulation.runFor(300);
+    }
+
+    awaitSuccessor(100);
+  }
+
+  @Story
   void leadersThatAreAllStuckAreReplacedEverMoreRarely(long seed) {
     settle(seed);
     keepProposing();

@@ -55,6 +55,7 @@ final class LogBuffer {
   private volatile long syncedAddress;
   private volatile long unsyncedSinceMillis = NONE;
   private volatile long syncedBytes;
+  private volatile long lastSyncMillis;
 
   /** Written only under the lock, so it needs no atomic addition. */
   private final AtomicLong appendedBytes = new AtomicLong();
@@ -119,6 +120,7 @@ final class LogBuffer {
   synchronized void oldestIsSynced() {
     var batch = sealed.remove();
     syncedBytes = syncedBytes() + batch.paddedBytes;
+    lastSyncMillis = clock.nowMillis() - batch.openedMillis;
     syncedAddress = batch.end();
     if (!sealed.isEmpty()) unsyncedSinceMillis = sealed.element().openedMillis;
     else unsyncedSinceMillis = openStart == NONE ? NONE : openedMillis;
@@ -145,6 +147,10 @@ final class LogBuffer {
 
   long unsyncedBytes() {
     return Math.max(0, appendedBytes.get() - syncedBytes);
+  }
+
+  long lastSyncMillis() {
+    return lastSyncMillis;
   }
 
   long stalledMillis() {

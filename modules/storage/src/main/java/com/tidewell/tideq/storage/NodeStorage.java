@@ -115,6 +115,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public long lastSyncMillis() {
+    return buffer.lastSyncMillis();
+  }
+
+  @Override
   public long stalledMillis() {
     return buffer.stalledMillis();
   }

@@ -35,6 +35,9 @@ public interface Storage {
   /** How long the oldest unsynced record has waited. */
   long stalledMillis();
 
+  /** How long the first record of the latest synced batch had waited. */
+  long lastSyncMillis();
+
   /** What may still be stored, the reserve included. */
   long roomBytes();
 
