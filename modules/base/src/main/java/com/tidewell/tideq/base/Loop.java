@@ -18,7 +18,10 @@ public interface Loop extends Executor {
     void cancel();
   }
 
-  /** A clock that never jumps, stops with its machine, and has no meaning outside this process. */
+  /**
+   * A clock that never jumps, stops with its machine, and has no meaning outside this process. It
+   * may stand still within a task.
+   */
   long nowMillis();
 
   /** The process's clock for the age of calls. Only loops that hear from peers have it. */

@@ -44,9 +44,10 @@ final class ClientReads {
   }
 
   /** Serves some sockets however late it is, and more until the deadline. */
-  void serve(long deadlineNanos) {
+  void serve(long deadlineNanos, StepClock clock) {
     do {
       receive();
+      clock.nextStep();
       deliver();
     } while (!line.isEmpty() && System.nanoTime() - deadlineNanos < 0);
   }

@@ -5,10 +5,12 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
@@ -48,6 +50,9 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
   private static final int MAX_ANSWER_BYTES = ClientCipher.MAX_ANSWER_BYTES;
   private static final int READABLE = EpollIoOps.EPOLLIN.value();
 
+  /** The kernel waits 40 ms from a request's arrival, some of which passes before it is read. */
+  private static final long SLOW_ANSWER_MILLIS = 25;
+
   private final Channel channel;
   private final EpollIoHandle netty;
   private final Socket socket;
@@ -72,6 +77,9 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
 
   /** Netty closes a channel as soon as it has read its end, so answers must not wait then. */
   private boolean withNetty;
+
+  private int readsSinceAnswer;
+  private long readMillis;
 
   /** Whether the listener is owed a call of {@link Listener#written}. */
   private boolean writing;
@@ -130,6 +138,9 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
       channel.pipeline().fireExceptionCaught(e);
       return false;
     }
+    if (readsSinceAnswer == 1 && thread.clock().uptimeMillis() - readMillis >= SLOW_ANSWER_MILLIS)
+      delayAcknowledgements();
+    readsSinceAnswer = 0;
     unsentStart = start;
     unsentEnd = room.position();
     writes.add(this);
@@ -168,6 +179,8 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
   /** Gives the listener what {@link #receive} has put there. */
   void deliver(int start, int end) {
     if (cancelled || !socket.isOpen()) return;
+    readsSinceAnswer++;
+    readMillis = thread.clock().uptimeMillis();
     try {
       listener()
           .read(
@@ -184,6 +197,7 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
     withNetty = true;
     var _ = send();
     endWrite();
+    thread.clock().nextStep();
     if (socket.isOpen()) netty.handle(this, news());
     withNetty = false;
     // Netty may stop before the socket is empty, and epoll then has to say so again.
@@ -281,6 +295,19 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
     var copy = channel.alloc().ioBuffer(rest.remaining()).writeBytes(rest);
     var belowTls = tls == null ? null : channel.pipeline().context(tls);
     return belowTls == null ? channel.writeAndFlush(copy) : belowTls.writeAndFlush(copy);
+  }
+
+  /**
+   * After a slow answer, such as that of a long poll, the kernel would acknowledge the next request
+   * with a packet of its own, which costs nearly as much as an answer. It is left to do so for a
+   * client that writes a request in parts, and may wait for that between them.
+   */
+  private void delayAcknowledgements() {
+    try {
+      channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    } catch (ChannelException _) {
+      // The write will meet the same failure.
+    }
   }
 
   private boolean isEstablished() {

@@ -71,6 +71,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   /** Hands a batch's messages to their ports, unless the two ends must greet again first. */
   final void deliver(Channel channel, int from, Meeting meeting, Decoder frame) {
     batch.open(frame);
+    outbox.thread().clock().nextStep();
     try {
       meeting.stamped(batch.stamp());
       if (meeting.isStale()) part(channel);

@@ -40,6 +40,7 @@ final class LoopThread implements Executor {
   private final Thread thread;
   private final ManualIoEventLoop events;
   private final Linger linger = new Linger();
+  private final StepClock clock = new StepClock();
   private final Background background = new Background();
   private final List<MovableLoop> loops = new ArrayList<>();
   private final TaskQueue tasks = new TaskQueue();
@@ -88,6 +89,10 @@ final class LoopThread implements Executor {
 
   EventLoop events() {
     return events;
+  }
+
+  StepClock clock() {
+    return clock;
   }
 
   Linger linger() {
@@ -147,6 +152,7 @@ final class LoopThread implements Executor {
 
   /** Runs code that Netty has called, which would otherwise log what it throws and carry on. */
   void guard(Runnable task) {
+    clock.nextStep();
     try {
       task.run();
     } catch (RuntimeException | Error e) {
@@ -188,6 +194,7 @@ final class LoopThread implements Executor {
     var timedIo = io();
     while (!events.isTerminated()) {
       long startNanos = System.nanoTime();
+      clock.nextStep();
       events.run(waitNanos(), TASK_SLICE_NANOS);
       startNanos += timedIo.takeWaitedNanos();
       boolean finished = work(startNanos);
@@ -230,15 +237,15 @@ final class LoopThread implements Executor {
   }
 
   private void runTasks(long deadlineNanos) {
-    for (int i = 0; i < loops.size(); i++) loops.get(i).tasks.run(deadlineNanos);
-    tasks.run(deadlineNanos);
+    for (int i = 0; i < loops.size(); i++) loops.get(i).tasks.run(deadlineNanos, clock);
+    tasks.run(deadlineNanos, clock);
   }
 
   /** They get at least as long as the turn has taken so far, so that peers cannot starve them. */
   private void serveClients(long turnStartNanos) {
     if (clientReads.isEmpty()) return;
     long nowNanos = System.nanoTime();
-    clientReads.serve(nowNanos + Math.max(CLIENT_RATION_NANOS, nowNanos - turnStartNanos));
+    clientReads.serve(nowNanos + Math.max(CLIENT_RATION_NANOS, nowNanos - turnStartNanos), clock);
   }
 
   /** Returns whether it came to an end of them. The loops take turns. */
@@ -249,6 +256,7 @@ final class LoopThread implements Executor {
       backgroundTurn = (backgroundTurn + 1) % loops.size();
       var task = loops.get(backgroundTurn).backgroundTasks.poll();
       if (task == null) continue;
+      clock.nextStep();
       task.run();
       // To encrypt and send what it wrote is part of its cost.
       sendOutput();
@@ -269,6 +277,7 @@ final class LoopThread implements Executor {
 
   private void runTimers() {
     long nowNanos = MovableLoop.uptimeNanos();
+    clock.nextStep();
     for (int i = 0; i < loops.size(); i++) loops.get(i).timers.runDue(nowNanos);
   }
 
@@ -297,7 +306,8 @@ final class LoopThread implements Executor {
     }
   }
 
-  private static void drain(ArrayDeque<Runnable> queue) {
+  private void drain(ArrayDeque<Runnable> queue) {
+    clock.nextStep();
     while (!queue.isEmpty()) queue.remove().run();
   }
 }

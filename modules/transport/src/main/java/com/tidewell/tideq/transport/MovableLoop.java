@@ -86,7 +86,8 @@ final class MovableLoop implements Loop {
 
   @Override
   public long nowMillis() {
-    return uptimeMillis();
+    var thread = host;
+    return thread.isCurrent() ? thread.clock().uptimeMillis() : uptimeMillis();
   }
 
   @Override
@@ -96,7 +97,8 @@ final class MovableLoop implements Loop {
 
   @Override
   public long wallMillis() {
-    return System.currentTimeMillis();
+    var thread = host;
+    return thread.isCurrent() ? thread.clock().wallMillis() : System.currentTimeMillis();
   }
 
   @Override

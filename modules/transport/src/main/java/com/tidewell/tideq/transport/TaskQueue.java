@@ -20,16 +20,19 @@ final class TaskQueue {
    * who feed it could keep a turn from ending. Input has no such limit, so tasks would pile up if
    * it ran fewer than were waiting.
    */
-  void run(long deadlineNanos) {
-    runWaiting();
+  void run(long deadlineNanos, StepClock clock) {
+    runWaiting(clock);
     boolean late = false;
     while (!late && !tasks.isEmpty()) {
       late = System.nanoTime() - deadlineNanos >= 0;
-      runWaiting();
+      runWaiting(clock);
     }
   }
 
-  private void runWaiting() {
-    for (int n = tasks.size(); n > 0; n--) tasks.remove().run();
+  private void runWaiting(StepClock clock) {
+    for (int n = tasks.size(); n > 0; n--) {
+      clock.nextStep();
+      tasks.remove().run();
+    }
   }
 }
