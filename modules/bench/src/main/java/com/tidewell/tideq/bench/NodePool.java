@@ -1,7 +1,12 @@
 package com.tidewell.tideq.bench;
 
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Connection;
+import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Outcome;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,12 +19,15 @@ import java.util.function.Function;
 
 /**
  * One thread's connections to the nodes, handed out as a load balancer would: to the node with the
- * fewest calls under way, passing over a node for a moment after it has failed to answer.
+ * fewest calls under way. One that has failed to answer is passed over until it says that it is
+ * ready.
  */
 final class NodePool {
   static final int NO_NODE = -1;
 
-  private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CHECK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final Call CHECK =
+      new Call(new Credentials("", ""), Actions.READY, new byte[0], Duration.ofSeconds(1), null);
 
   /** A connection that carries a call. */
   record Lease(int node, Connection connection) {}
@@ -28,7 +36,9 @@ final class NodePool {
     final URI endpoint;
     final ArrayDeque<Lease> idle = new ArrayDeque<>();
     int busy;
-    long shunnedUntilNanos = System.nanoTime();
+    boolean down;
+    boolean beingChecked;
+    long checkedNanos = System.nanoTime() - CHECK_EVERY_NANOS;
 
     Node(URI endpoint) {
       this.endpoint = endpoint;
@@ -61,8 +71,7 @@ final class NodePool {
    */
   Lease takeAt(String endpoint) {
     int index = indexes.getOrDefault(endpoint, NO_NODE);
-    boolean usable =
-        index != NO_NODE && nodes.get(index).shunnedUntilNanos - System.nanoTime() <= 0;
+    boolean usable = index != NO_NODE && !nodes.get(index).down;
     return usable ? lease(index) : take(NO_NODE);
   }
 
@@ -85,13 +94,24 @@ final class NodePool {
     Node node = nodes.get(lease.node());
     node.busy--;
     node.idle.push(lease);
-    if (!answered) {
-      node.shunnedUntilNanos = System.nanoTime() + SHUN_NANOS;
-    }
+    node.down |= !answered;
+  }
+
+  private void checkIfDue(Node node) {
+    if (node.beingChecked || System.nanoTime() - node.checkedNanos < CHECK_EVERY_NANOS) return;
+    node.beingChecked = true;
+    var connection = connect.apply(node.endpoint);
+    connection.call(
+        CHECK,
+        outcome -> {
+          connection.close();
+          node.beingChecked = false;
+          node.checkedNanos = System.nanoTime();
+          node.down = !(outcome instanceof Outcome.Answered answer && answer.isSuccess());
+        });
   }
 
   private int choose(int failedNode) {
-    long now = System.nanoTime();
     turn = (turn + 1) % nodes.size();
     int best = turn;
     long bestCost = Long.MAX_VALUE;
@@ -101,7 +121,8 @@ final class NodePool {
       // Among equally busy nodes, one that needs no new connection wins.
       long cost = 2L * node.busy + (node.idle.isEmpty() ? 1 : 0);
       cost += index == failedNode ? 1L << 32 : 0;
-      cost += node.shunnedUntilNanos - now > 0 ? 1L << 33 : 0;
+      cost += node.down ? 1L << 33 : 0;
+      if (node.down) checkIfDue(node);
       if (cost < bestCost) {
         best = index;
         bestCost = cost;

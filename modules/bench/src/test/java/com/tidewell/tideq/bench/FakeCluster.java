@@ -78,6 +78,10 @@ final class FakeCluster implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (exchange.getRequestURI().getPath().equals("/health/ready")) {
+        exchange.sendResponseHeaders(200, -1);
+        return;
+      }
       String action =
           exchange.getRequestHeaders().getFirst("X-Amz-Target").replaceFirst(".*\\.", "");
       String invocation =

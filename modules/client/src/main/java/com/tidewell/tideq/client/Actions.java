@@ -6,7 +6,7 @@ public final class Actions {
   public static final String QUERY = "Query";
 
   /** Stands for the target of {@code GET /health/ready}, which is not signed. */
-  static final String READY = "Ready";
+  public static final String READY = "Ready";
 
   private Actions() {}
 

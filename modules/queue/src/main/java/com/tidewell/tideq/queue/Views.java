@@ -281,7 +281,9 @@ final class Views implements Stream.Listener, StateStore.Listener {
   private void loadLater() {
     if (loading || (unloaded.isEmpty() && partial.isEmpty() && unlistedFrom == ALL_LISTED)) return;
     loading = true;
-    stores.loop().schedule(1, this::loadSome);
+    // A call may wait for a view that is partly loaded.
+    if (partial.isEmpty()) stores.loop().inBackground(this::loadSome);
+    else stores.loop().schedule(1, this::loadSome);
   }
 
   private void loadSome() {

@@ -43,7 +43,7 @@ public record NodeConfig(
   private static final int SECRET_BYTES = 32;
   private static final int MIN_MEMORY_MB = 256;
   private static final int DEFAULT_MEMORY_MB = 4096;
-  private static final int DEFAULT_WARM_UP_SECONDS = 25;
+  private static final int DEFAULT_WARM_UP_SECONDS = 27;
   private static final int MAX_DEFAULT_THREADS = 8;
 
   /** A node's report on all its replicas must fit in one message. */
@@ -153,7 +153,7 @@ public record NodeConfig(
     return !behindTlsProxy && (certificateFile != null || needsTls(clientListen));
   }
 
-  public boolean usesPeerTls() {
+  boolean usesPeerTls() {
     return needsTls(peerListen);
   }
 

@@ -94,15 +94,15 @@ public final class NodeTls {
     handshakes.shutdown();
   }
 
-  private static Path authorityFile(Path nodeDir) {
+  public static Path authorityFile(Path nodeDir) {
     return nodeDir.resolve("tls/ca.pem");
   }
 
-  private static Path certificateFile(Path nodeDir) {
+  public static Path certificateFile(Path nodeDir) {
     return nodeDir.resolve("tls/node.pem");
   }
 
-  private static Path keyFile(Path nodeDir) {
+  public static Path keyFile(Path nodeDir) {
     return nodeDir.resolve("tls/node-key.pem");
   }
 }

@@ -80,11 +80,21 @@ public final class Tideq implements ClusterSource {
       Path.of(System.getenv().getOrDefault("TIDEQ_CLUSTER", DEFAULT_DIR + "/cluster.json"));
 
   public static void main(String[] args) {
+    // To read every command's options would hold a node's start up by half a second.
+    if (args.length == 3
+        && args[0].equals("node")
+        && args[1].equals("--dir")
+        && !args[2].startsWith("-"))
+      System.exit(commandLine(new NodeCommand()).execute(args[1], args[2]));
     System.exit(commandLine().execute(args));
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Tideq())
+    return commandLine(new Tideq());
+  }
+
+  private static CommandLine commandLine(Object command) {
+    return new CommandLine(command)
         // A message's body may start with @, and must not be taken for a file of arguments.
         .setExpandAtFiles(false)
         .setOut(new PrintWriter(System.out, true, UTF_8))

@@ -21,10 +21,10 @@ final class Rehearsal {
   /** All threads that the rehearsal starts are in it, and those that they start. */
   static final ThreadGroup THREADS = new ThreadGroup("warm-up");
 
-  static final int MESSAGES_PER_ACT = 2_000;
+  static final int MESSAGES_PER_ACT = 1_000;
 
   /** A method is compiled for good after some 5,000 to 15,000 calls. */
-  private static final int LEAST_MESSAGES = 25_000;
+  private static final int LEAST_MESSAGES = 15_000;
 
   /** The compiler's time is counted only as each method is done, which may take a second. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
@@ -33,20 +33,26 @@ final class Rehearsal {
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final NodeConfig model;
+  private final Path nodeDir;
   private final Path dir;
   private final AtomicLong messages = new AtomicLong();
 
   /** Completed by a stop, or by a failure in the scratch cluster. */
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
-  /** The scratch nodes use TLS where the model does. The directory must not exist. */
-  Rehearsal(NodeConfig model, Path dir) {
+  Rehearsal(NodeConfig model, Path nodeDir) {
     this.model = model;
-    this.dir = dir;
+    this.nodeDir = nodeDir;
+    dir = scratchDir(nodeDir);
+  }
+
+  static Path scratchDir(Path nodeDir) {
+    return nodeDir.resolve("warm-up");
   }
 
   /** Removes what a rehearsal has left, if the process ended during it. */
-  static void clear(Path dir) throws IOException {
+  static void clear(Path nodeDir) throws IOException {
+    var dir = scratchDir(nodeDir);
     if (Files.exists(dir, LinkOption.NOFOLLOW_LINKS))
       MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
   }
@@ -76,7 +82,7 @@ final class Rehearsal {
   }
 
   private void play() throws IOException {
-    try (var cluster = new ScratchCluster(model, dir, over::completeExceptionally)) {
+    try (var cluster = new ScratchCluster(model, nodeDir, dir, over::completeExceptionally)) {
       for (int id = 1; id <= ScratchCluster.NODES && !over.isDone(); id++) cluster.start(id);
       if (over.isDone()) return;
       try (var load = new ScratchLoad(cluster, messages, over::completeExceptionally)) {
@@ -88,7 +94,7 @@ final class Rehearsal {
         if (awaitMessages(LEAST_MESSAGES)) awaitQuietCompiler();
       }
     } finally {
-      clear(dir);
+      clear(nodeDir);
     }
   }
 

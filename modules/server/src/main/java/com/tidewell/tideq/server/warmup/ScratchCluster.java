@@ -7,7 +7,6 @@ import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.NodeServer;
 import com.tidewell.tideq.server.NodeTls;
 import com.tidewell.tideq.storage.NodeStorage;
-import com.tidewell.tideq.transport.tls.Authority;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,9 +19,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Three small nodes in this process, on loopback ports that the system picks. */
+/**
+ * Three small nodes in this process, on loopback ports that the system picks. Their links are
+ * plain, since the real node's links run that code already. If its clients use TLS so do theirs,
+ * with its certificate: making one would take seconds.
+ */
 final class ScratchCluster implements AutoCloseable {
   static final int NODES = 3;
 
@@ -34,19 +36,19 @@ final class ScratchCluster implements AutoCloseable {
   private static final long DISK_MB = 384;
 
   private final NodeConfig model;
+  private final Path modelDir;
   private final Path dir;
   private final Consumer<Throwable> onFailure;
   private final String secret = NodeConfig.newSecret();
-  private final @Nullable Authority authority;
   private final Map<Integer, NodeServer> servers = new HashMap<>();
   private final Map<Integer, InetSocketAddress> peers = new ConcurrentHashMap<>();
   private final Map<Integer, URI> endpoints = new ConcurrentHashMap<>();
 
-  ScratchCluster(NodeConfig model, Path dir, Consumer<Throwable> onFailure) throws IOException {
+  ScratchCluster(NodeConfig model, Path modelDir, Path dir, Consumer<Throwable> onFailure) {
+    this.modelDir = modelDir.toAbsolutePath();
     this.model = model;
     this.dir = dir;
     this.onFailure = onFailure;
-    authority = model.usesPeerTls() || model.usesClientTls() ? Authority.create() : null;
   }
 
   Credentials admin() {
@@ -54,8 +56,9 @@ final class ScratchCluster implements AutoCloseable {
     return new Credentials(key.id(), key.secret());
   }
 
-  Trust trust() {
-    return new Trust(authority == null ? null : authority.identity().certificate());
+  Trust trust() throws IOException {
+    return new Trust(
+        model.usesClientTls() ? Files.readString(NodeTls.authorityFile(modelDir)) : null);
   }
 
   /** Of the nodes that run now. Safe for any thread. */
@@ -71,9 +74,6 @@ final class ScratchCluster implements AutoCloseable {
     NodeServer server;
     try {
       if (isNew) NodeStorage.format(disk);
-      if (isNew && authority != null)
-        NodeTls.create(
-            nodeDir, authority.identity().certificate(), authority.issue(id, List.of(LOOPBACK)));
       server = new NodeServer(config, nodeDir, disk, peers::get, onFailure);
     } catch (IOException | RuntimeException e) {
       disk.close();
@@ -110,10 +110,10 @@ final class ScratchCluster implements AutoCloseable {
         ANY_PORT,
         ANY_PORT,
         model.publicUrl() != null ? endpoint(0) : null,
-        /* tlsOnLoopback= */ authority != null,
-        /* behindTlsProxy= */ model.behindTlsProxy(),
-        /* certificateFile= */ null,
-        /* keyFile= */ null,
+        /* tlsOnLoopback= */ false,
+        /* behindTlsProxy= */ false,
+        model.usesClientTls() ? NodeTls.certificateFile(modelDir).toString() : null,
+        model.usesClientTls() ? NodeTls.keyFile(modelDir).toString() : null,
         MEMORY_MB,
         THREADS,
         DISK_MB,
@@ -124,8 +124,7 @@ final class ScratchCluster implements AutoCloseable {
   }
 
   private String endpoint(int port) {
-    boolean tls = authority != null && !model.behindTlsProxy();
-    return (tls ? "https://" : "http://") + LOOPBACK + ":" + port;
+    return (model.usesClientTls() ? "https://" : "http://") + LOOPBACK + ":" + port;
   }
 
   private static InetSocketAddress addressOf(Channel listener) {

@@ -9,6 +9,7 @@ import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScratchLoad implements AutoCloseable {
   private static final int TENANTS = 4;
-  private static final int QUEUES_PER_TENANT = 12;
+  private static final int QUEUES_PER_TENANT = 6;
 
-  /** With a worker for each queue, that makes 4,800 jobs a second at most. */
+  /** With a worker for each queue, that makes 2,400 jobs a second at most. */
   private static final long JOB_NANOS = 10_000_000;
 
   private static final long RETRY_MILLIS = 20;
   private static final int JOBS_PER_BATCH = 16;
-  private static final int CALLS_PER_CONNECTION = 400;
+  private static final int CALLS_PER_CONNECTION = 1_000;
 
   private final ScratchCluster cluster;
   private final AtomicLong messages;
@@ -41,7 +42,8 @@ final class ScratchLoad implements AutoCloseable {
   private final ScratchRequests requests = new ScratchRequests(random);
   private volatile boolean closed;
 
-  ScratchLoad(ScratchCluster cluster, AtomicLong messages, Consumer<Throwable> onFailure) {
+  ScratchLoad(ScratchCluster cluster, AtomicLong messages, Consumer<Throwable> onFailure)
+      throws IOException {
     this.cluster = cluster;
     this.messages = messages;
     this.onFailure = onFailure;

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -52,11 +53,10 @@ public final class WarmUp {
    * @param rush ends once the node has caught up, or has waited long enough for that
    */
   public void run(Future<?> rush) {
-    var scratchDir = nodeDir.resolve("warm-up");
     try {
-      Rehearsal.clear(scratchDir);
+      Rehearsal.clear(nodeDir);
       if (config.totalMemoryMb() < LEAST_MEMORY_MB || !isWorthIt(rush)) return;
-      if (Files.getFileStore(nodeDir).getUsableSpace() >= LEAST_DISK_BYTES) rehearse(scratchDir);
+      if (Files.getFileStore(nodeDir).getUsableSpace() >= LEAST_DISK_BYTES) rehearse();
       else LOG.warn("Node {} does not warm up, since its disk is nearly full", config.id());
     } catch (IOException e) {
       LOG.warn("Node {} cannot warm up: {}", config.id(), e.toString());
@@ -96,10 +96,10 @@ public final class WarmUp {
     return asked.stream().map(CompletableFuture::join).toList();
   }
 
-  private void rehearse(Path scratchDir) {
+  private void rehearse() {
     node.declineLeads(true);
     LOG.info("Node {} warms up before it takes clients", config.id());
-    var rehearsal = new Rehearsal(config, scratchDir);
+    var rehearsal = new Rehearsal(config, nodeDir);
     String reason = watch(rehearsal);
     LOG.info(
         "Node {} ends its warm-up after {} messages: {}",
@@ -125,10 +125,13 @@ public final class WarmUp {
     }
     String outcome = ended.isDone() ? "its code is compiled" : "its time is up";
     rehearsal.stop();
-    return ended
-        .handle((_, failure) -> failure == null ? outcome : "it failed with " + failure)
-        .completeOnTimeout(outcome, CLEAR_AWAY_SECONDS, TimeUnit.SECONDS)
-        .join();
+    try {
+      ended.completeOnTimeout(false, CLEAR_AWAY_SECONDS, TimeUnit.SECONDS).join();
+      return outcome;
+    } catch (CompletionException e) {
+      LOG.warn("The scratch cluster has failed", e.getCause());
+      return "it has failed";
+    }
   }
 
   /** What would keep this node from being stopped also keeps it from standing aside. */

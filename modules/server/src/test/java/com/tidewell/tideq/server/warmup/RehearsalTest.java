@@ -5,48 +5,41 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ch.qos.logback.core.spi.FilterReply;
 import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.NodeTls;
+import com.tidewell.tideq.transport.tls.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(600)
 class RehearsalTest {
-  private static final Map<String, String> SETTINGS =
-      Map.of(
-          "plain", "",
-          "tls", "tlsOnLoopback: true",
-          "proxy", "tlsOnLoopback: true\nbehindTlsProxy: true\npublicUrl: https://localhost");
-
   @TempDir private Path dir;
 
   @Test
   void messagesFlowAfterTheCrashAndTheReturnAndNothingIsLeft() throws Exception {
-    rehearse("tls", 2 * Rehearsal.MESSAGES_PER_ACT + 1_000);
+    rehearse(/* tls= */ true, 2 * Rehearsal.MESSAGES_PER_ACT + 1_000);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"plain", "proxy"})
-  void aStopWithCallsUnderWayLeavesNothing(String kind) throws Exception {
-    rehearse(kind, 100);
+  @Test
+  void aStopWithCallsUnderWayLeavesNothing() throws Exception {
+    rehearse(/* tls= */ false, 100);
   }
 
   @Test
   void aStopAtOnceLeavesNothing() throws Exception {
-    rehearse("tls", 0);
+    rehearse(/* tls= */ false, 0);
   }
 
   @Test
   void aDirectoryThatCannotBeMadeEndsOnlyTheRehearsal() throws IOException {
     var file = Files.createFile(dir.resolve("file"));
-    var rehearsal = new Rehearsal(model("plain"), file.resolve("warm-up"));
+    var rehearsal = new Rehearsal(model(/* tls= */ false), file);
 
     assertThatThrownBy(rehearsal.start()::join).hasMessageContaining(file.toString());
   }
@@ -56,7 +49,7 @@ class RehearsalTest {
     var data = Files.createFile(Files.createDirectory(dir.resolve("data")).resolve("log"));
     var link = Files.createSymbolicLink(dir.resolve("warm-up"), data.getParent());
 
-    Rehearsal.clear(link);
+    Rehearsal.clear(dir);
 
     assertThat(link).doesNotExist();
     assertThat(data).exists();
@@ -74,9 +67,11 @@ class RehearsalTest {
     assertThat(filter.decide(null)).isEqualTo(FilterReply.NEUTRAL);
   }
 
-  private void rehearse(String kind, int messages) throws Exception {
-    var scratch = dir.resolve("warm-up");
-    var rehearsal = new Rehearsal(model(kind), scratch);
+  private void rehearse(boolean tls, int messages) throws Exception {
+    var authority = Authority.create();
+    NodeTls.create(
+        dir, authority.identity().certificate(), authority.issue(1, List.of("127.0.0.1")));
+    var rehearsal = new Rehearsal(model(tls), dir);
     var ended = rehearsal.start();
     await(() -> ended.isDone() || rehearsal.messages() >= messages);
 
@@ -84,11 +79,11 @@ class RehearsalTest {
     ended.join();
 
     assertThat(rehearsal.messages()).isGreaterThanOrEqualTo(messages);
-    assertThat(scratch).doesNotExist();
+    assertThat(Rehearsal.scratchDir(dir)).doesNotExist();
     await(() -> Rehearsal.THREADS.activeCount() == 0);
   }
 
-  private NodeConfig model(String kind) throws IOException {
+  private NodeConfig model(boolean tls) throws IOException {
     Files.writeString(
         NodeConfig.file(dir),
         """
@@ -98,9 +93,9 @@ class RehearsalTest {
         clientListen: 127.0.0.1:1
         peerListen: 127.0.0.1:2
         founders: [{id: 1, peer: "127.0.0.1:2", endpoint: "http://127.0.0.1:1"}]
-        %s
+        tlsOnLoopback: %s
         """
-            .formatted(NodeConfig.newSecret(), SETTINGS.get(kind)));
+            .formatted(NodeConfig.newSecret(), tls));
     return NodeConfig.read(dir);
   }
 
