@@ -42,7 +42,7 @@ Taking the highest reading is not enough. Each case below is a story in `Cluster
 - **A node sleeps before it has met anyone.**
 
 One case is left. Two or more nodes run on together while a shard's majority sleeps, and are then all suspended before it wakes. That takes four
-suspended machines. A request that a network or proxy holds back for minutes, and then delivers on a new connection, is a new call to any design here.
+suspended machines. We looked for a cure again, and left it: if both sides slept equally long, every clock and frame is what it would be had nobody slept and the two merely not talked, as most pairs of nodes do not. A request that a network or proxy holds back for minutes, and then delivers on a new connection, is a new call to any design here.
 
 ## Wrong guesses
 
@@ -52,6 +52,9 @@ suspended machines. A request that a network or proxy holds back for minutes, an
 - **That only long pauses matter.** A request that waited 9 s in a socket had 14 s more, against the 15 s that a key is kept for it. Requests
   are now dated to the last time that the sockets were known to be empty. Connections are still closed after a long pause, because a sender's kernel
   repeats what a suspended machine never acknowledged.
+- **That a request is read when it arrives.** A pipelined one was dated when its turn came, so behind sixteen long polls it could outlive the key of its own retry. A connection now keeps the time at which
+  its backlog began, until it has read freely for a sweep. One that never does so is closed after 5 s, as HTTP allows. Dating each byte would spare it that, but needs the socket read all the time, and no SDK pipelines.
+  The simulator has no HTTP, so `PipelinedAgeTest` holds this.
 
 ## Why 100,000 seeds missed it
 

@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.gateway.http.HttpService.Trouble;
@@ -34,6 +35,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
 
   /** Longer than a call takes, unless it is a long poll, is being held, or its client is slow. */
   private static final long LINGER_MILLIS = 1_000;
+
+  /** Past this, pipelined requests would have too little of their life left. */
+  private static final long MAX_BACKLOG_MILLIS = CallLimits.PATIENCE_MILLIS / 2;
+
+  private static final long NO_BACKLOG = Long.MAX_VALUE;
 
   /** Goes with a connection that moves to another loop. */
   private static final AttributeKey<Boolean> SIGNED = AttributeKey.valueOf("signed");
@@ -89,6 +95,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   private @Nullable ConnectionCount tally;
 
   private @Nullable HttpCall call;
+
+  /** Since when pipelined requests may have waited, here or in the socket, by the cluster clock. */
+  private long backlogMillis = NO_BACKLOG;
+
+  private long resumedMillis;
+
   private int maxBodyBytes;
   private boolean keepAlive;
   private boolean answerHasBody;
@@ -177,7 +189,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   void moveIfIdle() {
     // Reading the clock closes the connection if the process has been paused.
     var _ = connections.nowMillis();
-    if (phase != Phase.IDLE || unread != null) return;
+    if (phase != Phase.IDLE || unread != null || hasBacklog()) return;
     channel.config().setAutoRead(false);
     channel.pipeline().remove(this);
     channel.closeFuture().removeListener(onClose);
@@ -301,8 +313,25 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
     in.release();
     if (unread != null) chargeFor(unread);
     boolean pause = unread != null && !isListening();
-    if (pause != paused) channel.config().setAutoRead(!pause);
+    if (pause == paused) return;
+    if (!pause) resumedMillis = connections.turnMillis();
+    else if (!hasBacklog()) backlogMillis = earliestArrivalMillis();
     paused = pause;
+    channel.config().setAutoRead(!pause);
+  }
+
+  /** It ends once all has been read that had arrived when reading last resumed. */
+  private boolean hasBacklog() {
+    if (backlogMillis != NO_BACKLOG && !paused && earliestArrivalMillis() > resumedMillis)
+      backlogMillis = NO_BACKLOG;
+    return backlogMillis != NO_BACKLOG;
+  }
+
+  /** A backlog's age only grows, so its client must at last send the rest on a new connection. */
+  private void date(HttpCall arrived) {
+    boolean waited = hasBacklog();
+    arrived.arrivedAt(waited ? backlogMillis : earliestArrivalMillis());
+    if (waited && connections.turnMillis() - backlogMillis > MAX_BACKLOG_MILLIS) keepAlive = false;
   }
 
   /** A buffer counts in full, however little is in it. */
@@ -367,7 +396,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
     } else if (!current.append(in, start, count, maxBodyBytes)) {
       refuse(Trouble.OVERLOADED, afterRefusal);
     } else if (last) {
-      current.arrivedAt(earliestArrivalMillis());
+      date(current);
       enter(Phase.SERVING);
       if (phase == Phase.SERVING) connections.service().serve(current);
     }
