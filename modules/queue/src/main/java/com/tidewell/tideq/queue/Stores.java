@@ -113,6 +113,11 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
 
   /** Applies the change to the profile, again if it loses a race. False means "not known". */
   void updateProfile(long subject, UnaryOperator<Profile> change, Consumer<Boolean> done) {
+    // A body or another shard's answer can come after this replica's pages have been dropped.
+    if (!isLeader()) {
+      loop.execute(() -> done.accept(false));
+      return;
+    }
     long space = Spaces.profile(subject);
     var seen = state.get(space, Spaces.PROFILE_KEY);
     var before = seen == null ? Profile.NONE : Profile.of(seen);

@@ -339,6 +339,26 @@ class MovesTest {
   }
 
   @Test
+  void anAnswerThatOutlivesItsReplicaStopsNoNode() {
+    createQueues(1, STANDARD, 1);
+    deadLetter(source, List.of("poison"));
+    source.call(new Call.Drop());
+    // The queue's profile must not be in memory when its page has gone.
+    shards.statePages = 1;
+    shards.restartAll();
+    shards.courierDelayMillis = 2_000;
+    dead.call(new Call.StartRedrive(7, null, 0, 0));
+    shards.simulation.runFor(1_000);
+
+    var leaving = shards.local(shards.leader(1), 1);
+    leaving.loop().execute(leaving.drop());
+    shards.simulation.runFor(5_000);
+
+    assertThat(awaitRedrive().status()).isEqualTo(Status.FAILED_DESTINATION_GONE);
+    assertThat(dead.drain()).containsExactly("poison");
+  }
+
+  @Test
   void redriveWithNowhereToGoFailsAndLosesNothing() {
     createQueues(1, STANDARD, 1);
     deadLetter(source, List.of("poison"));

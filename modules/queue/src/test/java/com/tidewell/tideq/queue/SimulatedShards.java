@@ -35,7 +35,8 @@ final class SimulatedShards {
   private static final long ATTEMPT_MILLIS = 3000;
   private static final long RETRY_MILLIS = 20;
 
-  record Local(Loop loop, Stream stream, StateStore state, Engine engine) {}
+  /** {@code drop} ends the replica and deletes its data, as the end of a shard's move does. */
+  record Local(Loop loop, Stream stream, StateStore state, Engine engine, Runnable drop) {}
 
   final SimulatedNodes<List<Local>> nodes;
   final Simulation simulation;
@@ -50,6 +51,9 @@ final class SimulatedShards {
 
   /** Sequence numbers that the engines of shard 0 cannot read, from their next start on. */
   final Set<Long> unreadable = new HashSet<>();
+
+  /** How many pages each state store caches, from its next start on. */
+  int statePages = ReplicatedStateStore.DEFAULT_CACHED_PAGES;
 
   private long lastNumber;
 
@@ -195,14 +199,13 @@ final class SimulatedShards {
 
   private Local build(SimulatedNodes.Node node, int shard, EngineLimits limits, Workspace work) {
     var loop = node.loop();
-    var stream = new ReplicatedStream(node.host(streamGroup(shard)));
-    var state = new ReplicatedStateStore(node.host(stateGroup(shard)));
+    var streamHost = node.host(streamGroup(shard));
+    var stateHost = node.host(stateGroup(shard));
+    var stream = new ReplicatedStream(streamHost);
+    var state = new ReplicatedStateStore(stateHost, statePages);
     Engine.Courier courier =
         (part, call, done) -> carry(part, call, reply -> loop.execute(() -> done.accept(reply)));
-    return new Local(
-        loop,
-        stream,
-        state,
+    var engine =
         new QueueEngine(
             shard,
             loop,
@@ -210,7 +213,16 @@ final class SimulatedShards {
             state,
             courier,
             limits,
-            work));
+            work);
+    Runnable drop =
+        () -> {
+          engine.close();
+          state.close();
+          stream.close();
+          stateHost.storage().drop();
+          streamHost.storage().drop();
+        };
+    return new Local(loop, stream, state, engine, drop);
   }
 
   private Stream losingBodies(Stream real) {
