@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.routing;
 
-import static com.tidewell.tideq.cluster.routing.Contention.SATURATED_PERCENT;
-
 import com.tidewell.tideq.base.Loop;
 
 /**
@@ -17,6 +15,9 @@ import com.tidewell.tideq.base.Loop;
  */
 final class Pacer {
   static final long MAX_HOLD_MILLIS = 2_000;
+
+  /** A little short of saturation, since credit by itself holds a flooded node about there. */
+  private static final int FLOODED_PERCENT = Contention.SATURATED_PERCENT - 5;
 
   /** The load at which a light tenant's slowest calls take less than twice as long as alone. */
   private static final int TARGET_PERCENT = 40;
@@ -36,7 +37,7 @@ final class Pacer {
   private static final double FIRST_KEPT = 0.2;
 
   /** Of the saturated rate. If the load is high even then, it is not the heavy tenants' doing. */
-  private static final double LEAST_KEPT = 0.1;
+  private static final double LEAST_KEPT = 0.05;
 
   /**
    * Then heavy tenants are spared until they let up. A backlog that grows faster than the pace
@@ -88,11 +89,11 @@ final class Pacer {
   /** The same, of the nodes for which tenants compete. */
   private int contendedPercent;
 
-  /** How many rounds in a row have spoken for beginning to pace, or for ending it. */
+  /** By how many rounds those that speak for beginning to pace, or for ending it, lead. */
   private int rounds;
 
-  /** What heavy tenants asked for in the rounds that have spoken for beginning. */
-  private long saturatedWeight;
+  /** What heavy tenants were served in the rounds that have spoken for beginning, smoothed. */
+  private double saturatedPerMillis;
 
   private boolean isInRound;
   private boolean isTicking;
@@ -111,8 +112,10 @@ final class Pacer {
     return isTicking && waiting.holdsCallsOf(account);
   }
 
-  /** Takes the credit that has come with a heavy tenant's answer. */
-  void hear(Credit credit) {
+  /** Takes a heavy tenant's call that has been answered, and the credit that came with that. */
+  void answered(PendingCall call, Credit credit) {
+    if (!isInRound) beginRound();
+    heavyWeight += call.weight();
     hear(credit.loadPercent, credit.isContended);
   }
 
@@ -122,8 +125,6 @@ final class Pacer {
       if (isPacing) earned = Math.min(earned + call.weight(), MOST_EARNED);
       return true;
     }
-    if (!isInRound) beginRound();
-    heavyWeight += call.weight();
     if (!isPacing || (waiting.isEmpty() && pay(call, now))) return true;
     waiting.add(call);
     flow.waitingForPace.incrementAndGet();
@@ -174,7 +175,7 @@ final class Pacer {
   private void endRound() {
     long now = loop.nowMillis();
     hear(flow.contention.loadPercent(), flow.contention.isContended());
-    baseline.add(heavyWeight, !isPacing && highestPercent < SATURATED_PERCENT, now);
+    baseline.add(heavyWeight, !isPacing && highestPercent < FLOODED_PERCENT, now);
     if (isPacing) steer(now);
     else watch(now);
     isInRound = false;
@@ -185,12 +186,13 @@ final class Pacer {
   }
 
   private void watch(long now) {
-    rounds = contendedPercent >= SATURATED_PERCENT && heavyWeight > 0 ? rounds + 1 : 0;
-    saturatedWeight = rounds == 0 ? 0 : saturatedWeight + heavyWeight;
+    if (contendedPercent < FLOODED_PERCENT || heavyWeight == 0) {
+      rounds = Math.max(0, rounds - 1);
+      return;
+    }
+    saturatedPerMillis += ((double) heavyWeight / ROUND_MILLIS - saturatedPerMillis) / ++rounds;
     if (rounds < ROUNDS_TO_BEGIN) return;
-    double saturatedPerMillis = (double) saturatedWeight / (rounds * ROUND_MILLIS);
     rounds = 0;
-    saturatedWeight = 0;
     if (now < sparedUntilMillis) {
       sparedUntilMillis = now + LET_UP_MILLIS;
       return;

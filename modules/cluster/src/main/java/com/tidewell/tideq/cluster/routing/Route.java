@@ -306,7 +306,7 @@ final class Route {
       if (latest && call.sentTo != 0) handedBack(call, now);
       return;
     }
-    if (call.heavyIn != null) pacer.hear(lead.credit);
+    if (call.heavyIn != null) pacer.answered(call, lead.credit);
     if (now - servedMillis > STALL_MILLIS) resumedMillis = now;
     servedMillis = now;
     pinned.setRationed(false);
