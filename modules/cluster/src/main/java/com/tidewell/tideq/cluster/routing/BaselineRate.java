@@ -20,7 +20,9 @@ final class BaselineRate {
   private long weight;
   private boolean isCalm = true;
 
-  /** Takes what has been served since the last call. Time in which it is not called counts as idle. */
+  /**
+   * Takes what has been served since the last call. Time in which it is not called counts as idle.
+   */
   void add(long moreWeight, boolean wasCalm, long now) {
     weight += moreWeight;
     isCalm &= wasCalm;

@@ -1,6 +1,8 @@
 package com.tidewell.tideq.cluster.routing;
 
 import com.tidewell.tideq.base.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Spaces out the calls of one router's heavy tenants, while they saturate a node that light tenants
@@ -15,6 +17,8 @@ import com.tidewell.tideq.base.Loop;
  */
 final class Pacer {
   static final long MAX_HOLD_MILLIS = 2_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Pacer.class);
 
   /** A little short of saturation, since credit by itself holds a flooded node about there. */
   private static final int FLOODED_PERCENT = Contention.SATURATED_PERCENT - 5;
@@ -84,6 +88,7 @@ final class Pacer {
 
   // Of this round.
   private long heavyWeight;
+  private long lastAccount;
   private int highestPercent;
 
   /** The same, of the nodes for which tenants compete. */
@@ -116,6 +121,7 @@ final class Pacer {
   void answered(PendingCall call, Credit credit) {
     if (!isInRound) beginRound();
     heavyWeight += call.weight();
+    lastAccount = call.account;
     hear(credit.loadPercent, credit.isContended);
   }
 
@@ -204,6 +210,10 @@ final class Pacer {
     earned = 0;
     beganMillis = now;
     isPacing = true;
+    LOG.atWarn()
+        .addKeyValue("accountId", "%012d".formatted(lastAccount))
+        .addKeyValue("callsPerSecond", Math.round(1000 * saturatedPerMillis))
+        .log("A tenant is flooding, and this loop now slows it and any other that is");
   }
 
   private double error() {

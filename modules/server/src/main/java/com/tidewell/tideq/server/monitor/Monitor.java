@@ -77,6 +77,7 @@ public final class Monitor implements Pages {
                 node.dedupBudget(),
                 node.queueMemory(),
                 node::catalogUsage,
+                node::flow,
                 traffic));
     nodeText =
         Suppliers.memoizeWithExpiration(

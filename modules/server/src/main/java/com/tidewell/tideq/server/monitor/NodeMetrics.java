@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.monitor;
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.gateway.Traffic;
 import com.tidewell.tideq.gateway.actions.Kind;
 import com.tidewell.tideq.gateway.wire.SqsError;
@@ -38,6 +39,7 @@ final class NodeMetrics {
   private final DedupBudget dedup;
   private final QueueMemory queueMemory;
   private final Supplier<Catalog.Usage> catalogUsage;
+  private final Supplier<FlowControl.Stats> flow;
   private final List<Traffic> traffic;
   private final PrometheusRegistry jvm = new PrometheusRegistry();
 
@@ -49,7 +51,9 @@ final class NodeMetrics {
       DedupBudget dedup,
       QueueMemory queueMemory,
       Supplier<Catalog.Usage> catalogUsage,
+      Supplier<FlowControl.Stats> flow,
       List<Traffic> traffic) {
+    this.flow = flow;
     this.dedup = dedup;
     this.catalogUsage = catalogUsage;
     this.queueMemory = queueMemory;
@@ -73,6 +77,7 @@ final class NodeMetrics {
     out.gauge("tideq_threads_limit", "The most that can.", loops.loops().size());
     latencies(out);
     errors(out);
+    FlowMetrics.write(out, flow.get(), loops.loops().getFirst().load());
     groups(out, shards, catalog);
     queues(out, shards);
     disk(out, storage.stats());
