@@ -87,6 +87,19 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** While it lingers, the least time from the start of one turn to that of the next. Else 0. */
+  default int lingerMicros() {
+    return 0;
+  }
+
+  /**
+   * Runs the task about that long after the last one that was given here, or at once if that is
+   * past. It is for the tasks of a disk's worker, which may block meanwhile.
+   */
+  default void executeApart(int micros, Runnable task) {
+    execute(task);
+  }
+
   /** Not for secrets. */
   RandomGenerator random();
 }

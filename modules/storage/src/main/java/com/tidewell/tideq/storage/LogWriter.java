@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
  * Group commit: writes one batch, syncs it, tells who waits, and takes all that came meanwhile as
  * the next. Since only one batch is ever unsynced on disk, any batch proves those before it synced.
  *
- * <p>It begins a batch only if some loop has ended a turn since the last, so the pace of the turns
- * is the pace of the syncs.
+ * <p>It begins a batch only if some loop has ended a turn since the last. While the loops linger,
+ * so does the writer: a sync costs as much CPU as a turn, however little it carries.
  */
 final class LogWriter {
   /** Beside a larger batch, the file system's bookkeeping is not worth writing each byte twice. */
   private static final int SMALL_BATCH_BLOCKS = 8;
+
+  /** A call waits for six or seven turns but for one sync, so syncs can be that much rarer. */
+  private static final double TURNS_PER_SYNC = 2.5;
 
   private final Loop worker;
   private final LogBuffer buffer;
@@ -29,6 +32,7 @@ final class LogWriter {
   private final StorageSettings settings;
   private final ByteBuffer zeros;
   private final Runnable begin = this::begin;
+  private final Runnable resume = this::resume;
   private final Runnable write = this::write;
   private final Runnable sync = this::sync;
   private final Runnable syncSoon = this::syncSoon;
@@ -36,6 +40,7 @@ final class LogWriter {
   private final LongAdder syncs = new LongAdder();
   private volatile Runnable[] listeners = {};
   private volatile boolean wanted;
+  private volatile int turnMicros;
   private LogBuffer.@Nullable Batch batch;
   private @Nullable DiskFile file;
   private long fileSegment = -1;
@@ -61,7 +66,12 @@ final class LogWriter {
   }
 
   /** Makes sure that all appended so far gets written. Safe for any thread. */
-  void wake() {
+  void wake(int lingerMicros) {
+    if (turnMicros != lingerMicros) turnMicros = lingerMicros;
+    wake();
+  }
+
+  private void wake() {
     wanted = true;
     if (!busy.get() && busy.compareAndSet(false, true)) worker.execute(begin);
   }
@@ -135,7 +145,14 @@ final class LogWriter {
     boolean overflowed = Invariant.present(batch, "the batch").overflowed;
     buffer.oldestIsSynced();
     for (var listener : listeners) listener.run();
-    if (wanted || overflowed) begin();
+    int apartMicros = (int) (TURNS_PER_SYNC * turnMicros);
+    if (overflowed) begin();
+    else if (apartMicros > 0) worker.executeApart(apartMicros, resume);
+    else resume();
+  }
+
+  private void resume() {
+    if (wanted) begin();
     else rest();
   }
 

@@ -46,6 +46,6 @@ final class LoopLog {
 
   private void wakeWriter() {
     writeDue = false;
-    writer.wake();
+    writer.wake(loop.lingerMicros());
   }
 }

@@ -30,6 +30,10 @@ final class Linger {
     turnNanos = (long) (LONGEST_TURN_NANOS * Math.clamp((load - CALM) / (STEADY - CALM), 0, 1));
   }
 
+  int turnMicros() {
+    return (int) (turnNanos / 1_000);
+  }
+
   /** How long to sleep after a turn that took that long. */
   long restNanos(long tookNanos) {
     long leftNanos = turnNanos - tookNanos;

@@ -3,6 +3,7 @@ package com.tidewell.tideq.transport;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
 import io.netty.channel.Channel;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -21,6 +22,9 @@ public final class LoopGroup {
 
   private static final double UNEVEN_BY = 0.1;
 
+  /** With fewer, the hot loop's clients fill all that is left. */
+  private static final int FEWEST_LOOPS_FOR_HASTE = 3;
+
   private final List<LoopThread> threads;
   private final List<MovableLoop> loops;
   private final ClientBuckets buckets;
@@ -31,6 +35,9 @@ public final class LoopGroup {
   private final ReentrantLock reviewing = new ReentrantLock();
 
   private final ThreadScaler scaler;
+  private final HotLoop hotLoop;
+  private final long[] shardBytes;
+  private boolean haste;
   private final long[] countedBusyNanos;
   private final double[] recentLoads;
   private final long[] countedBackgroundNanos;
@@ -52,6 +59,8 @@ public final class LoopGroup {
 
   LoopGroup(int size, int minThreads, Consumer<Throwable> onFailure) {
     scaler = new ThreadScaler(minThreads, size);
+    hotLoop = new HotLoop(size);
+    shardBytes = new long[size];
     buckets = new ClientBuckets(size);
     countedBusyNanos = new long[size];
     recentLoads = new double[size];
@@ -150,6 +159,7 @@ public final class LoopGroup {
       countedBusyNanos[i] += busyNanos;
       recentLoads[i] = (double) busyNanos / elapsedNanos;
     }
+    reviewHaste(TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     int before = scaler.inUse();
     scaler.review(recentLoads, TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
     if (scaler.inUse() == before) {
@@ -158,9 +168,17 @@ public final class LoopGroup {
       LOG.debug("Threads in use: {}, after {}", scaler.inUse(), before);
       spreadOver(scaler.inUse());
     }
-    for (int i = 0; i < size(); i++) thread(i).linger().follow(scaler.load(i));
+    for (int i = 0; i < size(); i++) thread(i).linger().follow(haste ? 0 : scaler.load(i));
     overworked = scaler.overworked();
     reviewForeground(elapsedNanos);
+  }
+
+  /** With one hot loop and threads to spare, the node spends CPU to shorten its waits. */
+  private void reviewHaste(long elapsedMillis) {
+    Arrays.setAll(shardBytes, i -> loop(i).shardBytes());
+    hotLoop.review(shardBytes, elapsedMillis);
+    haste = size() >= FEWEST_LOOPS_FOR_HASTE && hotLoop.exists();
+    scaler.setHaste(haste);
   }
 
   private void reviewForeground(long elapsedNanos) {

@@ -2,12 +2,14 @@ package com.tidewell.tideq.transport;
 
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Ports;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +35,7 @@ final class MovableLoop implements Loop {
   private volatile LoopThread host;
 
   private volatile LoopThread wantedHost;
+  private final AtomicLong shardBytes = new AtomicLong();
   private int clients;
   private final ChannelFutureListener uncountClient = _ -> clients--;
 
@@ -114,6 +117,21 @@ final class MovableLoop implements Loop {
   @Override
   public double load() {
     return group.load();
+  }
+
+  @Override
+  public int lingerMicros() {
+    return host.linger().turnMicros();
+  }
+
+  /** Counts a message that it is given. The answers to its clients' calls are no shard's work. */
+  void receives(int port, int bytes) {
+    if (port != Ports.replies(home.index())) shardBytes.setOpaque(shardBytes.getPlain() + bytes);
+  }
+
+  /** All that its shards have been sent. Safe for any thread. */
+  long shardBytes() {
+    return shardBytes.getOpaque();
   }
 
   LoopThread host() {

@@ -97,6 +97,7 @@ final class Outbox {
     if (listener == null) return false;
     var host = listener.loop().host();
     if (host.equals(thread)) {
+      listener.loop().receives(port, message.remaining());
       listener.receiver().receive(fromNode, message);
       return false;
     }

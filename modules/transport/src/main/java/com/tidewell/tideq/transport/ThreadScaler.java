@@ -11,8 +11,14 @@ package com.tidewell.tideq.transport;
 final class ThreadScaler {
   private static final double GROW_ABOVE = 0.8;
 
-  /** What the remaining threads would carry. They do better than that, by taking fewer turns. */
-  private static final double SHRINK_BELOW = GROW_ABOVE - 0.1;
+  /** The same, while short waits count for more than CPU. */
+  private static final double GROW_IN_HASTE_ABOVE = 0.65;
+
+  /** How far under that the remaining threads must stay, for one to be given up. */
+  private static final double SHRINK_MARGIN = 0.1;
+
+  /** The least that a thread's own turns cost, which goes with it. */
+  private static final double SAVED_WITH_A_THREAD = 0.15;
 
   /** A thread this busy has work waiting, and its load no longer tells how much. */
   private static final double SATURATED = 0.93;
@@ -38,6 +44,7 @@ final class ThreadScaler {
 
   private final int minThreads;
   private final double[] loads;
+  private double growAbove = GROW_ABOVE;
   private int inUse;
   private int overworked = NONE;
   private long saturatedMillis;
@@ -88,6 +95,10 @@ final class ThreadScaler {
     return found;
   }
 
+  void setHaste(boolean haste) {
+    growAbove = haste ? GROW_IN_HASTE_ABOVE : GROW_ABOVE;
+  }
+
   /** Takes each thread's load over the time since the last call. */
   void review(double[] recent, long sinceMillis) {
     long elapsedMillis = Math.min(sinceMillis, LONGEST_STEP_MILLIS);
@@ -100,7 +111,7 @@ final class ThreadScaler {
       recentTotal += recent[i];
     }
     int busiest = busiest();
-    boolean calm = total < (inUse - 1) * SHRINK_BELOW && loads[busiest] < GROW_ABOVE;
+    boolean calm = threadsFor(total) < inUse && loads[busiest] < GROW_ABOVE;
     calmPeak = calmMillis == 0 ? total : Math.max(calmPeak, total);
     calmMillis = calm ? calmMillis + elapsedMillis : 0;
     saturatedMillis = recentTotal > inUse * SATURATED ? saturatedMillis + elapsedMillis : 0;
@@ -110,11 +121,17 @@ final class ThreadScaler {
     boolean sharedAndFull = loads[busiest] > SATURATED && busiest + inUse < loads.length;
     if (saturatedMillis >= BURST_MILLIS) {
       use(2 * inUse);
-    } else if (total > inUse * GROW_ABOVE || sharedAndFull) {
+    } else if (total > inUse * growAbove || sharedAndFull) {
       if (sinceChangeMillis >= SMOOTHING_MILLIS) use(inUse + 1);
     } else if (calmMillis >= neededCalmMillis) {
-      use((int) Math.ceil(calmPeak / SHRINK_BELOW));
+      use(threadsFor(calmPeak));
     }
+  }
+
+  /** How few could carry a load that more carry now. */
+  private int threadsFor(double total) {
+    return Math.max(
+        1, (int) Math.ceil((total - SAVED_WITH_A_THREAD) / (growAbove - SHRINK_MARGIN)));
   }
 
   private void judgeOverwork(int busiest, double total) {

@@ -98,6 +98,20 @@ class ThreadScalerTest {
     assertThat(scaler.overworked()).isEqualTo(5 % scaler.inUse());
   }
 
+  @Test
+  void inHasteItKeepsMoreThreadsAndGivesThemBackAfterwards() {
+    run(1.75, 60_000);
+    assertThat(scaler.inUse()).isEqualTo(3);
+
+    scaler.setHaste(true);
+    run(1.75, 60_000);
+    assertThat(scaler.inUse()).isEqualTo(4);
+
+    scaler.setHaste(false);
+    run(1.7, 60_000);
+    assertThat(scaler.inUse()).isEqualTo(3);
+  }
+
   private void run(double cores, long millis) {
     for (long passed = 0; passed < millis; passed += STEP_MILLIS) {
       int before = scaler.inUse();

@@ -21,6 +21,9 @@ import java.util.random.RandomGenerator;
 final class Worker implements Loop {
   private record Delayed(long dueNanos, long order, Runnable task) {}
 
+  /** The kernel lets a sleep run over by as much. */
+  private static final long SHORTEST_SLEEP_NANOS = 50_000;
+
   private final Thread thread;
   private final BooleanSupplier stopped;
   private final Consumer<Throwable> onFailure;
@@ -30,6 +33,7 @@ final class Worker implements Loop {
       new PriorityQueue<>(
           Comparator.comparingLong(Delayed::dueNanos).thenComparingLong(Delayed::order));
   private long scheduled;
+  private long lastApartNanos;
   private boolean started;
 
   /** Whether the thread has found nothing to do, and has not been woken since. */
@@ -48,6 +52,15 @@ final class Worker implements Loop {
 
   @Override
   public void atEndOfTurn(Runnable task) {
+    execute(task);
+  }
+
+  /** Call it on this thread. Those who add tasks meanwhile do not pay for waking it. */
+  @Override
+  public void executeApart(int micros, Runnable task) {
+    long leftNanos = lastApartNanos + TimeUnit.MICROSECONDS.toNanos(micros) - nowNanos();
+    if (leftNanos >= SHORTEST_SLEEP_NANOS) LockSupport.parkNanos(this, leftNanos);
+    lastApartNanos = nowNanos();
     execute(task);
   }
 
