@@ -73,3 +73,9 @@ These explanations are reasoned, not tested.
   errs by one in a count. The calls that overlap it widen the checker's bounds by as much.
 - `checkpoint-passes-synced-log` needs a log write to outlast a whole flush, and then a power cut.
   The simulated disk is equally fast for both. This row predates the crashes aimed at checkpoints.
+
+## A check that could not fire
+
+The simulator asks that an expired message never comes back. `expiry-not-committed` hides a message by the leader's clock before any floor has committed, and passed seeds 1 to 1,500:
+only a clock that went back could have shown it. The promise is also that a longer retention brings nothing back, and no client tried that. One in three expiries is now followed by such a change,
+and the bug fails 11 of the first 57 seeds.

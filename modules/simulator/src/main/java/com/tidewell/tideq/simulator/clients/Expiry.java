@@ -1,7 +1,9 @@
 package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Rules;
+import java.util.function.UnaryOperator;
 
 /**
  * Sends to a queue that nobody reads, and sees that retention takes each message, but never early.
@@ -9,9 +11,11 @@ import com.tidewell.tideq.api.Rules;
 final class Expiry {
   private static final String QUEUE = "pings";
   private static final long SLACK_NANOS = 20_000_000;
+  private static final int LONGER_RETENTION_SECONDS = 6;
 
   private final Client client;
   private final int retentionSeconds;
+  private int expired;
 
   Expiry(Client client, Tenant tenant) {
     this.client = client;
@@ -50,12 +54,28 @@ final class Expiry {
               if (first.endNanos() < keptUntilNanos)
                 throw new AssertionError("retention: a message expired early: " + first);
               client.world().trace.count("messages seen to expire", 1);
-              client.within(1_000, () -> lookAgain(get, first.startNanos()));
+              if (++expired % 3 == 0) lookUnderLongerRetention(get, first.startNanos());
+              else client.within(1_000, () -> lookAgain(get, first.startNanos(), () -> {}));
             });
   }
 
+  /** Otherwise only a clock that went back could bring a message back. */
+  private void lookUnderLongerRetention(Call.Get get, long goneNanos) {
+    retainFor(
+        LONGER_RETENTION_SECONDS,
+        () -> lookAgain(get, goneNanos, () -> retainFor(retentionSeconds, () -> {})));
+  }
+
+  private void retainFor(int seconds, Runnable next) {
+    UnaryOperator<QueueSettings> change =
+        old -> old.with(draft -> draft.retentionSeconds = seconds);
+    client
+        .wire()
+        .ask(backend -> backend.directory().update(Wire.ACCOUNT, QUEUE, change), _ -> next.run());
+  }
+
   /** An expiry that a backup holds must outlast a restore. A later one is undone with all else. */
-  private void lookAgain(Call.Get get, long goneNanos) {
+  private void lookAgain(Call.Get get, long goneNanos, Runnable next) {
     client
         .wire()
         .call(
@@ -64,6 +84,7 @@ final class Expiry {
             second -> {
               if (!History.messages(second).isEmpty() && !client.world().isUndone(goneNanos))
                 throw new AssertionError("retention: a message came back: " + second);
+              next.run();
             });
   }
 }
