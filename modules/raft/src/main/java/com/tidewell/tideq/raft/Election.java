@@ -100,6 +100,8 @@ final class Election {
   /** The leader's process is probably gone, so there is no point in waiting out the timeout. */
   void leaderLinkLost() {
     replaceLeader(0);
+    watch.linkLost();
+    deposing = true;
   }
 
   /** For the log. */

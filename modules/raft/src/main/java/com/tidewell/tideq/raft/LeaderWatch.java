@@ -24,6 +24,7 @@ final class LeaderWatch {
   private Trouble trouble = Trouble.NONE;
   private long troubleSinceMillis;
   private long unansweredSinceMillis;
+  private long goneUntilMillis = Long.MIN_VALUE;
   private int stuckShift;
   private long stuckAtMillis;
 
@@ -56,6 +57,11 @@ final class LeaderWatch {
     trouble = heartbeat.trouble();
   }
 
+  /** Its last messages may still come by another link, and show no life. */
+  void linkLost() {
+    goneUntilMillis = detector.nowMillis() + group.settings.heartbeatMillis() / 2;
+  }
+
   void tick() {
     silentTicks++;
   }
@@ -75,6 +81,7 @@ final class LeaderWatch {
    * hears nothing, and its silence would be counted only from then.
    */
   long millisUntilFailing() {
+    if (detector.nowMillis() < goneUntilMillis) return 0;
     if (trouble == Trouble.NONE) return Long.MAX_VALUE;
     if (trouble == Trouble.STUCK) return millisUntilStuck();
     // It has gone unanswered for a tick or two before it says so.
@@ -105,5 +112,6 @@ final class LeaderWatch {
     term = core.term();
     peer = detector.peer(node);
     trouble = Trouble.NONE;
+    goneUntilMillis = Long.MIN_VALUE;
   }
 }

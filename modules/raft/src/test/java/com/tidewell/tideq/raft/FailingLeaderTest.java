@@ -64,6 +64,19 @@ class FailingLeaderTest {
   }
 
   @Story
+  void killedLeadersLastMessagesDoNotHoldTheElectionUp(long seed) {
+    settle(seed);
+    for (int node : followers()) trio.nodes.network().delay(old, node, 2);
+    trio.replica(old).propose(Ledger.command(1, 0), NO_DEADLINE, null);
+    trio.simulation.runFor(1);
+    trio.nodes.heal();
+
+    trio.nodes.crash(old);
+
+    awaitSuccessor(40);
+  }
+
+  @Story
   void followerWithTheLongerLogDoesNotWaitForItsTurn(long seed) {
     settle(seed);
     int behind = followers().get((int) seed % 2);
