@@ -290,9 +290,16 @@ final class Route {
     call.isPrompt = !call.parks();
     if (call.isPrompt && prompt++ == 0) promptSinceMillis = now;
     sendOrLineUp(call, now);
-    if (!lead.isUsable(now) && guess == 0) {
+    if (now - lead.heardMillis > PROBE_MILLIS && hasLeaderMovedAway()) {
+      probeAllOnce(now);
+    } else if (!lead.isUsable(now) && guess == 0) {
       probeGuess(lead.node != 0 ? lead.node : topology.placement(shard).preferred(), now);
     }
+  }
+
+  /** A route that was idle during a move names a replica that is gone, and will answer nothing. */
+  private boolean hasLeaderMovedAway() {
+    return lead.node != 0 && !topology.placement(shard).replicas().contains(lead.node);
   }
 
   private void answered(Attempt attempt, Decoder reply, long now) {
