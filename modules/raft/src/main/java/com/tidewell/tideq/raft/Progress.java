@@ -22,6 +22,7 @@ final class Progress {
   /** Whether a background task that sends it committed entries is waiting. */
   boolean inLine;
 
+  final CatchUpFloor floor = new CatchUpFloor();
   final ReadAhead readAhead = new ReadAhead();
 
   /** Where the snapshot that it was last given ends, or -1. */

@@ -7,7 +7,7 @@ import com.tidewell.tideq.raft.Progress.Mode;
 
 /**
  * Brings each follower's log up to the leader's, with one append a turn while it keeps up. One that
- * lacks committed entries gets them in the background, unless commits wait for it.
+ * lacks committed entries gets them in the background and at a pace, unless commits wait for it.
  */
 final class Replication {
   /** Room that another program took may be back by then, and the log is cheaper than a snapshot. */
@@ -95,6 +95,7 @@ final class Replication {
           follower.mode == Mode.STREAMING && !starved
               ? log.appliedIndex() + 1 - follower.nextIndex
               : 0;
+      if (backlog <= 0) follower.floor.reset();
       follower.rightOfWay.tick(log.lastIndex(), follower.syncedIndex, backlog);
     }
     feedSoon();
@@ -146,15 +147,32 @@ final class Replication {
   }
 
   private void feedInBackground(Progress follower) {
-    if (follower.inLine) return;
+    if (follower.inLine || !(follower.floor.isDue(log.lastIndex()) || hasWindow(follower))) return;
     follower.inLine = true;
     group.loop.inBackground(
         group.whileOpen(() -> {
           follower.inLine = false;
           if (ended || !follower.equals(followers.find(follower.node))) return;
-          if (canTakeMore(follower)) sendBatch(follower);
+          if (canTakeMore(follower)) catchUp(follower);
           feed(follower);
         }));
+  }
+
+  private void catchUp(Progress follower) {
+    long previous = follower.nextIndex - 1;
+    if (follower.floor.isDue(log.lastIndex())) {
+      sendBatch(follower);
+      follower.floor.take(follower.nextIndex - 1 - previous);
+    } else if (hasWindow(follower)) {
+      sendBatch(follower);
+      if (follower.nextIndex - 1 == previous) return;
+      long bytes = log.window().bytesBetween(previous, follower.nextIndex - 1);
+      group.scratch.catchUpWindow.add(follower, bytes, group.loop.nowMillis());
+    }
+  }
+
+  private boolean hasWindow(Progress follower) {
+    return group.scratch.catchUpWindow.hasRoom(follower.node, group.loop.nowMillis());
   }
 
   private void sendBatch(Progress follower) {

@@ -28,6 +28,7 @@ final class Scratch {
   final Upcoming upcoming = new Upcoming();
   final Append appendIn;
   final Append appendOut;
+  final CatchUpWindow catchUpWindow;
   final Ack ackIn = new Ack();
   final Ack ackOut = new Ack();
 
@@ -37,6 +38,7 @@ final class Scratch {
   Scratch(RaftSettings settings) {
     entryArrays = new ArrayPool(settings.pendingBytes() / 2);
     newEntryArray = entryArrays::take;
+    catchUpWindow = new CatchUpWindow(settings.batchBytes());
     appendIn = new Append(entryArrays);
     appendOut = new Append(entryArrays);
   }

@@ -89,6 +89,34 @@ class CatchUpTest {
   }
 
   @Story
+  void catchUpKeepsLittleOnItsWay(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 1_000, 1 << 20), 0);
+    int follower = trio.follower(0);
+    missWrites(trio, follower, 1);
+    trio.nodes.network().delay(follower, trio.leader(), 100);
+
+    trio.simulation.runUntil(() -> lag(trio, follower) < 250);
+
+    long unacknowledged = lag(trio, follower) - (300 - trio.values(follower).size());
+    assertThat(unacknowledged * PADDING_BYTES).isLessThan(2 * 1_000);
+    assertThat(lag(trio, follower)).isGreaterThan(200);
+    assertThat(trio.read(follower)).hasSize(300);
+  }
+
+  @Story
+  void distantFollowerGainsThoughTheWindowIsFarTooSmall(long seed) {
+    var trio = new Trio(seed, RaftSettings.defaults().withBuffers(1 << 20, 1_000, 1 << 20), 0);
+    int follower = trio.follower(0);
+    missWrites(trio, follower, 5);
+    trio.nodes.network().delay(trio.leader(), follower, 100);
+
+    offer(trio, 5, 10_000);
+
+    assertThat(lag(trio, follower)).isLessThan(100);
+    assertThat(refused).isZero();
+  }
+
+  @Story
   void entriesThatAMajorityNeedsWaitForNoSpareTime(long seed) {
     loseSecondFollowerDuringCatchUp(new Trio(seed));
   }

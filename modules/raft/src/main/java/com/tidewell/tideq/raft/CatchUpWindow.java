@@ -1,0 +1,41 @@
+package com.tidewell.tideq.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bounds the committed entries that one loop's groups together have on their way to each lagging
+ * node. Live traffic shares the network with them, and so waits behind no more than that. The
+ * longer a round trip takes, the less gets through.
+ */
+final class CatchUpWindow {
+  /** An acknowledgement may never come, or find that the leader has changed. */
+  private static final long FORGET_MILLIS = 1_000;
+
+  private record Sent(Progress follower, long lastIndex, long bytes, long atMillis) {
+    boolean isOver(long nowMillis) {
+      return follower.syncedIndex >= lastIndex
+          || follower.mode != Progress.Mode.STREAMING
+          || nowMillis - atMillis > FORGET_MILLIS;
+    }
+  }
+
+  private final long limitBytes;
+  private final List<Sent> underWay = new ArrayList<>();
+
+  CatchUpWindow(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  boolean hasRoom(int node, long nowMillis) {
+    underWay.removeIf(sent -> sent.isOver(nowMillis));
+    long bytes = 0;
+    for (var sent : underWay) bytes += sent.follower.node == node ? sent.bytes : 0;
+    return bytes < limitBytes;
+  }
+
+  /** Takes note of the entries that the follower has just been sent. */
+  void add(Progress follower, long bytes, long nowMillis) {
+    underWay.add(new Sent(follower, follower.nextIndex - 1, bytes, nowMillis));
+  }
+}
