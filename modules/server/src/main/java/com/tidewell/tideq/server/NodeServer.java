@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.NodeMemory.Share;
 import com.tidewell.tideq.base.disk.Disk;
@@ -26,6 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -60,8 +63,11 @@ public final class NodeServer implements AutoCloseable {
       Consumer<Throwable> onFailure)
       throws IOException {
     this.config = config;
-    tls = new NodeTls(config, nodeDir);
+    // Each loads a native library, which takes half a second.
+    var tlsLoad = new FutureTask<>(() -> new NodeTls(config, nodeDir));
+    Thread.ofPlatform().name("certificates").daemon().start(tlsLoad);
     storage = NodeStorage.open(disk, storageSettings(config));
+    tls = resultOf(tlsLoad);
     loopGroup = new LoopGroup(config.loopCount(), onFailure);
     loops = loopGroup.loops();
     LOG.info(
@@ -192,6 +198,16 @@ public final class NodeServer implements AutoCloseable {
     var result = new CompletableFuture<T>();
     loop.execute(() -> result.complete(task.get()));
     return result.join();
+  }
+
+  private static <T> T resultOf(FutureTask<T> task) throws IOException {
+    try {
+      return Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException cause) throw cause;
+      if (e.getCause() instanceof RuntimeException cause) throw cause;
+      throw new IllegalStateException(e);
+    }
   }
 
   private static long cpuMillis() {

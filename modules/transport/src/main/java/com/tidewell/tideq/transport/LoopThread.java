@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Invariant;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultChannelPromise;
@@ -76,7 +77,9 @@ final class LoopThread implements Executor {
 
   /** Closes its connections, and ends it. */
   void close() {
-    events.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    // Netty reports the end in the middle of a turn, whose tasks are still to run.
+    var _ = events.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    Uninterruptibles.joinUninterruptibly(thread);
   }
 
   int index() {
