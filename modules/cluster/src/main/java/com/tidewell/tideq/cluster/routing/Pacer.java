@@ -28,6 +28,11 @@ final class Pacer {
 
   private static final long ROUND_MILLIS = 100;
 
+  /**
+   * With less than this many times the light tenants' calls, it is everybody's load and no flood.
+   */
+  private static final int FLOOD_RATIO = 2;
+
   /** A burst, or the backlog of a failover, is worked off at full speed for this long. */
   private static final int ROUNDS_TO_BEGIN = 10;
 
@@ -58,7 +63,7 @@ final class Pacer {
   private static final double PROPORTIONAL_GAIN = 4 * INTEGRAL_GAIN;
 
   /** In weight a millisecond. It evens out the paces of routers that began with different ones. */
-  private static final double STEP = 0.005;
+  private static final double STEP = 0.015;
 
   /** How much unused time may be made up for. A loop's timers are no more exact. */
   private static final int BURST_MILLIS = 3;
@@ -88,6 +93,7 @@ final class Pacer {
 
   // Of this round.
   private long heavyWeight;
+  private long lightWeight;
   private long lastAccount;
   private int highestPercent;
 
@@ -128,6 +134,7 @@ final class Pacer {
   /** Returns false if it keeps the call, to give it to its route later. */
   boolean admits(PendingCall call, long now) {
     if (call.heavyIn == null) {
+      lightWeight += call.weight();
       if (isPacing) earned = Math.min(earned + call.weight(), MOST_EARNED);
       return true;
     }
@@ -170,6 +177,7 @@ final class Pacer {
 
   private void beginRound() {
     isInRound = true;
+    lightWeight = 0;
     loop.schedule(ROUND_MILLIS, endRound);
   }
 
@@ -192,7 +200,7 @@ final class Pacer {
   }
 
   private void watch(long now) {
-    if (contendedPercent < FLOODED_PERCENT || heavyWeight == 0) {
+    if (contendedPercent < FLOODED_PERCENT || heavyWeight <= FLOOD_RATIO * lightWeight) {
       rounds = Math.max(0, rounds - 1);
       return;
     }

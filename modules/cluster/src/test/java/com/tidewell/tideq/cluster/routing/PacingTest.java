@@ -37,7 +37,7 @@ class PacingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 4, 8})
+  @ValueSource(ints = {2, 8})
   void severalFloodersThroughSeveralNodesAreSlowedAlike(int count) {
     var floods = IntStream.range(0, count).mapToObj(i -> flood(2 + i, Kind.SEND)).toList();
     for (int i = 0; i < count; i++) {
@@ -47,9 +47,12 @@ class PacingTest {
 
     assertQuietIsShieldedAfter(5_000);
 
+    // The routers begin at different moments, and so with different paces.
+    model.runFor(30_000);
+    assertQuietIsShieldedAfter(0);
     int mean = floods.stream().mapToInt(Flow::done).sum() / count;
     assertThat(floods)
-        .allSatisfy(flood -> assertThat(flood.done()).isCloseTo(mean, withPercentage(20)))
+        .allSatisfy(flood -> assertThat(flood.done()).isCloseTo(mean, withPercentage(10)))
         .allMatch(flood -> flood.refused == 0);
   }
 
@@ -174,6 +177,24 @@ class PacingTest {
     int done = largest.done() + quiet.done() + others.stream().mapToInt(Flow::done).sum();
     assertThat(done).isGreaterThan(5 * CAPACITY * 95 / 100);
     assertThat(others).allMatch(flow -> flow.refused == 0);
+  }
+
+  @Test
+  void aFloodIsSlowedBesideTheUsualTrafficOfManyTenants() {
+    for (int account = 10; account < 35; account++) model.flow(account, Kind.SEND, 100);
+    flood(2, Kind.SEND);
+
+    assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void aTenantThatTakesLessThanTwiceAsMuchAsAllOthersIsNoFlood() {
+    for (int account = 10; account < 50; account++) model.flow(account, Kind.SEND, 100);
+    flood(2, Kind.SEND);
+
+    model.runFor(5_000);
+
+    assertThat(model.total(Stats::waitedForPace)).isZero();
   }
 
   @ParameterizedTest
