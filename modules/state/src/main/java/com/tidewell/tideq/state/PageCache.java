@@ -1,6 +1,5 @@
 package com.tidewell.tideq.state;
 
-import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -23,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * chance.
  */
 final class PageCache {
+  /**
+   * What a page's records are charged. A full one of leases takes twice that, and most far less.
+   */
+  static final int BYTES_PER_PAGE = 1024;
+
   /** Spare arrays may take this much for each page of the cache. */
   private static final int SPARE_BYTES_PER_PAGE = 128;
 
@@ -43,7 +47,7 @@ final class PageCache {
     }
   }
 
-  final ArrayPool arrays;
+  final PageArrays arrays;
 
   private final Pages table;
   private final int maxPages;
@@ -58,13 +62,14 @@ final class PageCache {
   PageCache(Pages table, int maxPages) {
     this.table = table;
     this.maxPages = maxPages;
-    this.arrays = new ArrayPool((long) maxPages * SPARE_BYTES_PER_PAGE);
+    this.arrays = new PageArrays((long) maxPages * SPARE_BYTES_PER_PAGE);
   }
 
   /**
    * Null if the space has no such page. The next call may evict it, or move it to another object.
    */
   @Nullable RecordPage find(Space space, long number) {
+    while (arrays.usedBytes() > (long) maxPages * BYTES_PER_PAGE && size() > 1) evictOne();
     var page = inMemory(space, number);
     if (page == null) return space.pages.contains(number) ? load(space, number) : null;
     page.used = true;
@@ -112,8 +117,7 @@ final class PageCache {
   }
 
   private RecordPage admit(Space space, long number, Bytes stored) {
-    while (newest.size() + older.size() >= maxPages)
-      evictOrSpareFirst(older.size() > maxPages / 4 || newest.isEmpty() ? older : newest);
+    while (size() >= maxPages) evictOne();
     if (number < space.number) {
       var page = new RecordPage(space.space);
       page.open(number, stored, arrays);
@@ -130,6 +134,15 @@ final class PageCache {
     }
     space.open(number, stored, arrays);
     return space;
+  }
+
+  private int size() {
+    return newest.size() + older.size();
+  }
+
+  /** Or gives one its second chance. */
+  private void evictOne() {
+    evictOrSpareFirst(older.size() > size() / 4 || newest.isEmpty() ? older : newest);
   }
 
   private void evictOrSpareFirst(SequencedSet<RecordPage> pages) {

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.state;
 
-import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -62,7 +61,7 @@ sealed class RecordPage permits Space {
   }
 
   /** Fills a page that holds nothing. */
-  final void open(long newNumber, Bytes stored, ArrayPool arrays) {
+  final void open(long newNumber, Bytes stored, PageArrays arrays) {
     number = newNumber;
     reserve(stored.length(), arrays);
     size = stored.length();
@@ -70,7 +69,7 @@ sealed class RecordPage permits Space {
     for (int start = 0; start < size; start = endOf(start)) slots |= 1 << array[start];
   }
 
-  final void close(ArrayPool arrays) {
+  final void close(PageArrays arrays) {
     if (array.length > 0) arrays.giveBack(array);
     forget();
   }
@@ -122,7 +121,7 @@ sealed class RecordPage permits Space {
   }
 
   /** Replaces the key's record, or removes it if the new one is empty. */
-  final void replace(long key, Encoder record, ArrayPool arrays) {
+  final void replace(long key, Encoder record, PageArrays arrays) {
     int slot = slotOf(key);
     int start = offsetOf(slot);
     int end = contains(key) ? endOf(start) : start;
@@ -171,7 +170,7 @@ sealed class RecordPage permits Space {
     }
   }
 
-  private void reserve(int bytes, ArrayPool arrays) {
+  private void reserve(int bytes, PageArrays arrays) {
     if (bytes <= array.length) return;
     byte[] larger = arrays.take(bytes);
     System.arraycopy(array, 0, larger, 0, size);

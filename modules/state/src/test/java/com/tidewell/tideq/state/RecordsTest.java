@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.MemoryPages;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecordsTest {
@@ -29,6 +30,33 @@ class RecordsTest {
     for (long key = 2; key <= 2 * RUNS; key += 2) records.retire(SPACE, key, create(records, key));
     records.save();
     return table;
+  }
+
+  @Test
+  void pagesThatGrowInTheCacheStayWithinItsBytesAndLoseNothing() {
+    int pages = 100;
+    var cache = new PageCache(new MemoryPages(), pages);
+    var bitmaps = new Bitmaps(new MemoryPages(), 1);
+    var spaces = IntStream.range(0, pages).mapToObj(id -> new Space(id, bitmaps)).toList();
+    var record = new Encoder(64);
+
+    for (int key = 0; key < 32; key++) {
+      record.clear();
+      RecordPage.encodeRecord(record, key, 1, false, new Decoder(Bytes.wrap(new byte[40])));
+      for (var space : spaces) {
+        var page = cache.findOrAdd(space, 0);
+        page.replace(key, record, cache.arrays);
+        cache.changed(page);
+        space.pages.add(0);
+        assertThat(cache.arrays.usedBytes())
+            .isLessThanOrEqualTo((pages + 2L) * PageCache.BYTES_PER_PAGE);
+      }
+    }
+
+    for (var space : spaces) {
+      for (int key = 0; key < 32; key++)
+        assertThat(cache.findOrAdd(space, 0).contains(key)).isTrue();
+    }
   }
 
   @Test
