@@ -53,6 +53,9 @@ final class FakeCatalog implements Directory, Admin {
   /** If set, what any name leads to, with nothing allocated. */
   @Nullable QueueRoute onlyRoute;
 
+  /** Whether the table of routes lacks every queue, as it may lack any. */
+  boolean lacksRoutes;
+
   boolean ready = true;
   final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
 
@@ -84,7 +87,7 @@ final class FakeCatalog implements Directory, Admin {
   public @Nullable QueueRoute route(long account, byte[] name, int start, int end) {
     if (onlyRoute != null) return onlyRoute;
     var queue = known(account, Bytes.wrap(name, start, end - start).asUtf8());
-    return queue == null ? null : new QueueRoute(queue);
+    return queue == null || lacksRoutes ? null : new QueueRoute(queue);
   }
 
   @Override

@@ -76,6 +76,20 @@ class StaleRouteTest {
   }
 
   @Test
+  void aSendWhoseRouteIsLookedUpIsStoredWithItsAttributesOnce() {
+    node.call("CreateQueue", "{'QueueName':'new'}");
+    node.catalog.lacksRoutes = true;
+
+    node.call(
+        "SendMessage",
+        "{'QueueUrl':'new','MessageBody':'hi','MessageAttributes':{'a':{'DataType':'String','StringValue':'b'}}}");
+    var answer = node.call("ReceiveMessage", "{'QueueUrl':'new','MessageAttributeNames':['All']}");
+
+    assertThat(answer.text("/Messages/0/Body")).isEqualTo("hi");
+    assertThat(answer.text("/Messages/0/MessageAttributes/a/StringValue")).isEqualTo("b");
+  }
+
+  @Test
   void newTagsAreSeen() {
     node.call("TagQueue", "{'QueueUrl':'jobs','Tags':{'team':'new'}}");
     assertThat(node.call("ListQueueTags", "{'QueueUrl':'jobs'}").text("/Tags/team"))

@@ -74,9 +74,11 @@ public final class Workspace {
     Arrays.setAll(drafts, _ -> new Draft(this));
   }
 
-  /** Gives a request the draft for one of its entries. */
+  /** Gives a request an empty draft for one of its entries. */
   Draft newDraft(long request, int index) {
     draftsOf = request;
+    // A request is read twice in one step if its route has to be looked up.
+    if (index < draftsInUse) drafts[index].clear();
     draftsInUse = Math.max(draftsInUse, index + 1);
     return drafts[index];
   }
