@@ -46,6 +46,8 @@ public final class RoutePrefetcher implements Prefetchable {
   public long prefetch() {
     int added = count;
     count = 0;
+    url.clear();
+    name.clear();
     return directory.prefetchRoutes(hashes, added);
   }
 }

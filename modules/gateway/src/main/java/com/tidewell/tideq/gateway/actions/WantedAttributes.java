@@ -43,7 +43,7 @@ final class WantedAttributes {
   }
 
   long prefetch() {
-    return system + names.size();
+    return (long) system + names.size();
   }
 
   boolean hasSystem() {

@@ -194,7 +194,7 @@ public final class RequestHead {
   }
 
   long prefetch() {
-    long sum = offsets[0] + offsets[offsets.length - 1];
+    long sum = (long) offsets[0] + offsets[offsets.length - 1];
     for (int at = 0; at < bytes.length; at += STEP_BYTES) sum += bytes[at];
     return sum;
   }

@@ -26,9 +26,9 @@ final class PercentBlocks {
 
   /** Returns whether all bytes decode to printable ASCII. The block starts outside any escape. */
   boolean read(byte[] array, int from, int words) {
-    readDigits(array, from, words + 1, digits);
+    findDigits(array, from, words + 1, digits);
     findEscapes(array, from, words, escapes);
-    decode(array, from, words, digits, decoded);
+    findValues(array, from, words, digits, decoded);
     findKept(array, from, words, digits, escapes, kept);
     long unusual = 0;
     for (int i = 0; i < words; i++) unusual |= Characters.markUnusual(decoded[i]);
@@ -59,7 +59,7 @@ final class PercentBlocks {
           Words.markEqual(Words.get(array, from + i * Long.BYTES), '%'));
   }
 
-  private static void readDigits(byte[] array, int from, int words, byte[] digits) {
+  private static void findDigits(byte[] array, int from, int words, byte[] digits) {
     for (int i = 0; i < words; i++) {
       long word = Words.get(array, from + i * Long.BYTES);
       long valid = markBetween(word, '0', '9') | markBetween(word | (0x20 * EACH_BYTE), 'a', 'f');
@@ -70,7 +70,7 @@ final class PercentBlocks {
     }
   }
 
-  private static void decode(byte[] array, int from, int words, byte[] digits, long[] decoded) {
+  private static void findValues(byte[] array, int from, int words, byte[] digits, long[] decoded) {
     for (int i = 0; i < words; i++) {
       long word = Words.get(array, from + i * Long.BYTES);
       long escaped =

@@ -29,6 +29,7 @@ public final class Slice implements Encodable {
   }
 
   @CanIgnoreReturnValue
+  @SuppressWarnings("ReferenceEquality")
   public Slice set(byte[] source, int from, int count) {
     start = Objects.checkFromIndexSize(from, count, source.length);
     length = count;

@@ -51,7 +51,7 @@ final class Tape {
 
   /** Leaves only an empty root. */
   void reset(byte[] source) {
-    if (bytes != source) bytes = source;
+    bytes = source;
     size = 0;
     var _ = add(0, 0);
   }

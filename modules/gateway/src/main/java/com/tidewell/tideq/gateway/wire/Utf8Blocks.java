@@ -20,16 +20,16 @@ final class Utf8Blocks {
   /** The bytes just before must be valid text. The last character may be unfinished. */
   static boolean areAllowed(byte[] array, int from, int words) {
     long faults =
-        misplacedBytes(array, from, words)
-            | badThreeByteStarts(array, from, words)
-            | badFourByteStarts(array, from, words)
-            | nonCharacters(array, from, words)
-            | controls(array, from, words);
+        findMisplacedBytes(array, from, words)
+            | findBadThreeByteStarts(array, from, words)
+            | findBadFourByteStarts(array, from, words)
+            | findNonCharacters(array, from, words)
+            | findControls(array, from, words);
     return Words.markNonAscii(faults) == 0;
   }
 
   /** A byte continues a character exactly if one of the three before it demands that. */
-  private static long misplacedBytes(byte[] array, int from, int words) {
+  private static long findMisplacedBytes(byte[] array, int from, int words) {
     long faults = 0;
     for (int i = 0; i < words; i++) {
       int at = from + i * Long.BYTES;
@@ -47,7 +47,7 @@ final class Utf8Blocks {
   }
 
   /** Encodings that are too long, also of two bytes, and surrogates. */
-  private static long badThreeByteStarts(byte[] array, int from, int words) {
+  private static long findBadThreeByteStarts(byte[] array, int from, int words) {
     long faults = 0;
     for (int i = 0; i < words; i++) {
       int at = from + i * Long.BYTES;
@@ -62,7 +62,7 @@ final class Utf8Blocks {
   }
 
   /** Encodings that are too long, and what lies past U+10FFFF. */
-  private static long badFourByteStarts(byte[] array, int from, int words) {
+  private static long findBadFourByteStarts(byte[] array, int from, int words) {
     long faults = 0;
     for (int i = 0; i < words; i++) {
       int at = from + i * Long.BYTES;
@@ -78,20 +78,20 @@ final class Utf8Blocks {
   }
 
   /** U+FFFE and U+FFFF. */
-  private static long nonCharacters(byte[] array, int from, int words) {
+  private static long findNonCharacters(byte[] array, int from, int words) {
     long faults = 0;
     for (int i = 0; i < words; i++) {
       int at = from + i * Long.BYTES;
       long differences =
-          (Words.get(array, at - 2) ^ (0xEF * EACH_BYTE))
-              | (Words.get(array, at - 1) ^ (0xBF * EACH_BYTE))
-              | ((Words.get(array, at) | EACH_BYTE) ^ (0xBF * EACH_BYTE));
+          (Words.get(array, at - 2) ^ 0xEFEFEFEFEFEFEFEFL)
+              | (Words.get(array, at - 1) ^ 0xBFBFBFBFBFBFBFBFL)
+              | ((Words.get(array, at) | EACH_BYTE) ^ 0xBFBFBFBFBFBFBFBFL);
       faults |= markBelow(differences, 1);
     }
     return faults;
   }
 
-  private static long controls(byte[] array, int from, int words) {
+  private static long findControls(byte[] array, int from, int words) {
     long faults = 0;
     for (int i = 0; i < words; i++) {
       long word = Words.get(array, from + i * Long.BYTES);
