@@ -38,8 +38,11 @@ final class Route {
 
   private static final int MOST_DOUBLINGS = 5;
 
-  /** A call that gets its turn with less time left is refused, since its work could be in vain. */
-  private static final long LEAST_LEFT_MILLIS = 1_000;
+  /**
+   * A call that gets its turn with less than this part of its patience left is refused, since its
+   * work could be in vain.
+   */
+  private static final int LEAST_LEFT_DIVISOR = 10;
 
   /** What the routes of one router share. */
   record Shared(
@@ -443,8 +446,9 @@ final class Route {
   /** Calls that have waited out an outage get their chance, however little time is left. */
   private boolean isInVain(PendingCall call, long now) {
     if (call.attempts > 0) return false;
+    long leastMillis = (call.giveUpMillis - call.startMillis) / LEAST_LEFT_DIVISOR;
     return call.isAbandoned()
-        || (call.giveUpMillis - now < LEAST_LEFT_MILLIS && now - resumedMillis > LEAST_LEFT_MILLIS);
+        || (call.giveUpMillis - now < leastMillis && now - resumedMillis > leastMillis);
   }
 
   private boolean mayGo(Window window, PendingCall call, long now) {
