@@ -151,15 +151,18 @@ const stories = {
     await sees(page, "No messages.");
     await sees(page, "A receive hides a message");
 
-    const hung = new Promise((caught) => intercept(page, /SendMessage/, caught));
+    let caught;
+    const hung = new Promise((resolve) => (caught = resolve));
+    await intercept(page, /SendMessage/, caught);
     await button(page, "Send…").click();
     await page.getByLabel("Body").fill("load 7");
     await button(page, "Send").click();
     const send = await hung;
     await page.keyboard.press("Escape");
-    await sees(page, "Sending to jobs…");
-    await send.abort();
-    await sees(page, /Sending to jobs failed.*may have taken effect/);
+    await sees(page, "Sending to “jobs”");
+    // The page may have given up on it by now.
+    await send.abort().catch(() => {});
+    await sees(page, /Sending to “jobs” failed.*may have taken effect/);
 
     await intercept(page, /GetQueue|ListMessages/, refuse);
     await page.locator(".old .tiles").waitFor();

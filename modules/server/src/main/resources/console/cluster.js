@@ -32,7 +32,8 @@ export function clusterView(session, signal) {
 
 function otherConsoles(nodes) {
   const links = nodes
-    .filter(({ up, endpoint }) => up && /^https?:\/\//.test(endpoint) && endpoint !== location.origin)
+    .toSorted((a, b) => b.up - a.up)
+    .filter(({ endpoint }) => /^https?:\/\//.test(endpoint) && endpoint !== location.origin)
     .slice(0, OTHER_NODES_OFFERED)
     .flatMap(({ id, endpoint }) => [", ", h("a", { href: `${endpoint}/console` }, `node ${id}`)]);
   return links.length ? [" Try ", ...links.slice(1), "."] : [];

@@ -9,8 +9,8 @@ export function confirmDialog(action, name, consequence, run, ...fields) {
     dialog.close();
   }
   const dialog = showDialog(
-    `${action} ${name}`,
-    form(action, submit, h("p", {}, consequence), ...fields, field(`Type ${name} to go ahead`, typed)),
+    `${action} “${name}”`,
+    form(action, submit, h("p", {}, consequence), ...fields, field(`Type “${name}” to go ahead`, typed)),
   );
 }
 
@@ -27,15 +27,15 @@ export function sendDialog(queue, sent) {
       MessageDeduplicationId: dedupId,
       MessageGroupId: isFifo ? group.value : undefined,
     };
-    await announce(`Sending to ${queue.name}`, async () => {
+    await announce(`Sending to “${queue.name}”`, async () => {
       const { MessageId } = await queue.call("SendMessage", message);
-      return `Sent ${MessageId} to ${queue.name}.`;
+      return `Sent ${MessageId} to “${queue.name}”.`;
     });
     sent();
     dialog.close();
   }
   const dialog = showDialog(
-    `Send to ${queue.name}`,
+    `Send to “${queue.name}”`,
     form("Send", submit, field("Body", body), isFifo && field("Group", group)),
   );
 }

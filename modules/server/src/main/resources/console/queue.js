@@ -29,6 +29,7 @@ export function queueView(session, signal, name) {
 }
 
 function sections(queue, signal) {
+  const quoted = `“${queue.name}”`;
   const figures = h("div", { class: "stack" });
   const sources = h("p", { class: "quiet", hidden: "" });
   const messages = messageList(queue, signal);
@@ -58,7 +59,7 @@ function sections(queue, signal) {
 
   const purge = () =>
     confirmDialog("Purge", queue.name, PURGE, async () => {
-      await announce(`Purging ${queue.name}`, () => queue.call("PurgeQueue").then(() => `Purged ${queue.name}.`));
+      await announce(`Purging ${quoted}`, () => queue.call("PurgeQueue").then(() => `Purged ${quoted}.`));
       changed();
     });
 
@@ -69,9 +70,9 @@ function sections(queue, signal) {
       const to = destination.value.trim();
       const DestinationArn = to ? QueueArn.slice(0, -queue.name.length) + to : undefined;
       await queue.call("StartMessageMoveTask", { SourceArn: QueueArn, DestinationArn });
-      return `Began to redrive ${queue.name}.`;
+      return `Began to redrive ${quoted}.`;
     }
-    const run = () => announce(`Redriving ${queue.name}`, start).then(changed);
+    const run = () => announce(`Redriving ${quoted}`, start).then(changed);
     confirmDialog("Redrive", queue.name, REDRIVE, run, field("Destination queue (optional)", destination));
   }
   const redriveButton = h("button", { onclick: redrive, hidden: "" }, "Redrive…");

@@ -42,6 +42,23 @@ class AuditLogTest {
     assertThat(done.get(3).path("Policy").asString()).isEqualTo(policy);
   }
 
+  @Test
+  void aPurgeSaysHowManyMessagesItMet(DevCluster cluster, Tenant tenant) throws Exception {
+    String url = tenant.createQueue("jobs");
+
+    // A count that takes over a second is left out.
+    DevCluster.await(
+        "a purge has its count",
+        () -> {
+          tenant.send(url, "in flight");
+          tenant.take(url);
+          tenant.send(url, "visible");
+          tenant.sqs(1).purgeQueue(r -> r.queueUrl(url));
+          return done(cluster, tenant).stream()
+              .anyMatch(line -> line.path("messages").asInt(0) == 2);
+        });
+  }
+
   /** The lines of the tenant's calls that node 1 has carried out. */
   private static List<JsonNode> done(DevCluster cluster, Tenant tenant) {
     try {
