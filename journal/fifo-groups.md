@@ -42,3 +42,30 @@ back stays hidden until its timeout, as after a lost reply.
 
 Two groups with the same hash share one order. Each keeps its own order, but one may wait for the other.
 With 2 million groups live in one queue we expect about two such pairs.
+
+## One group to a receive
+
+A receive is filled from one group before it takes the next. It searches on for that group until 128 others wait.
+
+The first search stopped at any ten messages that could be delivered. With groups sent in turn that was one from each of ten groups, all closed until one worker had
+finished them, and nine of ten workers got nothing. AWS was recorded to answer `a1 a2 a3 b1` to the sends `a1 b1 a2 a3`. No seed saw it, since the simulator checks order and
+progress, and both held. Our own FIFO tests sent each group in one piece.
+
+| Option | Why not |
+|---|---|
+| One group to a reply | A queue with a group for each order would never fill a batch. |
+| Search ahead, and remember nothing of other groups | Where groups have one message, each receive would search its whole range again. |
+| Search 8,192 tags ahead, and remember all | 1.5 MB for each such queue with a backlog. |
+| **Remember, until 128 groups wait** | Chosen, at 25 KB. Groups are mixed only when a group has no more, or 128 are left for the next workers. |
+
+200 workers took ten at a time from 20,000 messages in random groups, and finished in random order (simulated shard, one run each):
+
+| Groups | Workers with work at first, before | After | Tags searched a message, before | After | Peak KiB charged, before | After |
+|---|---|---|---|---|---|---|
+| 10 | 3 | 10 | 20 | 22 | 25 | 27 |
+| 100 | 13 | 100 | 35 | 42 | 150 | 157 |
+| 200 | 23 | 144 | 32 | 35 | 275 | 275 |
+| 1,000 | 103 | 200 | 3 | 3 | 536 | 538 |
+| One a message | 200 | 200 | 3 | 3 | 512 | 535 |
+
+Tags are counted on all three replicas. A group that has used up its 32 remembered messages is searched again within the same receive, or every fourth batch would mix two groups.

@@ -9,7 +9,7 @@ With one node hung (`kill -STOP`), `tideq status` waited 35 s on that node and t
 calls that rightly take long, such as `shard verify`. So a command first asks the nodes for `/health/ready`, and calls one that answers.
 
 `status` printed a table of every shard and left the reading to the operator. It now ends with what is wrong and what to do, lists only
-the notable shards of a large cluster, and has `--check` for scripts. The verdict is made in the command, from the same answer as the
+the notable shards of a large cluster, and has `--check` for scripts. The verdict comes in the same answer as the
 table, so the two cannot disagree.
 
 A second `tideq dev` said "ready" on hearing the first one's nodes, and overwrote their pid files. It now checks its ports first.
