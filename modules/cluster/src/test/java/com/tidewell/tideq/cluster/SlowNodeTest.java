@@ -47,17 +47,17 @@ class SlowNodeTest {
     return cluster.node(2).replicas().values().stream().map(each -> each.status().term()).toList();
   }
 
-  /** Stops the node for 45 ms in every 50, while the condition holds. */
-  private void throttle(int id, BooleanSupplier goesOn) {
+  /** Stops the node for that long between runs of 5 ms, while the condition holds. */
+  private void throttle(int id, int stopMillis, BooleanSupplier goesOn) {
     if (!goesOn.getAsBoolean()) return;
     cluster.process(id).pause();
-    cluster.simulation.afterMillis(45, cluster.process(id)::resume);
-    cluster.simulation.afterMillis(50, () -> throttle(id, goesOn));
+    cluster.simulation.afterMillis(stopMillis, cluster.process(id)::resume);
+    cluster.simulation.afterMillis(stopMillis + 5, () -> throttle(id, stopMillis, goesOn));
   }
 
-  private void throttleFor(int id, long millis) {
+  private void throttleFor(int id, int stopMillis, long millis) {
     long endMillis = cluster.simulation.nowMillis() + millis;
-    throttle(id, () -> cluster.simulation.nowMillis() < endMillis);
+    throttle(id, stopMillis, () -> cluster.simulation.nowMillis() < endMillis);
   }
 
   private void setDisk(int id, int micros) {
@@ -81,7 +81,7 @@ class SlowNodeTest {
 
   @Test
   void leadsLeaveAThrottledNodeAndStayAwayWhileItIsSlow() {
-    throttleFor(1, 20_000);
+    throttleFor(1, 45, 20_000);
 
     cluster.eventually(2_000, () -> leadsNothing(1));
     cluster.simulation.runFor(100);
@@ -98,7 +98,7 @@ class SlowNodeTest {
 
     for (int id = 1; id <= 3; id++) {
       setDisk(id, 10_000 * id);
-      throttleFor(id, 10_000);
+      throttleFor(id, 45, 10_000);
       cluster.simulation.runFor(120);
     }
     cluster.simulation.runFor(10_000);
@@ -109,11 +109,23 @@ class SlowNodeTest {
   }
 
   @Test
+  void slowestOfThreeBusyNodesKeepsItsLeads() {
+    var terms = terms();
+
+    throttleFor(2, 15, 6_000);
+    throttleFor(3, 15, 6_000);
+    throttleFor(1, 180, 5_000);
+    cluster.simulation.runFor(8_000);
+
+    assertThat(terms()).isEqualTo(terms);
+  }
+
+  @Test
   void twoBusyNodesDoNotPileTheirLeadsOnTheThird() {
     var terms = terms();
 
-    throttleFor(1, 5_000);
-    throttleFor(2, 5_000);
+    throttleFor(1, 45, 5_000);
+    throttleFor(2, 45, 5_000);
     cluster.simulation.runFor(8_000);
 
     assertThat(terms()).isEqualTo(terms);
@@ -150,7 +162,7 @@ class SlowNodeTest {
     cluster.start(1);
 
     cluster.eventually(15_000, () -> !leadsNothing(1));
-    throttle(1, () -> !leadsNothing(1));
+    throttle(1, 45, () -> !leadsNothing(1));
 
     cluster.eventually(
         2_000,

@@ -11,8 +11,10 @@ final class DelayMeter {
   /** A machine that is throttled in a rhythm may always run at the tick, but not on this beat. */
   private static final long PROBE_BEAT_MILLIS = 31;
 
-  /** An idle machine is this late, and need not tell its peers. */
+  /** A healthy machine has such delays, and need not tell its peers. */
   private static final long LEAST_LATE_MICROS = 2_000;
+
+  private static final long LEAST_SYNC_MICROS = 1_100;
 
   private final Loop loop;
   private final Storage storage;
@@ -61,9 +63,10 @@ final class DelayMeter {
 
   private void record(long periods) {
     long lateMicros = 1000 * loopSumMillis / samples;
+    long syncMicros = 1000 * diskSumMillis / Math.max(1, diskSamples);
     for (long n = 0; n < periods; n++) {
       loopMicros[next] = lateMicros < LEAST_LATE_MICROS ? 0 : lateMicros;
-      diskMicros[next] = 1000 * diskSumMillis / Math.max(1, diskSamples);
+      diskMicros[next] = syncMicros < LEAST_SYNC_MICROS ? 0 : syncMicros;
       next = (next + 1) % TICKS;
     }
     recordedMillis = loop.nowMillis();

@@ -15,7 +15,9 @@ record Delays(long loopLowMicros, long loopHighMicros, long diskLowMicros, long 
   /** Differences below these are noise, or cost a call less than moving its leader would. */
   private static final long LOOP_MARGIN_MICROS = 10_000;
 
-  private static final long DISK_MARGIN_MICROS = 3_000;
+  private static final long DISK_MARGIN_MICROS = 4_000;
+
+  private static final long CALM_MICROS = 3_000;
 
   /**
    * Whether this node is mostly several times slower than the other mostly is. When load slows all
@@ -28,6 +30,11 @@ record Delays(long loopLowMicros, long loopHighMicros, long diskLowMicros, long 
   /** Whether this node is often twice as slow as the other. */
   boolean isAbove(Delays other) {
     return exceeds(loopHighMicros, diskHighMicros, 2, other);
+  }
+
+  /** Whether its loops have time to spare. */
+  boolean isCalm() {
+    return loopHighMicros <= CALM_MICROS;
   }
 
   Delays min(Delays other) {

@@ -6,6 +6,8 @@ import com.tidewell.tideq.raft.Message.VoteRequest;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Campaigning and voting. A campaign starts with a pre-vote, so a replica that cannot win never
@@ -17,6 +19,8 @@ final class Election {
     PRE_VOTE,
     VOTE
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Election.class);
 
   /** Long enough for the first in rank to have asked, and short against an election timeout. */
   private static final int STAGGER_MILLIS = 25;
@@ -120,8 +124,10 @@ final class Election {
   private void judgeLeader() {
     if (core.leader() == 0 || core.leadership() != null) return;
     if (watch.millisUntilSilent() <= 0) {
+      LOG.info("Group {} finds its leader, node {}, silent", group.id, core.leader());
       replaceLeader(group.settings.heartbeatMillis());
     } else if (!deposing && watch.millisUntilFailing() <= 0) {
+      LOG.info("Group {} finds that its leader, node {}, gets nowhere", group.id, core.leader());
       deposing = true;
       awaitTurn(group.settings.heartbeatMillis());
     }
