@@ -2,6 +2,7 @@ package com.tidewell.tideq.server.warmup;
 
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Trust;
+import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.NodeServer;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -64,6 +66,10 @@ final class ScratchCluster implements AutoCloseable {
   /** Of the nodes that run now. Safe for any thread. */
   List<URI> endpoints() {
     return List.copyOf(endpoints.values());
+  }
+
+  Node node(int id) {
+    return Objects.requireNonNull(servers.get(id)).node();
   }
 
   void start(int id) throws IOException {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server.warmup;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.server.NodeConfig;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -51,18 +53,23 @@ public final class WarmUp {
    * Returns once the node should take clients. Nothing that goes wrong here keeps it from that.
    *
    * @param rush ends once the node has caught up, or has waited long enough for that
+   * @return why the rehearsal ended, if there was one
    */
-  public void run(Future<?> rush) {
+  @CanIgnoreReturnValue
+  public Optional<String> run(Future<?> rush) {
     try {
       Rehearsal.clear(nodeDir);
-      if (config.totalMemoryMb() < LEAST_MEMORY_MB || !isWorthIt(rush)) return;
-      if (Files.getFileStore(nodeDir).getUsableSpace() >= LEAST_DISK_BYTES) rehearse();
-      else LOG.warn("Node {} does not warm up, since its disk is nearly full", config.id());
+      if (config.totalMemoryMb() >= LEAST_MEMORY_MB && isWorthIt(rush)) {
+        if (Files.getFileStore(nodeDir).getUsableSpace() >= LEAST_DISK_BYTES)
+          return Optional.of(rehearse());
+        LOG.warn("Node {} does not warm up, since its disk is nearly full", config.id());
+      }
     } catch (IOException e) {
       LOG.warn("Node {} cannot warm up: {}", config.id(), e.toString());
     } finally {
       node.declineLeads(false);
     }
+    return Optional.empty();
   }
 
   /**
@@ -96,7 +103,8 @@ public final class WarmUp {
     return asked.stream().map(CompletableFuture::join).toList();
   }
 
-  private void rehearse() {
+  /** Returns why it ended. */
+  String rehearse() {
     node.declineLeads(true);
     LOG.info("Node {} warms up before it takes clients", config.id());
     var rehearsal = new Rehearsal(config, nodeDir);
@@ -106,6 +114,7 @@ public final class WarmUp {
         config.id(),
         rehearsal.messages(),
         reason);
+    return reason;
   }
 
   /** Ends the rehearsal, and says why. */

@@ -84,6 +84,10 @@ class RehearsalTest {
   }
 
   private NodeConfig model(boolean tls) throws IOException {
+    return config(dir, "tlsOnLoopback: " + tls);
+  }
+
+  static NodeConfig config(Path dir, String setting) throws IOException {
     Files.writeString(
         NodeConfig.file(dir),
         """
@@ -93,13 +97,13 @@ class RehearsalTest {
         clientListen: 127.0.0.1:1
         peerListen: 127.0.0.1:2
         founders: [{id: 1, peer: "127.0.0.1:2", endpoint: "http://127.0.0.1:1"}]
-        tlsOnLoopback: %s
+        %s
         """
-            .formatted(NodeConfig.newSecret(), tls));
+            .formatted(NodeConfig.newSecret(), setting));
     return NodeConfig.read(dir);
   }
 
-  private static void await(BooleanSupplier condition) throws InterruptedException {
+  static void await(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) Thread.sleep(10);
   }
 }
