@@ -1,7 +1,6 @@
 package com.tidewell.tideq.gateway.wire;
 
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.gateway.http.Words;
 import java.util.HexFormat;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -81,45 +80,29 @@ public final class Form {
   /** Goes on until the field's end or a bad escape is near. */
   private void takeBlocks(byte[] array) {
     if (blocks == null) blocks = new PercentBlocks();
-    int words;
     do {
-      int left = (end - from - PercentBlocks.LOOK_AHEAD_BYTES) / Long.BYTES;
-      words = Math.min(left, PercentBlocks.MOST_WORDS);
-      if (words <= 0) return;
-      if (!blocks.read(array, from, words)) doubts = 1;
-    } while (takeWords(array, blocks, words) == words);
-  }
-
-  /**
-   * Drops the escapes' digits, and returns how many words it took. A body that is JSON has an
-   * escape every few bytes, so no branch depends on where they are.
-   */
-  private int takeWords(byte[] array, PercentBlocks block, int words) {
-    int out = to;
-    int word = 0;
-    for (; word < words && block.kept(word) != 0; word++) {
-      Words.set(array, out, Long.compress(block.decoded(word), block.kept(word)));
-      out += Long.bitCount(block.kept(word)) >>> 3;
-    }
-    from += word * Long.BYTES + block.digitsDueAt(word);
-    to = out;
-    return word;
+      from += blocks.read(array, from, end);
+      to = blocks.write(array, to);
+      if (!blocks.isPrintableAscii()) doubts = 1;
+      for (int i = 0; i < blocks.dueDigits(); i++) {
+        var _ = digitAt(array, from++);
+      }
+    } while (blocks.isFull());
   }
 
   /** Stops at the delimiter, at the field's end, or once it has passed the limit. */
   private void takeBytes(byte[] array, char delimiter, int limit) {
     for (; from < limit && array[from] != delimiter && array[from] != '&'; from++) {
       byte next = array[from];
-      if (next == '%') next = (byte) (nextDigit(array) << 4 | nextDigit(array));
+      if (next == '%') next = (byte) (digitAt(array, ++from) << 4 | digitAt(array, ++from));
       else if (next == '+') next = ' ';
       if (next < ' ') doubts = 1;
       array[to++] = next;
     }
   }
 
-  private int nextDigit(byte[] array) {
-    if (++from < end && HexFormat.isHexDigit(array[from]))
-      return HexFormat.fromHexDigit(array[from]);
+  private int digitAt(byte[] array, int at) {
+    if (at < end && HexFormat.isHexDigit(array[at])) return HexFormat.fromHexDigit(array[at]);
     throw SqsError.MALFORMED_REQUEST.because(
         "A percent sign is not followed by two hexadecimal digits.");
   }

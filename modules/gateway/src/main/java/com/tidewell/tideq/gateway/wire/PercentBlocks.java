@@ -3,100 +3,113 @@ package com.tidewell.tideq.gateway.wire;
 import com.tidewell.tideq.gateway.http.Words;
 
 /**
- * Works out what a block of a form's value decodes to, and which of its bytes are kept. No loop has
- * an exit, and each is short, so the compiler makes vector instructions of them.
+ * Decodes a form's long values in blocks. No branch depends on where the escapes are, since a body
+ * that is JSON has one every few bytes. The compiler makes vector instructions of short loops that
+ * have no exit and write to no array of bytes.
  */
 final class PercentBlocks {
-  static final int MOST_WORDS = 128;
+  /** So many bytes before a block and behind it are read too. */
+  private static final int MARGIN_BYTES = 2;
 
-  /** This many bytes behind the block are read too. */
-  static final int LOOK_AHEAD_BYTES = Long.BYTES;
-
+  private static final int MOST_WORDS = 128;
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long LOW_HALVES = 0x0F * EACH_BYTE;
 
-  /** For each byte, its value as a hexadecimal digit, and a mark if it is one. */
-  private final byte[] digits = new byte[MOST_WORDS * Long.BYTES + LOOK_AHEAD_BYTES];
+  /** Each percent sign has become what its escape stands for. */
+  private final long[] values = new long[MOST_WORDS];
 
-  private final long[] decoded = new long[MOST_WORDS];
+  /** Masks of all but the escapes' digits. 0 where the value ends or a digit is bad. */
   private final long[] kept = new long[MOST_WORDS];
 
-  /** Behind a word of zeros, a mark for each percent sign. */
-  private final byte[] escapes = new byte[(1 + MOST_WORDS) * Long.BYTES];
+  private int words;
+  private int dueDigits;
 
-  /** Returns whether all bytes decode to printable ASCII. The block starts outside any escape. */
-  boolean read(byte[] array, int from, int words) {
-    findDigits(array, from, words + 1, digits);
-    findEscapes(array, from, words, escapes);
-    findValues(array, from, words, digits, decoded);
-    findKept(array, from, words, digits, escapes, kept);
-    long unusual = 0;
-    for (int i = 0; i < words; i++) unusual |= Characters.markUnusual(decoded[i]);
-    return unusual == 0;
+  /** Starts outside any escape, and returns how many bytes {@link #write} will stand for. */
+  int read(byte[] array, int from, int end) {
+    int count = Math.clamp((end - from - MARGIN_BYTES) / Long.BYTES, 0, MOST_WORDS);
+    // What lies before may have been decoded to a percent sign.
+    byte one = array[from - 1];
+    byte two = array[from - 2];
+    array[from - 1] = array[from - 2] = 0;
+    findKept(array, from, count, kept, values);
+    findValues(array, from, count, values);
+    words = 0;
+    while (words < count && kept[words] != 0) words++;
+    int stop = from + words * Long.BYTES;
+    dueDigits = array[stop - 1] == '%' ? 2 : array[stop - 2] == '%' ? 1 : 0;
+    array[from - 1] = one;
+    array[from - 2] = two;
+    return stop - from;
   }
 
-  /** Each percent sign has become what its escape stands for. */
-  long decoded(int word) {
-    return decoded[word];
+  /** Whether the value may go on for another block. */
+  boolean isFull() {
+    return words == MOST_WORDS;
   }
 
-  /** A mask of all but the escapes' digits. It is 0 if the value ends or has a bad escape there. */
-  long kept(int word) {
-    return kept[word];
+  /** How many digits of its last escape lie behind the block. They have not been checked. */
+  int dueDigits() {
+    return dueDigits;
   }
 
-  /** How many of a word's first bytes belong to an escape that began before it. */
-  int digitsDueAt(int word) {
-    int at = (1 + word) * Long.BYTES;
-    return escapes[at - 1] != 0 ? 2 : escapes[at - 2] != 0 ? 1 : 0;
+  boolean isPrintableAscii() {
+    return findUnusual(values, words) == 0;
   }
 
-  private static void findEscapes(byte[] array, int from, int words, byte[] escapes) {
-    for (int i = 0; i < words; i++)
-      Words.set(
-          escapes,
-          (1 + i) * Long.BYTES,
-          Words.markEqual(Words.get(array, from + i * Long.BYTES), '%'));
-  }
-
-  private static void findDigits(byte[] array, int from, int words, byte[] digits) {
+  /** Returns where it ends. It may overwrite the block, but nothing behind that. */
+  int write(byte[] array, int to) {
     for (int i = 0; i < words; i++) {
-      long word = Words.get(array, from + i * Long.BYTES);
-      long valid = markBetween(word, '0', '9') | markBetween(word | (0x20 * EACH_BYTE), 'a', 'f');
-      // Of hexadecimal digits, only the letters have their seventh bit set.
-      long letters = (word >>> 6) & EACH_BYTE;
-      long values = ((word & LOW_HALVES) + (letters << 3 | letters)) & LOW_HALVES;
-      Words.set(digits, i * Long.BYTES, values | valid);
+      Words.set(array, to, Long.compress(values[i], kept[i]));
+      to += Long.bitCount(kept[i]) >>> 3;
     }
+    return to;
   }
 
-  private static void findValues(byte[] array, int from, int words, byte[] digits, long[] decoded) {
-    for (int i = 0; i < words; i++) {
-      long word = Words.get(array, from + i * Long.BYTES);
-      long escaped =
-          (Words.get(digits, i * Long.BYTES + 1) & LOW_HALVES) << 4
-              | (Words.get(digits, i * Long.BYTES + 2) & LOW_HALVES);
-      long pluses = Words.wholeBytes(Words.markEqual(word, '+')) & (('+' ^ ' ') * EACH_BYTE);
-      decoded[i] =
-          word ^ pluses ^ ((word ^ escaped) & Words.wholeBytes(Words.markEqual(word, '%')));
+  private static void findKept(byte[] array, int from, int count, long[] kept, long[] valid) {
+    for (int i = 0; i < count; i++) {
+      int at = from + i * Long.BYTES;
+      kept[i] =
+          Words.markEqual(Words.get(array, at - 1), '%')
+              | Words.markEqual(Words.get(array, at - 2), '%');
     }
-  }
-
-  private static void findKept(
-      byte[] array, int from, int words, byte[] digits, byte[] escapes, long[] kept) {
-    for (int i = 0; i < words; i++) {
-      int at = i * Long.BYTES;
-      long valid = Words.get(digits, at + 1) & Words.get(digits, at + 2);
+    for (int i = 0; i < count; i++) {
+      long word = Words.get(array, from + i * Long.BYTES);
+      valid[i] = markBetween(word, '0', '9') | markBetween(word | (0x20 * EACH_BYTE), 'a', 'f');
+    }
+    for (int i = 0; i < count; i++) {
+      long digits = kept[i];
       long stops =
-          Words.markEqual(Words.get(array, from + at), '&')
-              | (Words.get(escapes, at + Long.BYTES) & ~valid);
-      long dropped =
-          Words.get(escapes, at + Long.BYTES - 1) | Words.get(escapes, at + Long.BYTES - 2);
-      kept[i] = ~(Words.wholeBytes(dropped) | (stops | -stops) >> (Long.SIZE - 1));
+          Words.markEqual(Words.get(array, from + i * Long.BYTES), '&') | (digits & ~valid[i]);
+      kept[i] = ~(Words.wholeBytes(digits) | (stops | -stops) >> (Long.SIZE - 1));
     }
+  }
+
+  private static void findValues(byte[] array, int from, int count, long[] values) {
+    for (int i = 0; i < count; i++) {
+      int at = from + i * Long.BYTES;
+      values[i] = hexValues(Words.get(array, at + 1)) << 4 | hexValues(Words.get(array, at + 2));
+    }
+    for (int i = 0; i < count; i++) {
+      long word = Words.get(array, from + i * Long.BYTES);
+      long pluses = Words.wholeBytes(Words.markEqual(word, '+')) & (('+' ^ ' ') * EACH_BYTE);
+      values[i] =
+          word ^ pluses ^ ((word ^ values[i]) & Words.wholeBytes(Words.markEqual(word, '%')));
+    }
+  }
+
+  private static long findUnusual(long[] values, int count) {
+    long marks = 0;
+    for (int i = 0; i < count; i++) marks |= Characters.markUnusual(values[i]);
+    return marks;
   }
 
   private static long markBetween(long word, char first, char last) {
     return Words.markBelow(word, last + 1) & ~Words.markBelow(word, first);
+  }
+
+  /** Of hexadecimal digits, only the letters have their seventh bit set. */
+  private static long hexValues(long word) {
+    long letters = (word >>> 6) & EACH_BYTE;
+    return ((word & LOW_HALVES) + (letters << 3 | letters)) & LOW_HALVES;
   }
 }

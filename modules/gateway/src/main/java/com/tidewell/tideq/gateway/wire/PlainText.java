@@ -31,22 +31,26 @@ final class PlainText {
         }
       }
       if (at + Long.BYTES > end) return at;
-      long marks = mark(Words.get(array, at), kind);
+      long word = Words.get(array, at);
+      long marks = markQuoted(word) | markUnusual(word, kind);
       if (marks != 0) return at + Words.firstMarked(marks);
     }
   }
 
-  /** A loop with no exit, which the compiler turns into vector instructions. */
+  /** The compiler makes vector instructions of two short loops with no exit, but not of one. */
   private static boolean isPlainBlock(byte[] array, int at, int words, long kind) {
     long marks = 0;
-    for (int i = 0; i < words; i++) marks |= mark(Words.get(array, at + i * Long.BYTES), kind);
+    for (int i = 0; i < words; i++) marks |= markQuoted(Words.get(array, at + i * Long.BYTES));
+    for (int i = 0; i < words; i++)
+      marks |= markUnusual(Words.get(array, at + i * Long.BYTES), kind);
     return marks == 0;
   }
 
-  private static long mark(long word, long kind) {
-    return Words.markEqual(word, '"')
-        | Words.markEqual(word, '\\')
-        | Words.markBelow(word, ' ')
-        | Words.markNonAscii(word & kind);
+  private static long markQuoted(long word) {
+    return Words.markEqual(word, '"') | Words.markEqual(word, '\\');
+  }
+
+  private static long markUnusual(long word, long kind) {
+    return Words.markBelow(word, ' ') | Words.markNonAscii(word & kind);
   }
 }

@@ -95,8 +95,9 @@ final class Utf8Blocks {
     long faults = 0;
     for (int i = 0; i < words; i++) {
       long word = Words.get(array, from + i * Long.BYTES);
-      long allowed = markEqual(word, '\t') | markEqual(word, '\n') | markEqual(word, '\r');
-      faults |= markBelow(word, ' ') ^ allowed;
+      // A tab and a carriage return differ in one bit.
+      long allowed = markEqual(word | 4 * EACH_BYTE, '\r') | markEqual(word, '\n');
+      faults |= markBelow(word, ' ') & ~allowed;
     }
     return faults;
   }
