@@ -73,6 +73,7 @@ class ParserFuzzTest {
   static Stream<byte[]> jsonSeeds() {
     return Stream.of(
             "{'a':'{\\'k\\':\\'some longer text\\'}\\n\\u00e9\\ud83d\\ude00é','a':null,'\\u0062':[1,-0.5e+3,true,null,{'c':false}],'d':{}}",
+            "{'a':'" + "plain text ".repeat(110) + "é\\'".repeat(70) + "','b':1}",
             " {'a' : [[[[[[[1]]]]]]] , 'a':[] } ",
             "{'a':[" + "0,".repeat(Params.MAX_VALUES - 2) + "0]}",
             "{'" + "n".repeat(2_048) + "':" + "1".repeat(1_000) + "}")
@@ -83,6 +84,7 @@ class ParserFuzzTest {
     return Stream.of(
             "a=%7B%22k%22%3a+%22some+longer+text%22%7D%0A%C3%A9&&a.b=c&Tag.2.Key=k&Tag.1.Key=k&Tag.1.Value=v&TagKey=one&AttributeNames=",
             "SendMessageBatchRequestEntry.1.MessageAttribute.Name=n&SendMessageBatchRequestEntry.1.MessageAttribute.Value.DataType=String&ActionName.10=b&ActionName.9=a",
+            "a=" + "%7B%22k%25%22%3a+1".repeat(70) + "&b=" + "%C3%A9".repeat(50),
             "a.b.c.d.e.f.g.h=1&" + "n".repeat(256) + "=2" + "&".repeat(Params.MAX_VALUES - 1))
         .map(seed -> seed.getBytes(UTF_8));
   }

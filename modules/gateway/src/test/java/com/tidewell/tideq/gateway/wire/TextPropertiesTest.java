@@ -81,6 +81,9 @@ class TextPropertiesTest {
 
     assertThat(params.optionalText("a")).isEqualTo(first);
     assertThat(params.texts("b")).containsExactly(second, first);
+    var escaped = params.escaped("a", new Slice());
+    assertThat('"' + (escaped.isEmpty() ? first : escaped.toString()) + '"')
+        .isEqualTo(new String(writer.writeValueAsBytes(first), UTF_8));
   }
 
   @Property(tries = 20_000)
