@@ -77,6 +77,15 @@ Nothing read the pages of a backlog that lay still, once the database was too la
 `PageScrubber` now scans the whole database once a day, a slice a second. RocksDB's own `verifyChecksum` also covers filters, but cannot be paced, and would read gigabytes in one go
 beside the log's syncs. A bad filter holds no data, and stops the node when it is read. The scrub's cost was not measured: by arithmetic it reads 230 KB/s for 5 GB of pages.
 
-## What is left
+## Deleting a lost message
 
-A lost body's message cannot be deleted singly, and holds up its FIFO group until it expires or is purged.
+A delete needs a receipt, and no receive can claim a message without its body. So a lost one held up its FIFO group until it expired or the whole queue was purged. `tideq shard delete-lost` now removes it.
+
+| Option | Why not |
+|---|---|
+| Drop it once every replica lacks it | A read can fail for a while, and a node may return. It would also let a group go on past a hole that nobody has agreed to. |
+| Deliver it with an empty body | A worker would take it for the message. |
+| Let tenants delete by ID | That is a way to take a job from under its worker, for a case that needs three damaged disks. |
+
+The state leader walks its own gaps, and only while every other replica has said that it lacks them too. It claims each visible message and then finishes it: views know no step from waiting straight to finished.
+Only story tests cover it, since the simulator never damages every copy.

@@ -81,6 +81,20 @@ class CommandLineTest {
   }
 
   @Test
+  void deletingLostMessagesNeedsConfirmationAndTakesNoSoundOne() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1");
+        var owner = new Tenant(cluster)) {
+      String url = owner.createQueue("jobs");
+      owner.send(url, "load 7");
+
+      assertThat(cluster.run("shard", "delete-lost", "0").fails()).contains("--yes");
+      assertThat(cluster.run("shard", "delete-lost", "0", "--yes").succeeds())
+          .endsWith("deleted: 0");
+      assertThat(owner.take(url).body()).isEqualTo("load 7");
+    }
+  }
+
+  @Test
   void aRedriveBringsADeadLetterBack() throws Exception {
     String failed = tenant.createQueue("failed");
     String url =

@@ -101,4 +101,11 @@ public interface Admin {
    * @return the nodes whose replicas were kept
    */
   CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes);
+
+  /**
+   * Deletes the visible messages of which every replica has said that it lacks the body.
+   *
+   * @return how many
+   */
+  CompletableFuture<Long> deleteLostMessages(int shard);
 }

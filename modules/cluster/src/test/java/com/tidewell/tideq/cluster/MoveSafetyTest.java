@@ -4,6 +4,7 @@ import static com.tidewell.tideq.cluster.TestCluster.founder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.Bytes;
@@ -81,6 +82,30 @@ class MoveSafetyTest {
     assertThat(shard.replicas()).hasSize(3).allMatch(each -> each.lostBodies() == 1);
     assertThat(shard.verify().different()).containsExactly(2, 3, 4);
     assertThat(shard.obstaclesToStop(2)).isEmpty();
+  }
+
+  @Test
+  void aLostMessageCanBeDeletedAloneButNotWhileACopyMayBeLeft() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    int good = cluster.leader(SHARD) % 3 + 1;
+    List.of(good % 3 + 1, (good + 1) % 3 + 1).forEach(shard::damage);
+    cluster.setBodyTraffic(good, SHARD, false);
+    var _ = shard.verify();
+    assertThat(shard.deleteLost()).isZero();
+
+    shard.damage(good);
+    cluster.setBodyTraffic(good, SHARD, true);
+    var _ = shard.verify();
+    cluster.eventually(
+        60_000, () -> shard.replicas().stream().allMatch(each -> each.lostBodies() == 1));
+
+    assertThat(shard.deleteLost()).isOne();
+    assertThat(shard.deleteLost()).isZero();
+    cluster.eventually(
+        60_000, () -> shard.replicas().stream().allMatch(each -> each.missingBodies() == 0));
+    assertThat(cluster.drain(1, shard.queue)).hasSize(100);
+    assertThat(cluster.finish(cluster.call(1, shard.queue, new Call.Count())).visible()).isZero();
   }
 
   @Test
@@ -189,6 +214,10 @@ class MoveSafetyTest {
 
     List<String> obstaclesToStop(int id) {
       return cluster.on(2, node -> node.admin().obstaclesToStop(id));
+    }
+
+    long deleteLost() {
+      return cluster.on(2, node -> node.admin().deleteLostMessages(SHARD));
     }
 
     Admin.Comparison verify() {

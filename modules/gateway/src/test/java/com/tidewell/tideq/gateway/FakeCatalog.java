@@ -217,6 +217,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public CompletableFuture<Long> deleteLostMessages(int shard) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
   public CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
     return found(null, Refusal.UNAVAILABLE);
   }

@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Decoder;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,13 @@ public interface Engine {
 
   /** Answers once, perhaps inside this call. It writes nothing, and asks no other node. */
   void census(Consumer<Census> done);
+
+  /**
+   * Deletes those of the messages that are visible, with no receipt and whatever their order.
+   *
+   * @param done takes how many, or null if that is not known
+   */
+  void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done);
 
   void close();
 }

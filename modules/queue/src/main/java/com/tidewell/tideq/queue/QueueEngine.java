@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.state.StateStore;
 import com.tidewell.tideq.stream.Stream;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,11 @@ public final class QueueEngine implements Engine {
   @Override
   public void census(Consumer<Census> done) {
     new CensusTaker(shard, done).proceed();
+  }
+
+  @Override
+  public void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done) {
+    new Discards(shard).discard(subject, sequences, done);
   }
 
   @Override

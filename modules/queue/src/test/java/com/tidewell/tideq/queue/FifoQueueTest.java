@@ -25,6 +25,34 @@ class FifoQueueTest {
   private final Simulation simulation = shards.simulation;
   private final TestQueue queue = shards.queue(FIFO);
 
+  /** They are a group's first, one near it, and one beyond what the group remembers. */
+  @Test
+  void aGroupGoesOnInOrderOnceItsUnreadableMessagesAreDiscarded() {
+    var lost = List.of(1L, 5L, 70L);
+    var expected = new ArrayList<>(numbered("m", 100));
+    queue.sendToGroup(1, expected);
+    shards.unreadable.addAll(lost);
+    shards.restartAll();
+    assertThat(queue.receive(10, 60)).isEmpty();
+
+    var leader = shards.local(shards.leader(0), 0);
+    Integer discarded =
+        shards.simulation.await(done ->
+            leader
+                .loop()
+                .execute(() -> leader.engine().discard(queue.part.subject(), lost, done::accept)));
+    shards.simulation.runFor(1_100);
+
+    assertThat(discarded).isEqualTo(3);
+    expected.removeAll(List.of("m0", "m4", "m69"));
+    var first = queue.receive(10, 60);
+    assertThat(bodies(first)).isEqualTo(expected.subList(0, 10));
+    queue.deleteAll(first);
+    shards.failOver(0);
+    assertThat(queue.drain()).isEqualTo(expected.subList(10, 97));
+    assertThat(queue.tally()).isEqualTo(Tally.EMPTY);
+  }
+
   @Test
   void groupWaitsWhileAnEarlierMessageIsInFlight() {
     queue.sendToGroup(1, List.of("a1", "a2", "a3"));

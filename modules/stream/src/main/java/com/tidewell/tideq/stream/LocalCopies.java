@@ -1,6 +1,7 @@
 package com.tidewell.tideq.stream;
 
 import com.tidewell.tideq.base.Bytes;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCopies {
   /** How many bodies a check has read, and how many of those were damaged or absent. */
   public record Checked(long bodies, long badBodies) {}
+
+  /** Neighbouring messages of which no replica has a good copy. There is at least one. */
+  public record Lost(long subject, List<Long> sequences) {}
 
   /** A move has one ticket, and so has each operator who verifies the shard. */
   private static final int MAX_TICKETS = 16;
@@ -34,6 +38,22 @@ public final class LocalCopies {
   /** The gaps that are known. Only a {@link #check} and the scrub find those that nobody reads. */
   public BodyHealth health() {
     return mender.health();
+  }
+
+  /** Null past the last, and unless every other replica has said that it lacks them all too. */
+  public @Nullable Lost lostAfter(@Nullable Lost previous) {
+    if (context.isClosed() || health().lost() == 0) return null;
+    var from =
+        previous == null
+            ? RowKind.GAPS.key()
+            : RowKind.after(
+                RowKind.GAPS.key(PageId.of(previous.subject, previous.sequences.getLast())));
+    var found = context.bodies().gaps().from(from, 1).firstEntry();
+    if (found == null) return null;
+    var sequences = new ArrayList<Long>();
+    for (long slots = found.getValue(); slots != 0; slots &= slots - 1)
+      sequences.add(found.getKey().sequenceOf(SlotPage.firstOf(slots)));
+    return new Lost(found.getKey().subject(), sequences);
   }
 
   /** Reads this node's copy from its disk. Null if that is bad or absent; no peer is asked. */

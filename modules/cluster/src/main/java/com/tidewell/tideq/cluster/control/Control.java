@@ -72,6 +72,7 @@ public final class Control {
         (_, order, answer) ->
             acceptLoss(order.group(), accepted -> answer.accept(new Orders.Flag(accepted))));
     exchange.serve(Orders.CHECK_BODIES, (_, order, answer) -> checkBodies(order, answer));
+    exchange.serve(Orders.DELETE_LOST, (_, order, answer) -> deleteLost(order.group(), answer));
     exchange.start();
   }
 
@@ -163,9 +164,7 @@ public final class Control {
   }
 
   private void checkBodies(Orders.CheckBodies order, Consumer<Orders.Bodies> done) {
-    hosting.shards().stream()
-        .filter(local -> local.shard() == order.shard())
-        .findFirst()
+    local(order.shard())
         .ifPresentOrElse(
             found ->
                 onLoopOf(
@@ -173,6 +172,17 @@ public final class Control {
                     local -> Orders.Bodies.of(local.stream().copies(), order.ticket()),
                     done),
             () -> done.accept(Orders.Bodies.NO_REPLICA));
+  }
+
+  private void deleteLost(int group, Consumer<Orders.Deleted> done) {
+    local(Groups.shardOf(group))
+        .ifPresentOrElse(
+            found -> LostMessages.delete(found, count -> home.execute(() -> done.accept(count))),
+            () -> done.accept(Orders.Deleted.IN_DOUBT));
+  }
+
+  private Optional<LocalShard> local(int shard) {
+    return hosting.shards().stream().filter(local -> local.shard() == shard).findFirst();
   }
 
   /** Gives the result on the home loop. */

@@ -156,6 +156,12 @@ public final class LaneAdmin implements Admin {
             surveyShard(job, shard, survey -> repairs.acceptLoss(job, shard, goneNodes, survey)));
   }
 
+  @Override
+  public CompletableFuture<Long> deleteLostMessages(int shard) {
+    return Job.start(
+        loop, job -> surveyShard(job, shard, survey -> repairs.deleteLost(job, shard, survey)));
+  }
+
   private void surveyShard(Job<?> job, int shard, Consumer<Survey> next) {
     if (shard < CATALOG || shard >= topology.shards()) {
       job.reject(

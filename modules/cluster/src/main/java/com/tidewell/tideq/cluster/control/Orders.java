@@ -29,6 +29,9 @@ final class Orders {
       new Exchange.Method<>(
           6, in -> new CheckBodies(in.smallNumber(), in.fixed64()), Bodies::decode);
 
+  static final Exchange.Method<ForGroup, Deleted> DELETE_LOST =
+      new Exchange.Method<>(7, ForGroup::decode, in -> new Deleted(in.number(), in.bool()));
+
   private Orders() {}
 
   /** Ignored by a node whose own copy shows another placement, so a late one does no harm. */
@@ -91,6 +94,15 @@ final class Orders {
 
     static ForGroup decode(Decoder in) {
       return new ForGroup(in.smallNumber());
+    }
+  }
+
+  record Deleted(long messages, boolean isSure) implements Encodable {
+    static final Deleted IN_DOUBT = new Deleted(0, false);
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(messages).bool(isSure);
     }
   }
 

@@ -139,6 +139,26 @@ final class Repairs {
         bodies);
   }
 
+  void deleteLost(Job<Long> job, int shard, Survey survey) {
+    if (shard == Groups.CATALOG_SHARD) {
+      job.reject("The catalog holds no messages.");
+    } else if (!survey.isLed(shard)) {
+      job.refuse(Refusal.UNAVAILABLE);
+    } else {
+      int group = Groups.state(shard);
+      control.order(
+          job,
+          Invariant.present(survey.leader(group), "the leader").node(),
+          Orders.DELETE_LOST,
+          new Orders.ForGroup(group),
+          Job.PATIENCE_MILLIS,
+          deleted -> {
+            if (deleted != null && deleted.isSure()) job.succeed(deleted.messages());
+            else job.refuse(Refusal.UNAVAILABLE);
+          });
+    }
+  }
+
   void acceptLoss(Job<List<Integer>> job, int shard, Set<Integer> goneNodes, Survey survey) {
     var name = Groups.describe(shard);
     var hosts = catalog.topology().placement(shard).hosts();

@@ -263,6 +263,11 @@ final class LoadModel {
     }
 
     @Override
+    public void discard(long subject, List<Long> sequences, Consumer<Integer> done) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void census(Consumer<Census> done) {
       throw new UnsupportedOperationException();
     }

@@ -71,6 +71,7 @@ final class Actions {
               named("VerifyShard", NodeActions::verify),
               named("BackUpCatalog", BackupActions::save),
               named("RestoreCatalog", BackupActions::restore),
+              named("DeleteLostMessages", NodeActions::deleteLostMessages),
               named("AcceptLoss", NodeActions::acceptLoss)));
 
   private Actions() {}

@@ -171,7 +171,7 @@ final class Diagnosis {
                 "Message bodies are lost on every replica",
                 "shard",
                 shardsWithReplica(replica -> replica.lostBodies() > 0),
-                "Those messages cannot be delivered, and stay until they expire or their queue is purged. See 'found no copy' in the nodes' logs."),
+                "Those messages cannot be delivered, and hold up their FIFO groups. See 'found no copy' in the nodes' logs, and 'tideq shard delete-lost --help'."),
             problem(
                 "A replica lags",
                 "shard",

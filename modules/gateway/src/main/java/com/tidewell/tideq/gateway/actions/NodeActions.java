@@ -71,6 +71,13 @@ final class NodeActions {
                     "groups", "group", groups.stream().map(NodeActions::comparison).toList()));
   }
 
+  static CompletableFuture<Result> deleteLostMessages(Exchange exchange) {
+    return exchange
+        .admin()
+        .deleteLostMessages(shard(exchange))
+        .thenApply(count -> out -> out.number("deleted", count));
+  }
+
   static CompletableFuture<Result> acceptLoss(Exchange exchange) {
     var gone = new HashSet<Integer>();
     for (String text : exchange.params().texts("goneNodes")) {

@@ -53,6 +53,20 @@ final class ShardCommand extends Subcommand {
   }
 
   @Command(
+      name = "delete-lost",
+      description = "Delete the messages whose bodies are damaged on every replica.")
+  void deleteLost(
+      @Parameters(paramLabel = "SHARD", description = "A shard's number.") String shard,
+      @Mixin Confirmation confirmation,
+      @Mixin Output output) {
+    confirmation.require(
+        "deletes lost messages, and lets their FIFO groups go on without them", shard);
+    output.print(
+        tideq().admin("DeleteLostMessages", Map.of("shard", shard)),
+        answer -> "Lost messages deleted: " + answer.path("deleted").asLong());
+  }
+
+  @Command(
       name = "accept-loss",
       description =
           "Last resort when a majority has lost its data: go on from the best replica left.")
