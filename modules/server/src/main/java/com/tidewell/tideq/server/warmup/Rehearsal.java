@@ -63,8 +63,6 @@ final class Rehearsal {
     Runnable run =
         () -> {
           try {
-            // The compiler, the real node and any other on this machine come first.
-            Niceness.raiseForThisThread();
             play();
             ended.complete(over.getNow(true));
           } catch (IOException | RuntimeException e) {

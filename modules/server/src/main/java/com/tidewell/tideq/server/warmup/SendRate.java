@@ -39,12 +39,12 @@ final class SendRate {
 
   boolean isHigh() {
     long entries = 0;
-    double perSecond = 0;
+    long perSecond = 0;
     for (var first : firsts.values()) {
       var last = lasts.getOrDefault(first.shard, first);
-      entries += last.index - first.index;
-      perSecond +=
-          1e3 * (last.index - first.index) / Math.max(1e3, last.timeMillis - first.timeMillis);
+      long applied = last.index - first.index;
+      entries += applied;
+      perSecond += 1000 * applied / Math.max(1000, last.timeMillis - first.timeMillis);
     }
     return entries >= LEAST_ENTRIES && perSecond >= HIGH_PER_SECOND;
   }
