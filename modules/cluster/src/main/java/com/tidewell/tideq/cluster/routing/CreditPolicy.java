@@ -18,16 +18,18 @@ final class CreditPolicy {
   /** A router counts for one or two such periods after it has said that it is busy. */
   private static final long COUNTED_MILLIS = 1_000;
 
-  /** While there is a light tenant to gain from it. */
-  private static final long CONTENDED_MILLIS = 20;
-
-  /** Otherwise, since a long queue makes for large and cheap batches. */
+  /** A shorter queue makes for small batches, and costs goodput. */
   private static final long SATURATED_MILLIS = 200;
+
+  /** For a flood that pacing cannot hold back, whose goodput matters less than others' delay. */
+  private static final long FLOODED_MILLIS = 20;
 
   private static final long SAMPLE_MILLIS = 100;
 
+  /** A router whose credit has just been cut sends nothing for a while. */
+  private static final int FLOODED_SAMPLES = 10;
+
   private final Loop loop;
-  private final FlowControl flow;
   private final int roomBytes;
   private final Backlog backlog;
   private final LongSet counted = new LongOpenHashSet(2);
@@ -39,14 +41,16 @@ final class CreditPolicy {
   private long sentBytes;
   private long otherBytes;
 
+  /** For so many more samples the shard counts as flooded. */
+  private int floodedSamples;
+
   // For all routers together.
   private int mostSendBytes = Integer.MAX_VALUE;
   private int mostOtherBytes = Integer.MAX_VALUE;
 
-  CreditPolicy(Loop loop, FlowControl flow, Backlog backlog) {
+  CreditPolicy(Loop loop, int roomBytes, Backlog backlog) {
     this.loop = loop;
-    this.flow = flow;
-    roomBytes = flow.roomBytes();
+    this.roomBytes = roomBytes;
     this.backlog = backlog;
   }
 
@@ -55,6 +59,10 @@ final class CreditPolicy {
     if (routers == 0) loop.schedule(COUNTED_MILLIS, this::recount);
     counted.add(key(node, lane));
     routers = counted.size();
+  }
+
+  void noteFlood() {
+    floodedSamples = FLOODED_SAMPLES;
   }
 
   void answered(boolean isSend, int creditBytes) {
@@ -80,13 +88,14 @@ final class CreditPolicy {
   private void endSample(long nowMillis) {
     boolean isSaturated = 100 * loop.load() >= Contention.SATURATED_PERCENT;
     double part =
-        (double) (flow.contention.isContended() ? CONTENDED_MILLIS : SATURATED_MILLIS)
+        (double) (floodedSamples > 0 ? FLOODED_MILLIS : SATURATED_MILLIS)
             / Math.abs(nowMillis - sampleMillis);
     mostSendBytes = isSaturated ? (int) (part * sentBytes) : Integer.MAX_VALUE;
     mostOtherBytes = isSaturated ? (int) (part * otherBytes) : Integer.MAX_VALUE;
     sampleMillis = nowMillis;
     sentBytes = 0;
     otherBytes = 0;
+    floodedSamples = Math.max(0, floodedSamples - 1);
   }
 
   private void recount() {

@@ -236,7 +236,8 @@ final class Pacer {
     // A pace that nobody is waiting for must not grow, or it would take long to bind again.
     if (change < 0 || !waiting.isEmpty())
       weightPerMillis = Math.max(leastPerMillis, weightPerMillis * Math.exp(change) + STEP);
-    rounds = waiting.isEmpty() ? rounds + 1 : 0;
+    boolean isOverrun = budget.isScarce() && contendedPercent >= FLOODED_PERCENT;
+    rounds = waiting.isEmpty() && !isOverrun ? rounds + 1 : 0;
     if (now - beganMillis > LONGEST_MILLIS) sparedUntilMillis = now + LET_UP_MILLIS;
     else if (rounds < ROUNDS_TO_END) return;
     rounds = 0;

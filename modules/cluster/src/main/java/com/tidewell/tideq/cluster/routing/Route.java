@@ -478,6 +478,7 @@ final class Route {
     if (call.attempts > 0) flow.resent.incrementAndGet();
     call.nextAttempt(ask, lead, now);
     ask.isRouterBusy = windowOf(call).isBusy();
+    ask.isRouterPacing = pacer.isPacing();
     call.sentTo = lead.node;
     call.epoch = lead.epoch;
     postpone(

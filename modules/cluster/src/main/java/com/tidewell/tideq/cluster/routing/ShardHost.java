@@ -62,7 +62,7 @@ public final class ShardHost {
     this.state = state;
     var flow = transport.flow();
     var backlog = new Backlog(transport.loop(), flow);
-    credit = new CreditPolicy(transport.loop(), flow, backlog);
+    credit = new CreditPolicy(transport.loop(), flow.roomBytes(), backlog);
     contention = flow.contention;
     calls = new OpenCalls(engine, transport, backlog, credit, this::answer, this::retry);
   }
@@ -116,6 +116,7 @@ public final class ShardHost {
     boolean leads = state.isLeader();
     if (leads) work.count(head);
     if (ask.isRouterBusy) credit.countAsBusy(attempt.node, attempt.lane);
+    if (ask.isRouterPacing) credit.noteFlood();
     if (ask.account != 0) contention.note(ask.account, ask.isHeavy, transport.loop());
     if (head.kind() == CallKind.SEND)
       sends.count(ask.subject, head.count(), transport.loop().nowMillis());

@@ -11,8 +11,8 @@ final class TenantRates {
   /** A tenant is heavy above a weight of one each millisecond, once it has spent this burst. */
   private static final int BURST_WEIGHT = 64;
 
-  /** So that a tenant is light again soon after it has let up. */
-  private static final int MOST_WEIGHT = 2 * BURST_WEIGHT;
+  /** A flooder stays heavy for a second, or each hiccup would make it another's bystander. */
+  private static final int MOST_WEIGHT = BURST_WEIGHT + 1_000;
 
   private static final int SLOTS = 128;
   private static final int PROBES = 4;
