@@ -19,10 +19,28 @@ Bytes are for one message over three nodes, from an allocation profile under the
 | Rows are written to the checkpoint from reused encoders | Up to 430 bytes: keys 180, dedup rows 125, other rows 125 |
 | The newest serial base is a field of the subject | Three dependent loads an append. Not timed |
 
+## Overlapping the misses
+
+With nothing allocated, applying a message still took 23 µs over three replicas, in a profile of 266. An append follows about five pointers from its shard to its cells, in
+two tables, and reads one slot in each slice of the dedup index. On these virtual machines a miss that waits for the one before takes 180 ns, and one that does not takes 12.
+
+| Change | Gain by itself, µs a message |
+|---|---|
+| A new location page is not looked up in RocksDB | 3.4. It was one message in thirty, and a look-up is some hundred misses. |
+| `Prefetcher` reads each level of pointers for a run of commands, and an emptied page keeps its smallest array | About 4. Applying now takes 11, and reading ahead 4. |
+
+A snapshot's bodies arrive before its index, so a page can exist ahead of the last message. A row says when none does. Format 1 lacks that row, so an upgraded replica
+looks pages up until it has started empty or taken a snapshot.
+
+We expected three times as much from reading ahead. A leader's runs are two or three commands long, so it pays as much as both followers together. And a look-up in a map
+branches on what it has loaded, so few of them overlap.
+
+**What is left** is 15 µs, where the skeleton has 3 to 5 for all its tables: 4 in the dedup index, 4 in finding rows, and the rest in pieces under one. With 60 queues on three shards,
+where no row is cold, the stream still took 12 µs before these changes. RocksDB's compaction adds 3 to 6. Storage's own 6 µs are mostly the copy into the log's ring,
+whose floor is about 110 lines at 12 ns, and checksums.
+
 ## Not built
 
 - **Several sends in one entry.** A shard sees about two sends a turn, and a body must be its record's tail to be evacuated and repaired. It would change the stored format to save little.
 - **One row for a message's index entry and its location.** It would save two of about nine cache misses an append. But the index is replicated and hashed, and the locations are one node's own,
-  so snapshots and pruning would have to take rows apart. The look-ups in `RowCache` are still the stream's largest item, a quarter of its time.
-- **Skipping the read of a location page that cannot exist.** It costs a RocksDB look-up for every 64th message and for a queue's first. A snapshot's bodies arrive before its index, so a page can
-  exist ahead of the last message, and knowing otherwise needs a durable mark that format 1 lacks. In a short run at a low rate this looks like 13 µs a message, since nearly a third of the messages are their queue's first.
+  so snapshots and pruning would have to take rows apart.

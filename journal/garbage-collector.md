@@ -1,5 +1,8 @@
 # The garbage collector
 
+**Decision.** G1, with a young generation of an eighth of the heap whose survivors are promoted at once. Shenandoah is a switch. [The last section](#once-calls-allocate-nothing)
+has the figures for that. Those before it are of 0.1.0.
+
 ## Problem
 A node allocates about 20 KB for each message and keeps about 300 MB alive. A call passes through two or three nodes, so a pause on
 any of them shows in the p99, which must stay under 20 ms.
@@ -15,7 +18,7 @@ No code differs between the sides, so every commit holds them all, through `TIDE
 | Generational Shenandoah | 48,073 at 380 | 475 µs, 19.2 ms | up to 3 ms |
 | ZGC | 47,755 at 377 | fell behind while the host was busy | up to 5 ms |
 
-## Decision
+## The decision for 0.1.0
 G1 with a fixed young generation of 7/16 of the heap, and about six threads.
 
 - A young collection took 8 to 12 ms on a quiet machine whatever its size, since the work is in the survivors and the old pages
@@ -66,3 +69,35 @@ G1 ran eight times in small variants.
 
 The first and the last G1 run had the same settings and are the two ends of its range, so nothing finer can be read from it: not the
 number of loops, nor huge pages for `malloc`, nor more collector threads.
+
+## Once calls allocate nothing
+
+We expected the pauses to go with the garbage. **They grew tenfold.** A young generation of 900 MB now lasted minutes, and gathered every row, page and pooled slot
+of that time. One collection copied over 100 MB of them, and the next copied them again. Two more came from the metaspace's first threshold.
+
+Three nodes and the generator on 8 cores, one run of 5 to 6 minutes each, at 8,000 to 10,000 messages a second. Pauses are those after the set-up.
+
+| Young generation, tenuring threshold | Pauses, ms | How often on a node |
+|---|---|---|
+| 900 MB, 1, as it was | 200 to 288 | Once in the run |
+| 900 MB, 0 | 137 to 210 | Once |
+| **256 MB, 0** | 20 to 100 while the caches fill, then 11 to 46 | Every two minutes |
+| 96 MB, 1; closed loop | 7 to 59 | Every 10 s |
+| 32 MB, 1; closed loop | 2 to 46 | Every 3 s |
+| Shenandoah, not generational | At most 1, and up to 16 in a closed loop's set-up | |
+
+No size changed the CPU a message beyond noise. We had hoped that a small one would, by packing long-lived rows together sooner.
+
+The concurrent collectors pay on every load of a reference, whether or not anything is allocated. CPU is over the generator's in the same closed loop, which cancels most of the host's drift.
+
+| Collector | Runs | G1, alternated with it | Dearer by |
+|---|---|---|--:|
+| ZGC | 3.13, 3.08 | 2.82, 2.77 | 11% |
+| Generational Shenandoah | 3.06, 3.04 | The same | 9% |
+| Shenandoah | 2.63, 2.77, 2.63, 2.81, 2.77, 2.82, 2.87, 2.93 | 2.66, 2.51, 2.68, 2.81, 2.82, 2.84, 2.66, 2.77 | 2% |
+| Serial, with no limit on traps | 2.85, 2.79 | 2.94, 2.84 | -2%, but it ends in a full collection |
+
+At 8,000 a second Shenandoah's user time was 6% higher, in one pair on two machines, and a second's send p99 was no better: 12 ms at the median against 10.
+So the goal of no pause over 2 ms is **missed by default**. It would cost CPU, which comes first, and a JDK without Shenandoah would refuse to start.
+
+Also tried, in two runs each, with no gain: huge pages for `malloc`, and no tiered compilation. Less inlining halved the compiler's time and left the speed alone.
