@@ -6,6 +6,7 @@ import com.tidewell.tideq.harness.check.Checker;
 import com.tidewell.tideq.simulator.checks.Audit;
 import com.tidewell.tideq.simulator.checks.CopyAudit;
 import com.tidewell.tideq.simulator.checks.RaftWatch;
+import com.tidewell.tideq.simulator.checks.StallBound;
 import com.tidewell.tideq.simulator.clients.Handouts;
 import com.tidewell.tideq.simulator.clients.History;
 import com.tidewell.tideq.simulator.clients.Workload;
@@ -79,6 +80,12 @@ final class Run {
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
     if (dice.oneIn(4)) restoreOneBackupAgainAndAgain();
+    else if (dice.oneIn(2)) boundAStall();
+  }
+
+  private void boundAStall() {
+    phase("stalls must be short");
+    new StallBound(world, this::recover).demand();
   }
 
   /** It comes last, since a restore undoes what the history has been promised. */

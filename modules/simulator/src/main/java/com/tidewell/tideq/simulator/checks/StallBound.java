@@ -1,0 +1,103 @@
+package com.tidewell.tideq.simulator.checks;
+
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simulator.clients.Probes;
+import com.tidewell.tideq.simulator.faults.MinorityFaults;
+import com.tidewell.tideq.simulator.faults.MinorityFaults.Fault;
+import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.Machine;
+import com.tidewell.tideq.simulator.world.World;
+
+/** Strikes one node of a sound cluster, and bounds how long any call through the others takes. */
+public final class StallBound {
+  /** Nodes are more patient with each other for a while after trouble. */
+  private static final int CALM_MILLIS = 15_000;
+
+  private static final int LEADS_GONE_MILLIS = 2_000;
+
+  private final World world;
+  private final Dice dice;
+  private final Runnable recover;
+
+  /** {@code recover} mends all, and runs until the cluster is sound. */
+  public StallBound(World world, Runnable recover) {
+    this.world = world;
+    this.recover = recover;
+    dice = world.dice;
+  }
+
+  public void demand() {
+    recover.run();
+    var probes = new Probes(world);
+    world.simulation.runFor(CALM_MILLIS);
+    int shard = dice.between(0, world.shape.shards() - 1);
+    var victim = pickVictim(shard);
+    var faults = new MinorityFaults(world, victim, shard);
+    probes.start(victim.id());
+    world.simulation.runFor(dice.between(100, 300));
+
+    var fault =
+        dice.oneIn(5)
+            ? several(faults)
+            : world.shape.nodes() > 3 && dice.oneIn(4)
+                ? faults.drainToLaggingNode()
+                : faults.draw();
+    strike(fault, victim);
+    world.simulation.runFor(LEADS_GONE_MILLIS);
+    if (fault.costsLeads()) demandOtherLeaders(fault, victim);
+    world.simulation.runFor(MinorityFaults.LASTS_MILLIS - LEADS_GONE_MILLIS);
+    recover.run();
+    // Now and then for long enough to see the leads return.
+    world.simulation.runFor(dice.anyScale(10_000));
+    probes.stop();
+
+    world.trace.say("run", "the slowest: %s", probes.describeSlowest());
+    world.trace.count("stalls timed", 1);
+    if (probes.slowestMillis() > fault.stallMillis()) {
+      throw new AssertionError(
+          "stall: %s of %s allows %d ms, but %s"
+              .formatted(fault.name(), victim, fault.stallMillis(), probes.describeSlowest()));
+    }
+  }
+
+  /** Mostly the shard's leader. */
+  private Machine pickVictim(int shard) {
+    int group = Groups.state(shard);
+    var host =
+        dice.anyOf(
+            world.machines().stream()
+                .filter(machine -> machine.boot().replicas().containsKey(group))
+                .toList());
+    return dice.oneIn(3) ? host : world.leader(group).orElse(host);
+  }
+
+  private Fault several(MinorityFaults faults) {
+    return new Fault(
+        "a series of faults",
+        MinorityFaults.ANY_MILLIS,
+        false,
+        () -> {
+          for (int count = dice.between(2, 5); count > 0; count--) {
+            var next = faults.draw();
+            world.trace.say("fault", "%s", next.name());
+            next.strike().run();
+            world.simulation.runFor(dice.anyScale(1_500));
+          }
+        });
+  }
+
+  private void strike(Fault fault, Machine victim) {
+    world.trace.say("fault", "%s: %s", fault.name(), victim);
+    fault.strike().run();
+  }
+
+  private void demandOtherLeaders(Fault fault, Machine victim) {
+    for (int group : world.groups()) {
+      if (world.leader(group).orElse(victim).equals(victim)) {
+        throw new AssertionError(
+            "stall: %d ms after the %s of %s, no other node leads group %d"
+                .formatted(LEADS_GONE_MILLIS, fault.name(), victim, group));
+      }
+    }
+  }
+}
