@@ -12,7 +12,8 @@ final class LeaderWatch {
   /** If a new leader is stuck too, leaders are not to blame, and each gets twice the time. */
   private static final int MAX_STUCK_SHIFT = 5;
 
-  private static final long FORGIVE_MILLIS = 30_000;
+  /** So long without trouble takes one doubling back. */
+  private static final long FORGIVE_MILLIS = 5_000;
 
   private final Core<?> core;
   private final Group group;
@@ -26,7 +27,7 @@ final class LeaderWatch {
   private long unansweredSinceMillis;
   private long goneUntilMillis = Long.MIN_VALUE;
   private int stuckShift;
-  private long stuckAtMillis;
+  private int calmTicks;
 
   LeaderWatch(Core<?> core) {
     this.core = core;
@@ -64,6 +65,10 @@ final class LeaderWatch {
 
   void tick() {
     silentTicks++;
+    calmTicks = trouble == Trouble.NONE ? calmTicks + 1 : 0;
+    if (calmTicks < group.ticks(FORGIVE_MILLIS)) return;
+    calmTicks = 0;
+    stuckShift = Math.max(0, stuckShift - 1);
   }
 
   /** 0 or less once it is. A node that still leads other groups has longer for this one. */
@@ -101,13 +106,8 @@ final class LeaderWatch {
   }
 
   private void beginTerm(int node) {
-    long now = detector.nowMillis();
-    if (trouble != Trouble.NONE && millisUntilStuck() <= group.settings.heartbeatMillis()) {
+    if (trouble != Trouble.NONE && millisUntilStuck() <= group.settings.heartbeatMillis())
       stuckShift = Math.min(stuckShift + 1, MAX_STUCK_SHIFT);
-      stuckAtMillis = now;
-    } else if (now - stuckAtMillis > FORGIVE_MILLIS) {
-      stuckShift = 0;
-    }
     leader = node;
     term = core.term();
     peer = detector.peer(node);

@@ -151,7 +151,7 @@ class FailingLeaderTest {
   }
 
   @Story
-  void leadersThatAreAllStuckAreReplacedEverMoreRarely(long seed) {
+  void leadersThatAreAllStuckAreReplacedEverMoreRarelyUntilThatEnds(long seed) {
     settle(seed);
     keepProposing();
 
@@ -159,6 +159,12 @@ class FailingLeaderTest {
     trio.simulation.runFor(60_000);
 
     assertThat(newestTerm()).isBetween(term + 1, term + 9);
+
+    trio.nodes.heal();
+    trio.simulation.runFor(30_000);
+    old = trio.leader();
+    for (int node : followers()) trio.nodes.network().congest(old, node);
+    awaitSuccessor(1_100);
   }
 
   @Story
