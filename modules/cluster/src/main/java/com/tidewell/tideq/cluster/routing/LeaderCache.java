@@ -12,8 +12,8 @@ final class LeaderCache {
   /** An older time leaves too little of a deadline to be worth sending a call with. */
   private static final long TIME_FRESH_MILLIS = CallLimits.LIFE_MILLIS * 4 / 7;
 
-  /** Longer than an election takes, so that a leader is relayed to only if it is alive. */
-  private static final long RELAY_AFTER_MILLIS = 1_500;
+  /** Longer than most elections take, so that a leader that is relayed to is mostly alive. */
+  private static final long RELAY_AFTER_MILLIS = 700;
 
   /** 0 while unknown. */
   int node;
