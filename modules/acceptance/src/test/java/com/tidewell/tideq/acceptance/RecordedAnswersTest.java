@@ -9,8 +9,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import software.amazon.awssdk.services.sqs.model.BatchResultErrorEntry;
+import software.amazon.awssdk.services.sqs.model.ChangeMessageVisibilityBatchRequestEntry;
 import software.amazon.awssdk.services.sqs.model.Message;
 import software.amazon.awssdk.services.sqs.model.MessageSystemAttributeValue;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
 
 /** Answers that the service model leaves open, and that others have recorded from AWS. */
 @ExtendWith(SharedCluster.class)
@@ -30,12 +32,10 @@ class RecordedAnswersTest {
                 r.queueUrl(url)
                     .overrideConfiguration(c -> c.putHeader("X-Amzn-Trace-Id", TRACE))
                     .entries(
-                        e -> e.id("a").messageBody("inherits"),
-                        e ->
-                            e.id("b")
-                                .messageBody("keeps")
-                                .messageSystemAttributesWithStrings(
-                                    Map.of("AWSTraceHeader", own))));
+                        entry("inherits").build(),
+                        entry("keeps")
+                            .messageSystemAttributesWithStrings(Map.of("AWSTraceHeader", own))
+                            .build()));
     tenant.send(url, "has none");
     tenant
         .sqs()
@@ -69,8 +69,12 @@ class RecordedAnswersTest {
             .sqs()
             .changeMessageVisibilityBatch(r ->
                 r.queueUrl(url)
-                    .entries(e ->
-                        e.id("a").receiptHandle(message.receiptHandle()).visibilityTimeout(9)));
+                    .entries(
+                        ChangeMessageVisibilityBatchRequestEntry.builder()
+                            .id("a")
+                            .receiptHandle(message.receiptHandle())
+                            .visibilityTimeout(9)
+                            .build()));
     assertThat(batch.failed())
         .extracting(BatchResultErrorEntry::code, BatchResultErrorEntry::message)
         .containsExactly(tuple("ReceiptHandleIsInvalid", GONE));
@@ -96,10 +100,7 @@ class RecordedAnswersTest {
     assertRefused("MissingParameter", () -> tenant.send(url, "load 7"));
     assertRefused(
         "InvalidParameterValue",
-        () ->
-            tenant
-                .sqs()
-                .sendMessageBatch(r -> r.queueUrl(url).entries(e -> e.id("a").messageBody("a"))));
+        () -> tenant.sqs().sendMessageBatch(r -> r.queueUrl(url).entries(entry("a").build())));
   }
 
   @Test
@@ -119,5 +120,9 @@ class RecordedAnswersTest {
     assertThatThrownBy(
             () -> tenant.createQueue("jobs", "DelaySeconds", "1", "VisibilityTimeout", "6"))
         .hasMessageContaining("a different value for attribute VisibilityTimeout");
+  }
+
+  private static SendMessageBatchRequestEntry.Builder entry(String body) {
+    return SendMessageBatchRequestEntry.builder().id(body).messageBody(body);
   }
 }
