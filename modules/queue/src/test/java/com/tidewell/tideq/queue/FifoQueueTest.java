@@ -38,9 +38,7 @@ class FifoQueueTest {
     var leader = shards.local(shards.leader(0), 0);
     Integer discarded =
         shards.simulation.await(done ->
-            leader
-                .loop()
-                .execute(() -> leader.engine().discard(queue.part.subject(), lost, done::accept)));
+            leader.loop().execute(() -> leader.engine().discard(queue.part.subject(), lost, done)));
     shards.simulation.runFor(1_100);
 
     assertThat(discarded).isEqualTo(3);
