@@ -34,7 +34,9 @@ Each follower waited a random 600 to 1,000 ms, and a stall is set by the slowest
 the fixed order that a closed link already used does that too. The worst of 1,000 simulated elections fell from 988 to 704 ms, and the
 shortest silence that starts one is still 600 ms. The turns are 125 ms apart, since nodes tick up to 100 ms apart and the earlier would otherwise take every lead.
 
-## Bystanders of a catch-up: not solved
+## Bystanders of a catch-up
+Catch-up is now [background work](background-work.md). These were the earlier attempts.
+
 At 36,000 a second with 4 loops a node, a queue on a healthy shard has a p99 of mostly 5 to 30 ms. When the paused node woke:
 
 | Attempt | Its worst p99 over 100 ms | For how long above 100 ms |
@@ -58,6 +60,8 @@ That is the limit of this machine: at 60% of the peak two nodes have about a ten
 call shares their queues. Seven kills stalled for 0.41 to 0.99 s there; in the worst, a second's p99 was 0.4 s before the kill. On a faster day `20b68b2` had given 0.34, 0.39 and 1.05 s.
 
 ## A restarted node
+It now [warms up](warming-up.md). Before that:
+
 It listened as soon as its storage was open, and then left calls unanswered for 3.7 s while it loaded and caught up. Now the port
 opens after that rush. Waiting for readiness outright would hide the metrics and status of a node that has no quorum or is being rebuilt, so
 the wait ends after a second without leaders, or after 10 s.

@@ -51,28 +51,35 @@ start_node() {
 }
 
 # The node's ports and connections. Its end of one that it dialled is not enough: others may use the same port.
+# A port that it listens on tells no direction, since peers on other machines have the same.
 # usage: list_flows cut|cut-in|cut-out
 list_flows() {
   ss -Htanp | awk -v fault="$1" "/pid=$pid,/"' {
     sub(/.*:/, "", $4); sub(/.*:/, "", $5)
-    if (fault != "cut-in") print "sport " $4 ($1 == "LISTEN" ? "" : " dport " $5)
-    if (fault != "cut-out") print ($1 == "LISTEN" ? "" : "sport " $5 " ") "dport " $4
+    if ($1 == "LISTEN" && fault == "cut") print "sport " $4 "\ndport " $4
+    if ($1 != "LISTEN" && fault != "cut-in") print "sport " $4 " dport " $5
+    if ($1 != "LISTEN" && fault != "cut-out") print "sport " $5 " dport " $4
   }'
 }
 
 # Rules take effect for incoming packets only if they come before the look-up of local addresses.
 # usage: cut_off cut|cut-in|cut-out UNTIL
 cut_off() {
-  local flows
   mapfile -t flows < <(list_flows "$1")
-  if ip rule show pref 0 | grep -q local; then
-    ip rule add pref 10 lookup local
-    ip rule del pref 0
-  fi
+  ip rule add pref 10 lookup local
+  ip rule del pref 0
+  trap reconnect EXIT
   say "is cut off"
   printf "rule add pref 1 ipproto tcp %s blackhole\n" "${flows[@]}" | ip -batch -
   sleep_until "$2"
-  printf "rule del pref 1 ipproto tcp %s blackhole\n" "${flows[@]}" | ip -batch -
+  reconnect
+}
+
+reconnect() {
+  trap - EXIT
+  printf "rule del pref 1 ipproto tcp %s blackhole\n" "${flows[@]}" | ip -force -batch -
+  ip rule add pref 0 lookup local
+  ip rule del pref 10
   say "is reconnected"
 }
 
