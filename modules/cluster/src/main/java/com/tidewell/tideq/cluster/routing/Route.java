@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import static com.tidewell.tideq.cluster.routing.LeaderSearch.QUIET_MILLIS;
 import static com.tidewell.tideq.cluster.rpc.Lobby.STALL_MILLIS;
 
 import com.tidewell.tideq.api.Refusal;
@@ -16,20 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The calls that one router holds for one shard.
  *
- * <p>A call is sent only to a node that has said that it leads, so an outage costs small probes and
- * no payloads. A probe also subscribes: a replica that wins an election tells the routers that
- * probed it lately. That is how parked polls leave a leader that is paused or cut off.
- *
  * <p>A held call is in one of four places: with the {@link Pacer}, in line for credit, under way,
  * or backing off after a replica has handed it back.
  */
 final class Route {
-  /** A silence after which something may be wrong. */
-  private static final long QUIET_MILLIS = 200;
-
-  private static final long PROBE_MILLIS = 100;
-  private static final long SUBSCRIBE_MILLIS = ShardHost.WATCH_MILLIS / 3;
-
   /** Only a lost message needs this. It doubles, so that a slow shard is not buried. */
   private static final long RESEND_MILLIS = 1_000;
 
@@ -59,7 +50,7 @@ final class Route {
   private final int shard;
   private final ShardTransport transport;
   private final ClusterClock clock;
-  private final Topology topology;
+  private final LeaderSearch search;
   private final Budget budget;
   private final FlowControl flow;
   private final Pacer pacer;
@@ -83,7 +74,6 @@ final class Route {
   private int prompt;
 
   private long promptSinceMillis;
-  private long probedMillis = LeaderCache.NEVER;
   private long servedMillis = LeaderCache.NEVER;
 
   /** When the shard last came back within reach, or ended a silence. */
@@ -91,10 +81,6 @@ final class Route {
 
   private boolean awaitsLink;
   private boolean isBackingOff;
-  private boolean probedThisTick;
-
-  /** The node last probed on its own. Asking it once a tick keeps stale hints from looping. */
-  private int guess;
 
   /** No call needs attention before this. */
   private long dueMillis = Long.MAX_VALUE;
@@ -105,7 +91,7 @@ final class Route {
   Route(int shard, Shared shared) {
     this.shard = shard;
     transport = shared.transport;
-    topology = shared.topology;
+    search = new LeaderSearch(shard, transport, shared.topology, lead);
     budget = shared.budget;
     flow = transport.flow();
     pacer = shared.pacer;
@@ -213,10 +199,11 @@ final class Route {
       lead.claimed(beacon, now);
     } else {
       lead.disclaimed(beacon, now, self);
-      if (size > 0 && !lead.isUsable(now) && beacon.leader != 0) probeGuess(beacon.leader, now);
+      if (size > 0 && !lead.isUsable(now) && beacon.leader != 0)
+        search.probeGuess(beacon.leader, now);
     }
     if (attempt != null) answered(attempt, reply, now);
-    if (lead.epoch != epoch && lead.node == 0) probeAllOnce(now);
+    if (lead.epoch != epoch && lead.node == 0 && size > 0) search.probeAllOnce(now);
     if (!lead.isUsable(now)) return;
     if (lead.epoch != epoch || !wasUsable) lineUpAgain(now);
     advance(others, now);
@@ -226,13 +213,12 @@ final class Route {
   void linkLost(int node, long now) {
     int epoch = lead.epoch;
     lead.linkLost(node);
-    if (lead.epoch != epoch && size > 0) probeAll(now);
+    if (lead.epoch != epoch && size > 0) search.probeAll(now);
   }
 
   /** Returns whether it still holds calls. */
   boolean tick(long now) {
-    guess = 0;
-    probedThisTick = false;
+    search.beginTick();
     if (now >= dueMillis) attendToCalls(now);
     // A call that is cancelled gives its credit back with no answer to send the next.
     advance(others, now);
@@ -247,13 +233,7 @@ final class Route {
     watchForStall(now);
     boolean quiet =
         prompt > 0 && now - Math.max(lead.heardMillis, promptSinceMillis) > QUIET_MILLIS;
-    if (quiet || !lead.isUsable(now) || lead.ignoredMillis(now) > QUIET_MILLIS) {
-      if (now - probedMillis >= PROBE_MILLIS) probeAll(now);
-    } else if ((size > prompt || lead.via != 0)
-        && now / SUBSCRIBE_MILLIS != probedMillis / SUBSCRIBE_MILLIS) {
-      // All routes renew in the same tick, and so in one write a peer.
-      probeAll(now);
-    }
+    search.tick(quiet, size > prompt, now);
     return true;
   }
 
@@ -293,16 +273,7 @@ final class Route {
     call.isPrompt = !call.parks();
     if (call.isPrompt && prompt++ == 0) promptSinceMillis = now;
     sendOrLineUp(call, now);
-    if (now - lead.heardMillis > PROBE_MILLIS && hasLeaderMovedAway()) {
-      probeAllOnce(now);
-    } else if (!lead.isUsable(now) && guess == 0) {
-      probeGuess(lead.node != 0 ? lead.node : topology.placement(shard).preferred(), now);
-    }
-  }
-
-  /** A route that was idle during a move names a replica that is gone, and will answer nothing. */
-  private boolean hasLeaderMovedAway() {
-    return lead.node != 0 && !topology.placement(shard).replicas().contains(lead.node);
+    if (lead.node == 0 || now - lead.heardMillis > LeaderSearch.PROBE_MILLIS) search.confirm(now);
   }
 
   private void answered(Attempt attempt, Decoder reply, long now) {
@@ -333,7 +304,7 @@ final class Route {
   /** The lead may be passing to another replica, which then tells those who have probed it. */
   private void handedBack(PendingCall call, long now) {
     endAttempt(call);
-    probeAllOnce(now);
+    search.probeAllOnce(now);
     if (call.attempts == 1) {
       sendOrLineUp(call, now);
       return;
@@ -516,27 +487,6 @@ final class Route {
     bytes -= call.bytes;
     pinned.add(-call.pinnedBytes);
     budget.giveBack(call.bytes);
-  }
-
-  private void probeGuess(int node, long now) {
-    if (guess == node) return;
-    guess = node;
-    lead.probed(now);
-    transport.probe(node, 0, shard);
-  }
-
-  private void probeAllOnce(long now) {
-    if (!probedThisTick && size > 0) probeAll(now);
-    probedThisTick = true;
-  }
-
-  private void probeAll(long now) {
-    probedMillis = now;
-    lead.probed(now);
-    var hosts = topology.placement(shard).hosts();
-    for (int node : hosts) transport.probe(node, 0, shard);
-    if (lead.node != 0 && (lead.via != 0 || !hosts.contains(lead.node)))
-      transport.probe(lead.node, lead.via, shard);
   }
 
   /** What the calls themselves say of the credit that they use. */
