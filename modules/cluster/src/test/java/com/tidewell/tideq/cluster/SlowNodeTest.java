@@ -121,6 +121,19 @@ class SlowNodeTest {
   }
 
   @Test
+  void nodeWithTheQueueKeepsItsLeadsUntilItsPeersHaveTimeToSpare() {
+    var terms = terms();
+    for (int id = 1; id <= 3; id++) cluster.process(id).setLoad(0.9);
+
+    throttleFor(1, 45, 8_000);
+    cluster.simulation.runFor(5_000);
+    assertThat(terms()).isEqualTo(terms);
+
+    for (int id = 1; id <= 3; id++) cluster.process(id).setLoad(0.5);
+    cluster.eventually(2_000, () -> leadsNothing(1));
+  }
+
+  @Test
   void twoBusyNodesDoNotPileTheirLeadsOnTheThird() {
     var terms = terms();
 

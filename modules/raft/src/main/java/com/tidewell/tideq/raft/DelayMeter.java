@@ -16,6 +16,8 @@ final class DelayMeter {
 
   private static final long LEAST_SYNC_MICROS = 1_100;
 
+  private static final double BUSY_LOAD = 0.7;
+
   private final Loop loop;
   private final Storage storage;
   private final long periodMillis;
@@ -24,6 +26,7 @@ final class DelayMeter {
   private final long[] sorted = new long[TICKS];
   private final Runnable probe = this::probe;
   private int next;
+  private int busyTicks;
   private long recordedMillis;
 
   // The samples since then.
@@ -53,12 +56,14 @@ final class DelayMeter {
     long periods = Math.round((double) (loop.nowMillis() - recordedMillis) / periodMillis);
     // One pause is not slowness.
     if (periods > 0) record(Math.min(periods, TICKS / 4));
+    busyTicks = loop.load() > BUSY_LOAD ? TICKS : Math.max(0, busyTicks - 1);
     probeWhileWriting();
     return new Delays(
         quartile(loopMicros, 1),
         quartile(loopMicros, 3),
         quartile(diskMicros, 1),
-        quartile(diskMicros, 3));
+        quartile(diskMicros, 3),
+        busyTicks > 0);
   }
 
   private void record(long periods) {

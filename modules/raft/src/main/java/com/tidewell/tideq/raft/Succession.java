@@ -71,18 +71,11 @@ public final class Succession {
     return reluctant ? Fitness.RELUCTANT : Fitness.FIT;
   }
 
-  /**
-   * Whether this replica leads, and its node is far slower than a majority of the voters', which
-   * have time to spare. In a general overload the queue stands at one node, and would follow its
-   * leads to the next.
-   */
+  /** Whether this replica leads, and its node is far slower than a majority of the voters'. */
   public boolean isSlow() {
     var own = ticker.nodeDelays();
     return own.isFarAbove(Delays.NONE)
-        && core.log
-            .membership()
-            .hasMajority(
-                node -> keepsUp(node) && delays(node).isCalm() && own.isFarAbove(delays(node)));
+        && core.log.membership().hasMajority(node -> keepsUp(node) && own.isFarAbove(delays(node)));
   }
 
   /** For the log: this node's delays, and those of each member that has reported any. */
