@@ -39,6 +39,31 @@ class ConnectionLimitTest {
   }
 
   @Test
+  void aLoopThatGetsItsFirstClientsInAFloodTakesTheirRoomFromTheFlood() {
+    var crowd = many(MAX, node::connect);
+    var late = node.anotherLoop();
+    Supplier<Socket> worker =
+        () -> {
+          var socket = late.connect().write(late.request("ListQueues", "{}"));
+          node.loop.runFor(1);
+          return socket;
+        };
+
+    var workers = many(MAX / 4, worker);
+    var laterCrowd =
+        many(
+            10 * MAX,
+            () -> {
+              var socket = late.connect();
+              node.loop.runFor(1);
+              return socket;
+            });
+
+    assertThat(countOpen(workers)).isEqualTo(MAX / 4);
+    assertThat(countOpen(crowd) + countOpen(laterCrowd)).isEqualTo(MAX - MAX / 4);
+  }
+
+  @Test
   void aNewClientIsNotOustedByTheNextWhileOldOnesAreIdle() {
     many(MAX, () -> receive(FakeCatalog.TENANT));
 

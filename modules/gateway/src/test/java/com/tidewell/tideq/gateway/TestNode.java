@@ -46,8 +46,17 @@ final class TestNode {
   }
 
   TestNode(GatewaySettings settings) {
-    gateway = new Gateway(settings, (_, _) -> false, _ -> {});
+    this(new Gateway(settings, (_, _) -> false, _ -> {}));
+  }
+
+  private TestNode(Gateway gateway) {
+    this.gateway = gateway;
     gateway.attach(backend);
+  }
+
+  /** It shares this one's budgets, and has queues of its own. */
+  TestNode anotherLoop() {
+    return new TestNode(gateway);
   }
 
   /** A connection. Requests are strings in which each character stands for a byte. */

@@ -162,9 +162,12 @@ final class MovableLoop implements Loop {
     target.execute(() -> target.takeOn(this));
   }
 
-  /** Sets a client's connection up here, or on the first loop if this one is not at home. */
+  /**
+   * Sets a client's connection up here, or on the first loop if this one is not at home. That comes
+   * after the turn's reads, since it may oust a connection that seems idle.
+   */
   void addClient(Channel channel, Acceptor.Server server) {
-    execute(() -> {
+    atEndOfTurn(() -> {
       if (!host.equals(home)) {
         group.loop(0).addClient(channel, server);
         return;

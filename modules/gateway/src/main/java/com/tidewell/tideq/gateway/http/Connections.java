@@ -78,7 +78,7 @@ public final class Connections {
     drainedMillis = awakeMillis;
     drainingMillis = awakeMillis;
     sweepLater();
-    footprints.onShortage(() -> loop.execute(this::evict));
+    footprints.add(new Share());
   }
 
   public void accept(Channel channel, Runnable moveAway) {
@@ -184,12 +184,12 @@ public final class Connections {
   }
 
   private boolean makeRoom(int bytes) {
-    while (!footprints.tryHold(bytes)) {
-      if (!evict()) {
-        footprints.reportShortage();
-        return false;
-      }
+    if (footprints.tryHold(bytes) || footprints.tryBorrow(bytes, open.unsigned())) return true;
+    if (!evict()) {
+      footprints.reportShortage();
+      return false;
     }
+    footprints.hold(bytes);
     return true;
   }
 
@@ -219,5 +219,25 @@ public final class Connections {
   /** A sweep that a pause has made late must not be followed at once by the next. */
   private void sweepLater() {
     loop.onBeatAfter(SWEEP_MILLIS * 3 / 4, SWEEP_MILLIS, this::sweep);
+  }
+
+  private final class Share implements ConnectionBudget.Holder {
+    @Override
+    public int unsigned() {
+      return open.unsigned();
+    }
+
+    @Override
+    public void evictSoon() {
+      loop.execute(Connections.this::evict);
+    }
+
+    @Override
+    public void repaySoon() {
+      loop.execute(() -> {
+        boolean evicted = true;
+        while (evicted && footprints.isOverdrawn()) evicted = evict();
+      });
+    }
   }
 }

@@ -25,17 +25,28 @@ final class Evictions {
 
   private final LinkedHashSet<Connection> signed = new LinkedHashSet<>();
 
+  private volatile int unsignedCount;
+
+  /** Safe for any thread. */
+  int unsigned() {
+    return unsignedCount;
+  }
+
   void add(Connection connection) {
     (connection.isSigned() ? signed : unsigned).add(connection);
+    unsignedCount = unsigned.size();
   }
 
   /** Returns whether it was here. */
   boolean remove(Connection connection) {
-    return signed.remove(connection) || unsigned.remove(connection);
+    boolean found = signed.remove(connection) || unsigned.remove(connection);
+    unsignedCount = unsigned.size();
+    return found;
   }
 
   void promote(Connection connection) {
     if (unsigned.remove(connection)) signed.add(connection);
+    unsignedCount = unsigned.size();
   }
 
   boolean isEmpty() {
