@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.lang.foreign.MemorySegment;
@@ -27,6 +28,9 @@ final class ClientReads {
   private final int[] counts = new int[SOCKETS_PER_ROUND];
   private final List<ClientSocket> round = new ArrayList<>(SOCKETS_PER_ROUND);
 
+  /** Never read. See {@link Prefetchable}. */
+  long prefetched;
+
   void add(ClientSocket socket) {
     line.add(socket);
   }
@@ -53,6 +57,9 @@ final class ClientReads {
   }
 
   private void receive() {
+    int ahead = SOCKETS_PER_ROUND;
+    for (var next = line.iterator(); ahead > 0 && next.hasNext(); ahead--)
+      prefetched += next.next().prefetch();
     int end = 0;
     while (!line.isEmpty()
         && round.size() < SOCKETS_PER_ROUND

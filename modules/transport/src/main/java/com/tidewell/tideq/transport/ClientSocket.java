@@ -3,6 +3,7 @@ package com.tidewell.tideq.transport;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * channel has there. Hang-ups, errors and slow readers are left to Netty.
  */
 @SuppressWarnings("try") // Netty makes every handle AutoCloseable, with any exception.
-public final class ClientSocket implements EpollIoHandle, IoRegistration {
+public final class ClientSocket implements Prefetchable, EpollIoHandle, IoRegistration {
   /** The protocol that is spoken on the socket. It must also be the channel's last handler. */
   public interface Listener {
     /** The earliest that anything can have arrived which epoll has not yet reported. */
@@ -47,7 +48,6 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
   }
 
   private static final AttributeKey<ClientSocket> KEY = AttributeKey.valueOf("clientSocket");
-  private static final int MAX_ANSWER_BYTES = ClientCipher.MAX_ANSWER_BYTES;
   private static final int READABLE = EpollIoOps.EPOLLIN.value();
 
   /** The kernel waits 40 ms from a request's arrival, some of which passes before it is read. */
@@ -127,7 +127,7 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
    */
   public boolean offer(Decoder bytes) {
     int count = bytes.remaining();
-    if (withNetty || count > MAX_ANSWER_BYTES || !isEstablished()) return false;
+    if (withNetty || count > ClientCipher.MAX_ANSWER_BYTES || !isEstablished()) return false;
     var room = writes.room(count + ClientCipher.OVERHEAD_BYTES);
     if (room == null) return false;
     int start = room.position();
@@ -163,6 +163,11 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
     news = (EpollIoEvent) event;
   }
 
+  @Override
+  public long prefetch() {
+    return socket.intValue();
+  }
+
   /** Returns how many bytes it has read, or -1 if this is a case for Netty. */
   int receive(long address, int start, int end) {
     if (cancelled || !socket.isOpen()) return 0;
@@ -187,7 +192,7 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
               engine == null
                   ? reads.bytes(start, end)
                   : thread.cipher().decrypt(engine, reads.records(start, end)));
-    } catch (SSLException | RuntimeException e) {
+    } catch (SSLException | RuntimeException | Error e) {
       channel.pipeline().fireExceptionCaught(e);
     }
   }
@@ -229,7 +234,7 @@ public final class ClientSocket implements EpollIoHandle, IoRegistration {
     unsentEnd = unsentStart;
     try {
       listener().written(rest, count);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       channel.pipeline().fireExceptionCaught(e);
     }
   }

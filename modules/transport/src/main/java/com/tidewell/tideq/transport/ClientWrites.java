@@ -25,6 +25,9 @@ final class ClientWrites {
 
   private int usedBytes;
 
+  /** Never read. See {@link com.tidewell.tideq.base.Prefetchable}. */
+  long prefetched;
+
   long address() {
     return address;
   }
@@ -65,6 +68,7 @@ final class ClientWrites {
   }
 
   private void send() {
+    for (int i = sent; i < sockets.size(); i++) prefetched += sockets.get(i).prefetch();
     for (; sent < sockets.size(); sent++) {
       if (!sockets.get(sent).send()) keptBytes = usedBytes;
     }

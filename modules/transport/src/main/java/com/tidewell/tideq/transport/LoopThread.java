@@ -27,7 +27,7 @@ final class LoopThread implements Executor {
   private static final long TASK_SLICE_NANOS = 10_000_000;
 
   /** Long enough that a turn's fixed cost is a small part of it. */
-  private static final long CLIENT_RATION_NANOS = 3_000_000;
+  private static final long CLIENT_RATION_NANOS = 4_000_000;
 
   /** End-of-turn work may make tasks, such as a call for a shard on this same thread. */
   private static final int ROUNDS_PER_TURN = 4;
