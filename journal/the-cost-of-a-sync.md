@@ -1,6 +1,6 @@
 # What a sync costs
 
-**Today.** A batch is one write and one `fdatasync`. The writer begins one only after some loop's turn has ended. In a new segment it
+**Today.** A batch is one write and one `fdatasync`. The writer begins one only after some loop's turn has ended, and lingers while the loops do. In a new segment it
 writes zeros ahead of small batches. Appends share one lock.
 
 ## The problem
@@ -45,7 +45,7 @@ needed a sync of its own. It now waits for a turn's end, so the loops' [pace](th
 
 What is left to gain is in a pace of the writer's own. We tried beginning a batch no sooner than 0.9 ms after one of eight records or more. In one run
 at 6,000 a second the writer took 7.5% of a core for 655 writes a second, against 17% and 1,640 in the run before. The machine's load alone
-had moved that to 12% and 740, and made the latencies unreadable. It is a second linger rule and must delay sends, so it needs a quiet machine's verdict first.
+had moved that to 12% and 740, and made the latencies unreadable. On a quiet machine it [saved 7% of all CPU and hardly delayed sends](staging-the-turn.md#cpu-at-17000-a-second-on-32-cores), so it now follows from the loops' own lingering.
 
 ## Wake-ups
 

@@ -50,12 +50,12 @@ Three alternated runs on 32 quiet cores, at `007114b`. That build also had the f
 | 17,000 a second, `007114b` | 436 to 530 | 165 to 185 | 2.5 to 3.1 | 2.8 / 8 to 12 |
 
 In a closed loop the two were equal. **The tail got worse.** Fuller threads queue more, they linger, and one loop's long task now holds up the others on its
-thread. Which of those counts most was not found. The two numbers to trade are `Linger`'s longest turn and `ThreadScaler`'s 80%, and neither has been tuned.
+thread. Which of those counts most was not found. Both numbers were [tuned later](staging-the-turn.md#cpu-at-17000-a-second-on-32-cores).
 
 ## Lingering
 
 A loaded thread sleeps between turns, and not in epoll, so a packet's sender does not pay for waking it. A send passes six or seven such waits, which
-is why the longest turn is 0.3 ms and no longer 0.6. The log's writer is woken when the turn's output leaves, and needs no wait of its own.
+is why the longest turn is 0.3 ms and no longer 0.6. The log's writer is woken when the turn's output leaves, and [lingers with the loops](staging-the-turn.md#cpu-at-17000-a-second-on-32-cores).
 
 A sleep is not free: in one profile `park` was a sixth of the transport's time, nearly as much as its writes to peers. So none is shorter than 0.1 ms.
 
@@ -76,10 +76,10 @@ more if it changes threads.
 
 The idle figures are one run of 25 s, and those before it are [from another day](idle-wake-ups.md#seven-loops-again).
 
-## Not built: a clock that is read once a turn
+## A clock for each step
 
-Reading clocks was 0.56% of the profile. And a cached time is wrong in just the case that matters: if the process is paused in mid-turn, a receive
-that is read afterwards would get a lease stamped from before the pause.
+A clock that is read once a turn is wrong in just the case that matters: if the process is paused in mid-turn, a receive that is read afterwards would get a lease
+stamped from before the pause. So it is read again after each input. We had also judged it by the clock's 0.56% of the profile, but it [gained about 4%](staging-the-turn.md#what-each-change-gained).
 
 ## What went wrong
 

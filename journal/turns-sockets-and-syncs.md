@@ -1,6 +1,6 @@
 # How a loop waits: pacing, io_uring and the log's writes
 
-**Today.** epoll and O_DIRECT stay. `Pace` is gone: see [Threads that follow load](threads-that-follow-load.md).
+**Today.** epoll and O_DIRECT stay. `Pace` is gone: see [Threads that follow load](threads-that-follow-load.md). Group commit now does wait: see [Staging the turn](staging-the-turn.md).
 
 ## Problem
 The baseline spent about 330 µs of server CPU on a message at saturation, and 460 µs at 30,000 a second. The profile was flat: a
