@@ -39,6 +39,18 @@ final class Pacer {
   /** Pacing ends once no call has had to wait at the end of so many rounds. */
   private static final int ROUNDS_TO_END = 10;
 
+  /**
+   * Light tenants whose rate falls below this part of what it was, and about as far as the heavy
+   * ones', are waiting for those, as when one program serves them all. Pacing then does them harm.
+   */
+  private static final double HARMED_BELOW = 0.7;
+
+  private static final double IN_STEP_BELOW = 1.3;
+  private static final int ROUNDS_OF_HARM = 30;
+
+  /** A lower rate of light tenants, in weight a millisecond, is too uneven to judge by. */
+  private static final double LEAST_JUDGED = 0.3;
+
   /** Enough to catch up after an outage, with the calls of a lost node on top. */
   private static final int TIMES_USUAL = 2;
 
@@ -106,6 +118,11 @@ final class Pacer {
   /** What heavy tenants were served in the rounds that have spoken for beginning, smoothed. */
   private double saturatedPerMillis;
 
+  /** The same for light ones. */
+  private double lightPerMillis;
+
+  private int harmedRounds;
+
   private boolean isInRound;
   private boolean isTicking;
 
@@ -134,7 +151,8 @@ final class Pacer {
   /** Returns false if it keeps the call, to give it to its route later. */
   boolean admits(PendingCall call, long now) {
     if (call.heavyIn == null) {
-      lightWeight += call.weight();
+      if (!call.wasHeavy) lightWeight += call.weight();
+      else if (isInRound) heavyWeight += call.weight();
       if (isPacing) earned = Math.min(earned + call.weight(), MOST_EARNED);
       return true;
     }
@@ -205,6 +223,7 @@ final class Pacer {
       return;
     }
     saturatedPerMillis += ((double) heavyWeight / ROUND_MILLIS - saturatedPerMillis) / ++rounds;
+    lightPerMillis += ((double) lightWeight / ROUND_MILLIS - lightPerMillis) / rounds;
     if (rounds < ROUNDS_TO_BEGIN) return;
     rounds = 0;
     if (now < sparedUntilMillis) {
@@ -217,11 +236,19 @@ final class Pacer {
     lastError = error();
     earned = 0;
     beganMillis = now;
+    harmedRounds = 0;
     isPacing = true;
     LOG.atWarn()
         .addKeyValue("accountId", "%012d".formatted(lastAccount))
         .addKeyValue("callsPerSecond", Math.round(1000 * saturatedPerMillis))
         .log("A tenant is flooding, and this loop now slows it and any other that is");
+  }
+
+  private boolean harmsLightTenants() {
+    if (contendedPercent == 0 || lightPerMillis < LEAST_JUDGED) return false;
+    double lightKept = lightWeight / (lightPerMillis * ROUND_MILLIS);
+    double heavyKept = heavyWeight / (saturatedPerMillis * ROUND_MILLIS);
+    return lightKept < Math.min(HARMED_BELOW, IN_STEP_BELOW * heavyKept);
   }
 
   private double error() {
@@ -238,7 +265,9 @@ final class Pacer {
       weightPerMillis = Math.max(leastPerMillis, weightPerMillis * Math.exp(change) + STEP);
     boolean isOverrun = budget.isScarce() && contendedPercent >= FLOODED_PERCENT;
     rounds = waiting.isEmpty() && !isOverrun ? rounds + 1 : 0;
-    if (now - beganMillis > LONGEST_MILLIS) sparedUntilMillis = now + LET_UP_MILLIS;
+    harmedRounds = harmsLightTenants() ? harmedRounds + 1 : Math.max(0, harmedRounds - 1);
+    if (now - beganMillis > LONGEST_MILLIS || harmedRounds >= ROUNDS_OF_HARM)
+      sparedUntilMillis = now + LET_UP_MILLIS;
     else if (rounds < ROUNDS_TO_END) return;
     rounds = 0;
     isPacing = false;

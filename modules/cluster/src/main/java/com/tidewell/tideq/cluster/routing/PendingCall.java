@@ -89,6 +89,9 @@ final class PendingCall implements Calls.Ticket {
   /** Its tenant's, if that was heavy when it came. */
   TenantRates.@Nullable Bucket heavyIn;
 
+  /** Whether its tenant has been heavy lately, and so may only have been slowed. */
+  boolean wasHeavy;
+
   // Its place while it waits, which a FairQueue keeps. Spare slots are linked by the last.
   FairQueue.@Nullable Chain chain;
   @Nullable PendingCall previous;
@@ -179,9 +182,9 @@ final class PendingCall implements Calls.Ticket {
     return kind.hasPayload();
   }
 
-  /** 0 for a light tenant's long poll, since idle workers make those. */
+  /** 0 for a light call that is no reason to pace others. Idle workers make long polls. */
   long competingAccount() {
-    return parks() && heavyIn == null ? 0 : account;
+    return heavyIn == null && (parks() || wasHeavy) ? 0 : account;
   }
 
   /** Since when a shard that has the latest attempt has had no reason to keep its answer. */

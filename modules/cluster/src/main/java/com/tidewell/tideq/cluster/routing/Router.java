@@ -193,10 +193,15 @@ public final class Router implements Calls {
 
   private void classify(PendingCall call, long now) {
     call.heavyIn = null;
+    call.wasHeavy = false;
     if (call.account == 0) return;
     var bucket = rates.bucketOf(call.account, now);
     if (bucket != null) {
-      if (bucket.isOverflowing(now) || pacer.holdsCallsOf(call.account)) call.heavyIn = bucket;
+      if (bucket.isOverflowing(now) || pacer.holdsCallsOf(call.account)) {
+        call.heavyIn = bucket;
+        bucket.heavyMillis = now;
+      }
+      call.wasHeavy = bucket.wasHeavy(now);
       bucket.fill(call.weight(), now);
     }
     if (call.competingAccount() != 0) contention.note(call.account, call.heavyIn != null, loop);

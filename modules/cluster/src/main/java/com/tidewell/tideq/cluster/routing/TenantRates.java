@@ -14,6 +14,9 @@ final class TenantRates {
   /** A flooder stays heavy for a second, or each hiccup would make it another's bystander. */
   private static final int MOST_WEIGHT = BURST_WEIGHT + 1_000;
 
+  /** Longer than it takes pacing to end once nobody gains from it. */
+  private static final long REMEMBERED_MILLIS = 10_000;
+
   private static final int SLOTS = 128;
   private static final int PROBES = 4;
 
@@ -21,11 +24,22 @@ final class TenantRates {
     private long account;
     private long emptyMillis = LeaderCache.NEVER;
 
+    /** When it last made a heavy call. */
+    long heavyMillis = LeaderCache.NEVER;
+
     /** The memory of the calls that it made while it was heavy. */
     long heldBytes;
 
     boolean isOverflowing(long now) {
       return emptyMillis - now > BURST_WEIGHT;
+    }
+
+    boolean wasHeavy(long now) {
+      return now - heavyMillis < REMEMBERED_MILLIS;
+    }
+
+    private boolean isFree(long now) {
+      return emptyMillis <= now && heldBytes == 0 && !wasHeavy(now);
     }
 
     void fill(int weight, long now) {
@@ -46,7 +60,7 @@ final class TenantRates {
     for (int i = home; i < home + PROBES; i++) {
       var bucket = buckets[i];
       if (bucket.account == account) return bucket;
-      if (free == null && bucket.emptyMillis <= now && bucket.heldBytes == 0) free = bucket;
+      if (free == null && bucket.isFree(now)) free = bucket;
     }
     if (free != null) free.account = account;
     return free;

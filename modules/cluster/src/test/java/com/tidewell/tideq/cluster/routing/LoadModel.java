@@ -45,6 +45,7 @@ final class LoadModel {
   static final int ROOM_BYTES = 3 << 20;
 
   private static final long REQUEST_BYTES = 256 << 20;
+  private static final long EMPTY_SUBJECT = 2;
   private static final long BACKLOG_BYTES = 16 << 20;
   private static final int PINNED_OVERHEAD_BYTES = 4 << 10;
 
@@ -88,6 +89,11 @@ final class LoadModel {
   private final List<Host> hosts = new ArrayList<>();
   private final List<Flow> flows = new ArrayList<>();
   private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+
+  /** Each flow as many times as its weight. */
+  private final List<Flow> closedLoop = new ArrayList<>();
+
+  private int closedWindow;
   private long pendingBytes;
   private double load;
 
@@ -114,6 +120,18 @@ final class LoadModel {
     return flow;
   }
 
+  /** One program that keeps so many sends under way, for tenants that it picks by their weights. */
+  List<Flow> closedLoop(int window, int... weights) {
+    var members = new ArrayList<Flow>();
+    for (int i = 0; i < weights.length; i++) {
+      var member = flow(100 + i, Kind.SEND, 0);
+      members.add(member);
+      for (int n = 0; n < weights[i]; n++) closedLoop.add(member);
+    }
+    closedWindow = window;
+    return members;
+  }
+
   /** Runs, and counts only this time. */
   void measure(int seconds) {
     for (var flow : flows) {
@@ -125,6 +143,9 @@ final class LoadModel {
 
   void runFor(long millis) {
     for (long step = 0; step < millis; step++) {
+      int open = closedLoop.stream().distinct().mapToInt(flow -> flow.open).sum();
+      for (int i = open; i < closedWindow; i++)
+        closedLoop.get(simulation.random().nextInt(closedLoop.size())).thousandths += 1000;
       for (var flow : flows) flow.step();
       host(LEADER).loop.execute(this::serve);
       simulation.runFor(1);
@@ -231,7 +252,7 @@ final class LoadModel {
         responder.reply(new Reply.Refused(Refusal.OVERLOADED));
         return null;
       }
-      if (subject == Kind.PARKED.ordinal())
+      if (subject == EMPTY_SUBJECT)
         return host(LEADER).loop.schedule(head.waitMillis(), () -> responder.reply(DONE))::cancel;
       pendingBytes += bytes;
       boolean[] isCancelled = {false};
@@ -324,7 +345,12 @@ final class LoadModel {
       host.loop.execute(() -> {
         for (int i = 0; i < due; i++) {
           var context = new Context(simulation.nowMillis(), host.loop.clusterClock().nowMillis());
-          host.router.call(kind == Kind.STUCK ? 1 : 0, kind.ordinal(), 1, newCall(), context);
+          host.router.call(
+              kind == Kind.STUCK ? 1 : 0,
+              kind == Kind.PARKED ? EMPTY_SUBJECT : 1,
+              1,
+              newCall(),
+              context);
         }
       });
     }
@@ -371,7 +397,7 @@ final class LoadModel {
 
       @Override
       public long pinnedBytes() {
-        return PINNED_OVERHEAD_BYTES + bodyBytes;
+        return (long) PINNED_OVERHEAD_BYTES + bodyBytes;
       }
 
       @Override

@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.cluster.routing.FlowControl.Stats;
 import com.tidewell.tideq.cluster.routing.LoadModel.Flow;
 import com.tidewell.tideq.cluster.routing.LoadModel.Kind;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,18 @@ class PacingTest {
     flood(2, Kind.SEND);
 
     assertQuietIsShieldedAfter(5_000);
+  }
+
+  @Test
+  void theBacklogOfManyLightTenantsAfterAnOutageDoesNotExcuseAFlood() {
+    for (int account = 10; account < 20; account++) model.flow(account, Kind.SEND, 100);
+    model.runFor(2_000);
+    model.stalled = true;
+    flood(2, Kind.SEND);
+    model.runFor(3_000);
+    model.stalled = false;
+
+    assertQuietIsShieldedAfter(10_000);
   }
 
   @Test
@@ -195,6 +208,19 @@ class PacingTest {
     model.runFor(5_000);
 
     assertThat(model.total(Stats::waitedForPace)).isZero();
+  }
+
+  /** All of them are heavy, or the last three are light. Each waits when the others do. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void oneProgramThatSaturatesForSeveralTenantsKeepsItsRate(int tenants) {
+    quiet.perSecond = 0;
+    var members = model.closedLoop(512, Arrays.copyOf(new int[] {10, 4, 3, 1, 1, 1}, tenants));
+    model.runFor(10_000);
+
+    model.measure(20);
+
+    assertThat(members.stream().mapToInt(Flow::done).sum()).isGreaterThan(20 * CAPACITY * 95 / 100);
   }
 
   @ParameterizedTest
