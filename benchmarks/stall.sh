@@ -14,7 +14,7 @@
 # that, since calls for stalled shards take all its connections. RESULTS names a folder in which to keep the timelines.
 #
 # It starts a cluster on this machine, unless CLUSTER names a cluster.json. Then START is the time of the first
-# fault in seconds since 1970, at least a minute ahead, and each node's machine must run hosts/fault.sh.
+# fault in seconds since 1970, 35 s after set-up at the earliest, and each node's machine must run hosts/fault.sh.
 set -euo pipefail
 if [[ ${1:-} == *cut* && -z ${CLUSTER:-}${TIDEQ_OWN_NETWORK:-} ]]; then
   # A build may need the network.
