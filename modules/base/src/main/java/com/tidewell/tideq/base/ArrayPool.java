@@ -1,7 +1,7 @@
 package com.tidewell.tideq.base;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Byte arrays that one loop uses again and again, in sizes that are powers of two. Larger ones than
@@ -12,16 +12,18 @@ public final class ArrayPool {
   public static final int MAX_POOLED_BYTES = 256 << 10;
 
   private static final int MIN_BYTES = 128;
+  private static final int SIZES = sizeClass(MAX_POOLED_BYTES) + 1;
 
   /** By the logarithm of their size, the most recently used last. */
-  private final List<List<byte[]>> spares = new ArrayList<>();
+  private final byte[][] @Nullable [] spares = new byte[SIZES][1][];
+
+  private final int[] counts = new int[SIZES];
 
   private long roomBytes;
 
   /** Past {@code maxSpareBytes}, what is given back is left to the collector. */
   public ArrayPool(long maxSpareBytes) {
     roomBytes = maxSpareBytes;
-    while (spares.size() <= sizeClass(MAX_POOLED_BYTES)) spares.add(new ArrayList<>());
   }
 
   /** The length of the array that {@link #take} gives, which is what a budget must be charged. */
@@ -32,10 +34,13 @@ public final class ArrayPool {
   /** It still holds whatever its last user wrote. */
   public byte[] take(int minBytes) {
     if (minBytes > MAX_POOLED_BYTES) return new byte[minBytes];
-    var sized = spares.get(sizeClass(minBytes));
-    if (sized.isEmpty()) return new byte[capacityFor(minBytes)];
-    byte[] array = sized.removeLast();
-    roomBytes += array.length;
+    int size = sizeClass(minBytes);
+    if (counts[size] == 0) return new byte[1 << size];
+    int last = --counts[size];
+    byte[] array = Invariant.present(spares[size][last], "a spare array");
+    spares[size][last] = null;
+    // To ask the array for its length would be a cache miss.
+    roomBytes += 1 << size;
     return array;
   }
 
@@ -43,7 +48,10 @@ public final class ArrayPool {
   public void giveBack(byte[] array) {
     if (array.length > MAX_POOLED_BYTES || array.length > roomBytes) return;
     roomBytes -= array.length;
-    spares.get(sizeClass(array.length)).add(array);
+    int size = sizeClass(array.length);
+    int count = counts[size]++;
+    if (count == spares[size].length) spares[size] = Arrays.copyOf(spares[size], 2 * count);
+    spares[size][count] = array;
   }
 
   private static int sizeClass(int bytes) {
