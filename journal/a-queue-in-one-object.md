@@ -58,7 +58,7 @@ includes the operations, which were rebuilt at the same time.
 The machine was too busy for times. In the one queue's profile, attempts took a third of the package's samples: a batch's ten messages all
 probed from slot 0. Each now starts at its own number. We did not profile that again.
 
-**Not done.** A FIFO queue still makes a group, a list and a tree node when a group gets its first live message, on every replica.
+A FIFO queue makes a group, a list and a tree node when a group gets its first live message, [unless it has only two](applying-in-runs.md#small-fifo-queues).
 
 ## Checks
 
