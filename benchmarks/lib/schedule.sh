@@ -4,7 +4,8 @@
 #   RUNS       how often each fault is repeated (1)
 #   VICTIM     the node that it hits (1); "stop" takes nodes 1 to 3 in turn
 #   PAUSE_FOR  the seconds until the node returns (5)
-#   SETTLE     the seconds from then until the next fault (15, or 45 if the node starts anew)
+#   SETTLE     the seconds from then until the next fault (30, or 45 if the node starts anew). With less,
+#              a node that keeps failing is given its leads back ever later.
 
 # usage: is_silent FAULT; whether calls to the victim would only measure the client's timeout
 is_silent() {
@@ -20,7 +21,7 @@ schedule() {
       kill | wipe | power | stop) ;;
       second) settle=55 ;;
       drain) down=${PAUSE_FOR:-45} ;;
-      pause | cut | cut-in | cut-out | slow | none) settle=15 ;;
+      pause | cut | cut-in | cut-out | slow | none) settle=30 ;;
       *) die "there is no fault '$fault'." ;;
     esac
     for ((run = 0; run < ${RUNS:-1}; run++)); do

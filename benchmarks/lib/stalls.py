@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 TIMERS = ("send", "sendToReceive", "delete")
-HEADING = "fault     node  before  stall  return  failed  leads gone  bystander's p99"
+HEADING = "fault     node  led %  before  stall  return  failed  leads gone  bystander's p99"
 
 
 def read_rows(file):
@@ -22,6 +22,13 @@ def slowest(rows):
 
 def served_by(row, node):
     return sum(calls for endpoint, calls in row["served"].items() if nodes.get(endpoint) == node)
+
+
+def led_percent(node, begin):
+    """A node that has failed lately may not have its leads back yet, and its next fault then tells little."""
+    rows = between(timeline, begin - 1, begin - 0.1)
+    calls = sum(sum(row["served"].values()) for row in rows)
+    return 100 * sum(served_by(row, node) for row in rows) / calls if calls else None
 
 
 def leads_gone(rows, node, begin):
@@ -69,7 +76,8 @@ for line in (folder / "schedule").read_text().splitlines():
     node, begin, back, end = map(int, numbers)
     away, returned = between(timeline, begin, back), between(timeline, back, end)
     print(
-        f"{fault:9} {node:4} {slowest(between(timeline, begin - 3, begin)):7.0f} {slowest(away):6.0f}"
+        f"{fault:9} {node:4} {cell(led_percent(node, begin), 6)}"
+        f" {slowest(between(timeline, begin - 3, begin)):7.0f} {slowest(away):6.0f}"
         f" {slowest(returned):7.0f} {sum(row['failedAttempts'] for row in away + returned):7}"
         f" {cell(leads_gone(away, node, begin), 9, 1)} s {cell(bystander_p99(node, begin, end), 16)}"
     )
