@@ -68,6 +68,19 @@ class FailoverTest {
   }
 
   @Test
+  void gatewayThatWasIdleWhileTheLeaderMovedAwayFindsTheNextAtOnce() {
+    int gateway = leader % 3 + 1;
+    cluster.send(gateway, queue, "before");
+    cluster.on(gateway, node -> node.admin().setDraining(leader, true));
+    cluster.eventually(8_000, () -> !cluster.hosts(0).contains(leader));
+
+    var send = cluster.call(gateway, queue, cluster.sendOf("after"));
+
+    cluster.simulation.runUntil(20, send::isDone);
+    assertThat(send).isCompleted();
+  }
+
+  @Test
   void pollThatMovedWaitsOnlyForWhatIsLeft() {
     long start = cluster.simulation.nowMillis();
     var poll = cluster.poll(GATEWAY, queue, 20_000);

@@ -13,7 +13,7 @@ final class LeaderSearch {
   /** A silence after which something may be wrong. */
   static final long QUIET_MILLIS = 200;
 
-  static final long PROBE_MILLIS = 100;
+  private static final long PROBE_MILLIS = 100;
   private static final long SUBSCRIBE_MILLIS = ShardHost.WATCH_MILLIS / 3;
 
   private final int shard;
@@ -49,13 +49,10 @@ final class LeaderSearch {
     }
   }
 
-  /** For a new call, when no leader is known or none has been heard just now. */
-  void confirm(long now) {
-    if (now - lead.heardMillis > PROBE_MILLIS && hasLeaderMovedAway()) {
-      probeAllOnce(now);
-    } else if (!lead.isUsable(now) && guess == 0) {
+  /** For a new call that has no leader to go to. */
+  void begin(long now) {
+    if (guess == 0)
       probeGuess(lead.node != 0 ? lead.node : topology.placement(shard).preferred(), now);
-    }
   }
 
   void probeGuess(int node, long now) {
@@ -78,10 +75,5 @@ final class LeaderSearch {
     for (int node : hosts) transport.probe(node, 0, shard);
     if (lead.node != 0 && (lead.via != 0 || !hosts.contains(lead.node)))
       transport.probe(lead.node, lead.via, shard);
-  }
-
-  /** A route that was idle during a move names a replica that is gone, and will answer nothing. */
-  private boolean hasLeaderMovedAway() {
-    return lead.node != 0 && !topology.placement(shard).replicas().contains(lead.node);
   }
 }

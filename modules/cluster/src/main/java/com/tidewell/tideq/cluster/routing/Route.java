@@ -273,7 +273,7 @@ final class Route {
     call.isPrompt = !call.parks();
     if (call.isPrompt && prompt++ == 0) promptSinceMillis = now;
     sendOrLineUp(call, now);
-    if (lead.node == 0 || now - lead.heardMillis > LeaderSearch.PROBE_MILLIS) search.confirm(now);
+    if (!lead.isUsable(now)) search.begin(now);
   }
 
   private void answered(Attempt attempt, Decoder reply, long now) {

@@ -85,7 +85,7 @@ public final class ShardHost {
   }
 
   public void close() {
-    transport.peers().stopListening(Ports.shard(shard));
+    transport.peers().listen(Ports.shard(shard), new FormerHost(shard, transport, term));
     stopWatchingLinks.run();
     stopWatchingKeys.run();
     calls.returnWaiting();

@@ -99,8 +99,11 @@ public final class MinorityFaults {
 
   /** As if it had won the state's election while it took a snapshot of the stream. */
   private void starveStream() {
-    if (world.leader(Groups.stream(shard)).filter(victim::equals).isPresent()) return;
-    network.starve(victim.id(), Ports.raft(Groups.stream(shard)));
+    int stream = Groups.stream(shard);
+    var heirs = others().stream().filter(each -> hosts(each, stream)).toList();
+    transfer(stream, dice.anyOf(heirs));
+    world.simulation.runFor(PLANNED_MILLIS);
+    network.starve(victim.id(), Ports.raft(stream));
     world.simulation.afterMillis(dice.anyScale(1_000), () -> transfer(Groups.state(shard), victim));
   }
 
