@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A node hangs behind deploy/haproxy.cfg, while boto3 workers call through it. */
+/** Stock clients call through deploy/haproxy.cfg, while nodes hang or die. */
 class HaproxyTest {
   private static final String HOUR_SECONDS = "3600";
 
@@ -49,6 +49,55 @@ class HaproxyTest {
     System.out.println(result);
     assertThat(result.path("ranTwice").asInt()).isZero();
     assertThat(result.path("errors")).isEmpty();
+  }
+
+  @Test
+  void callsFindTheirQueuesLeadersInBothProtocolsAndAfterAFailover() throws Exception {
+    // On a slow machine every node would count as silent.
+    replace("gpc0_rate(50ms)", "gpc0_rate(1h)");
+    var json = Program.install("boto3").resolve("bin/python");
+    var query = Program.install("debian").resolve("python");
+    routed((cluster, await) -> {
+      await.goal(query, "led");
+      await.goal(json, "wide");
+      await.goal(json, "led");
+      cluster.kill(cluster.leader());
+      await.goal(json, "led");
+    });
+  }
+
+  @Test
+  void aSilentLeaderIsPassedOver() throws Exception {
+    var python = Program.install("boto3").resolve("bin/python");
+    routed((_, await) -> await.goal(python, "silent"));
+  }
+
+  /** Runs routed.py, which ends only once it has seen its goal. */
+  private interface Await {
+    void goal(Path python, String goal) throws Exception;
+  }
+
+  private interface Steps {
+    void run(DevCluster cluster, Await await) throws Exception;
+  }
+
+  private void routed(Steps steps) throws Exception {
+    replace("balance leastconn", "balance leastconn\n    http-response set-header Served-By %s");
+    int port = FreePorts.take(1);
+    try (var cluster = DevCluster.start(3, "--shards", "3", "--tls");
+        var tenant = new Tenant(cluster)) {
+      var clients = new StockClients(tenant, dir);
+      var script = SCRIPTS.resolve("routed.py");
+      var haproxy = startHaproxy(cluster, port);
+      try {
+        steps.run(
+            cluster,
+            (python, goal) ->
+                clients.run(python, script, "https://127.0.0.1:" + port, authority(cluster), goal));
+      } finally {
+        haproxy.destroyForcibly().waitFor();
+      }
+    }
   }
 
   private JsonNode hang(int workers, Duration atLeast, String leaseSeconds, String... sdkTimeout)

@@ -29,6 +29,10 @@ class LeaderHeaderTest {
 
   @Test
   void aWideQueueHasNoOneLeader(Tenant tenant) {
-    assertThat(namedLeaders(tenant, tenant.createQueue("pings", "Width", "3"))).isEmpty();
+    String url = tenant.createQueue("pings", "Width", "3");
+    var sent = tenant.sqs().sendMessage(r -> r.queueUrl(url).messageBody("ping"));
+
+    assertThat(namedLeaders(tenant, url)).isEmpty();
+    assertThat(sent.sdkHttpResponse().firstMatchingHeader("Tideq-Node")).contains("0");
   }
 }

@@ -31,4 +31,9 @@ public interface Calls {
    * The client endpoint of the node that this loop's calls to the shard go to, if it is another.
    */
   @Nullable String forwardsTo(int shard);
+
+  /** The ID of that node, or 0 if there is none. */
+  default int forwardsToNode(int shard) {
+    return 0;
+  }
 }

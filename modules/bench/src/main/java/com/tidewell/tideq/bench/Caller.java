@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Outcome;
 import io.netty.channel.EventLoop;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +28,10 @@ final class Caller {
   private final Troubles troubles;
   private final int capacity;
 
-  /** Endpoints by queue URL, shared by all threads. Null unless leaders are followed. */
-  private final @Nullable Map<String, String> leaders;
+  /** Null unless leaders are followed. */
+  private final @Nullable LeaderRouting leaders;
 
+  private final LongAdder forwardedCalls;
   private final @Nullable Timeline timeline;
 
   private int active;
@@ -40,10 +41,12 @@ final class Caller {
       NodePool nodes,
       int capacity,
       Troubles troubles,
-      @Nullable Map<String, String> leaders,
+      @Nullable LeaderRouting leaders,
+      LongAdder forwardedCalls,
       @Nullable Timeline timeline) {
     this.timeline = timeline;
     this.leaders = leaders;
+    this.forwardedCalls = forwardedCalls;
     this.loop = loop;
     this.nodes = nodes;
     this.capacity = capacity;
@@ -69,10 +72,11 @@ final class Caller {
     active++;
     attempt(
         call,
-        nodes.takeAt(leaders.getOrDefault(queue.url(), "")),
+        nodes.takeAt(leaders.nodeFor(queue.url(), System.nanoTime())),
         System.nanoTime(),
         answer -> {
-          if (answer.leader() != null) leaders.put(queue.url(), answer.leader());
+          if (answer.leaderId() != Outcome.Answered.NO_ID)
+            leaders.named(queue.url(), answer.leaderId());
           done.accept(answer);
         });
   }
@@ -87,6 +91,9 @@ final class Caller {
               nodes.giveBack(lease, outcome instanceof Outcome.Answered);
               if (outcome instanceof Outcome.Answered answer && isFinal(call, answer)) {
                 if (timeline != null) timeline.servedBy(serverOf(answer, lease));
+                if (leaders != null && answer.isSuccess())
+                  leaders.succeededAt(lease.node(), System.nanoTime());
+                if (answer.leaderId() > 0) forwardedCalls.increment();
                 finish(answer, done);
               } else if (System.nanoTime() - startNanos > RETRY_NANOS) {
                 troubles.abandon(call, outcome);

@@ -45,6 +45,7 @@ record LoadReport(
       long emptyReceives,
       long expiredDeliveries,
       long callsPastSdkAttempts,
+      long forwardedCalls,
       long idBalance) {}
 
   @Override

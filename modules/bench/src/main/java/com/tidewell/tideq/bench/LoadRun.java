@@ -259,6 +259,7 @@ final class LoadRun {
             tally.emptyReceiveCalls.sum(),
             tally.expired.sum(),
             session.troubles.pastSdkAttempts(),
+            session.forwardedCalls.sum(),
             tally.idBalance.sum()),
         session.troubles.failedAttempts(),
         checks);

@@ -10,9 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -47,7 +45,6 @@ final class NodePool {
 
   private final Function<URI, Connection> connect;
   private final List<Node> nodes;
-  private final Map<String, Integer> indexes = new HashMap<>();
   private final int maxConnections;
   private int connections;
   private int turn;
@@ -56,7 +53,6 @@ final class NodePool {
   NodePool(List<URI> endpoints, int maxConnections, Function<URI, Connection> connect) {
     this.connect = connect;
     this.nodes = endpoints.stream().map(Node::new).toList();
-    endpoints.forEach(endpoint -> indexes.put(endpoint.toString(), endpoints.indexOf(endpoint)));
     this.maxConnections = maxConnections;
     turn = ThreadLocalRandom.current().nextInt(nodes.size());
   }
@@ -66,11 +62,8 @@ final class NodePool {
     return lease(choose(failedNode));
   }
 
-  /**
-   * Leases a connection to that endpoint, unless it is not one of the pool's or has just failed.
-   */
-  Lease takeAt(String endpoint) {
-    int index = indexes.getOrDefault(endpoint, NO_NODE);
+  /** Leases a connection to that node, unless it is {@link #NO_NODE} or has just failed. */
+  Lease takeAt(int index) {
     boolean usable = index != NO_NODE && !nodes.get(index).down;
     return usable ? lease(index) : take(NO_NODE);
   }

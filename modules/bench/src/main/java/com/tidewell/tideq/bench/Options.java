@@ -201,8 +201,15 @@ final class Options {
 
   @Option(
       names = "--follow-leaders",
-      description = "Send a queue's calls to the node that its answers name in Tideq-Leader.")
+      description = "Send a queue's calls to its leader, as deploy/haproxy.cfg does.")
   boolean followLeaders;
+
+  /** HAProxy's rate over 50 ms falls to nothing within twice that. */
+  @Option(
+      names = "--leader-silence",
+      paramLabel = "MS",
+      description = "Follow no leader that has answered nothing for so long (${DEFAULT-VALUE}).")
+  long silenceMillis = 100;
 
   @Option(
       names = "--connections",

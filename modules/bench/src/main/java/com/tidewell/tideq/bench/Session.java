@@ -14,9 +14,9 @@ import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -36,9 +36,12 @@ final class Session implements AutoCloseable {
   final Troubles troubles = new Troubles();
   final @Nullable Timeline timeline;
 
+  /** Calls on narrow queues that the node which took them had to pass on. */
+  final LongAdder forwardedCalls = new LongAdder();
+
   private final PrintWriter progress;
   private final List<URI> gateways;
-  private final Map<String, String> leaders = new ConcurrentHashMap<>();
+  private final @Nullable LeaderRouting leaders;
   private final Caller bulk;
 
   Session(Options options, ClusterFile cluster, PrintWriter progress, @Nullable Timeline timeline) {
@@ -46,11 +49,16 @@ final class Session implements AutoCloseable {
     this.options = options;
     this.cluster = cluster;
     this.progress = progress;
-    gateways =
+    var nodes =
         cluster.nodes().stream()
             .filter(node -> options.via.isEmpty() || options.via.contains(node.id()))
-            .map(ClusterFile.Node::endpoint)
             .toList();
+    gateways = nodes.stream().map(ClusterFile.Node::endpoint).toList();
+    var ids = nodes.stream().map(ClusterFile.Node::id).toList();
+    leaders =
+        options.followLeaders
+            ? new LeaderRouting(ids, options.silenceMillis, System.nanoTime())
+            : null;
     if (gateways.isEmpty() || gateways.size() < options.via.size()) {
       throw new BenchException(
           "the cluster file lacks nodes to call"
@@ -82,7 +90,8 @@ final class Session implements AutoCloseable {
         new NodePool(gateways, capacity, endpoint -> client.connection(endpoint, loop)),
         capacity,
         troubles,
-        options.followLeaders ? leaders : null,
+        leaders,
+        forwardedCalls,
         timeline);
   }
 

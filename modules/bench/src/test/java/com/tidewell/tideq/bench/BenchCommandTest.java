@@ -132,12 +132,14 @@ class BenchCommandTest {
   void followingLeadersLeavesOnlyTheFirstCallsToBeForwarded() {
     cluster.leader = 2;
 
-    var result = bench("--json --window 2 --follow-leaders" + BRIEFLY);
+    var result = bench("--json --window 2 --follow-leaders --leader-silence 3600000" + BRIEFLY);
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
     assertThat(result.number("/counts/messages")).isPositive();
     // Two sends and two polls can be under way before a queue's first answer.
     assertThat(cluster.forwardedCalls.get()).isLessThanOrEqualTo(4 * 20);
+    assertThat(result.number("/counts/forwardedCalls"))
+        .isBetween(1L, cluster.forwardedCalls.longValue());
   }
 
   @Test

@@ -110,6 +110,7 @@ final class FakeCluster implements AutoCloseable {
     if (endpoint.getPort() == exchange.getLocalAddress().getPort()) return;
     forwardedCalls.incrementAndGet();
     exchange.getResponseHeaders().set("Tideq-Leader", endpoint.toString());
+    exchange.getResponseHeaders().set("Tideq-Node", Integer.toString(leader));
   }
 
   @Override

@@ -27,6 +27,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
   private int status;
   private boolean keepAlive;
   private @Nullable String leader;
+  private int leaderId;
   private byte[] body = {};
   private int length;
 
@@ -42,6 +43,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof HttpResponse head) {
       status = head.status().code();
       leader = head.headers().get("Tideq-Leader");
+      leaderId = head.headers().getInt("Tideq-Node", Outcome.Answered.NO_ID);
       keepAlive = HttpUtil.isKeepAlive(head);
       body = new byte[bounded(HttpUtil.getContentLength(head, 0L))];
       length = 0;
@@ -56,7 +58,7 @@ final class AnswerReader extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (part instanceof LastHttpContent) {
       byte[] whole = length == body.length ? body : Arrays.copyOf(body, length);
-      listener.answered(Outcome.Answered.of(status, whole, leader), keepAlive);
+      listener.answered(Outcome.Answered.of(status, whole, leader, leaderId), keepAlive);
     }
   }
 

@@ -22,15 +22,18 @@ public sealed interface Outcome {
    * @param errorCode the error's JSON shape without its namespace, such as {@code
    *     QueueDoesNotExist}; empty on success or if the body names none
    * @param leader the endpoint of the node that the call was forwarded to, if the answer names it
+   * @param leaderId that node's ID, 0 for a wide queue, or {@link #NO_ID} if the answer has none
    */
   @SuppressWarnings("ArrayRecordComponent") // Bodies are handed over, never compared or copied.
-  record Answered(int status, String errorCode, byte[] body, @Nullable String leader)
+  record Answered(int status, String errorCode, byte[] body, @Nullable String leader, int leaderId)
       implements Outcome {
+    public static final int NO_ID = -1;
+
     private static final Pattern XML_CODE = Pattern.compile("<.*?<Code>([^<]*)</Code>");
 
-    static Answered of(int status, byte[] body, @Nullable String leader) {
+    static Answered of(int status, byte[] body, @Nullable String leader, int leaderId) {
       String type = status == 200 ? "" : errorType(body);
-      return new Answered(status, type.substring(type.indexOf('#') + 1), body, leader);
+      return new Answered(status, type.substring(type.indexOf('#') + 1), body, leader, leaderId);
     }
 
     private static String errorType(byte[] body) {

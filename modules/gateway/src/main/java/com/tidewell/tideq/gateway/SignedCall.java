@@ -109,7 +109,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   public void writeHead(Encoder out) {
     (exchange.protocol() == Protocol.JSON ? JSON_HEAD : QUERY_HEAD).encode(out);
     call.writeId(out.raw(REQUEST_ID));
-    out.raw(exchange.leaderHeader());
+    exchange.writeLeaderHeaders(out);
     out.u8('\r').u8('\n');
   }
 

@@ -139,9 +139,15 @@ public final class Router implements Calls {
 
   @Override
   public @Nullable String forwardsTo(int shard) {
-    int node = route(shard).leader();
-    var member = node == transport.peers().self() ? null : topology.member(node);
+    int node = forwardsToNode(shard);
+    var member = node == 0 ? null : topology.member(node);
     return member == null ? null : member.endpoint();
+  }
+
+  @Override
+  public int forwardsToNode(int shard) {
+    int node = route(shard).leader();
+    return node == transport.peers().self() ? 0 : node;
   }
 
   /** Whether the shard has answered one of this loop's calls within that time. */

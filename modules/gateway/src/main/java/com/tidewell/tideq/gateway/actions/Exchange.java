@@ -15,7 +15,6 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WidePolls;
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -50,6 +49,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   private static final String SQS_TARGET = Actions.SQS_SERVICE + ".";
   private static final String QUEUE_URL = "QueueUrl";
   private static final int NO_SHARD = -1;
+  private static final int MANY_SHARDS = -2;
 
   private final Context context;
   private final HttpCall http;
@@ -67,7 +67,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   private String action = "";
   private Result result = Result.NONE;
 
-  /** That of the narrow queue which was called last. */
+  /** That of the queue which was called last. */
   private int calledShard;
 
   /** Only an action on futures keeps them. */
@@ -150,13 +150,21 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   /**
-   * Says where the client would spare a hop by sending its next call on this queue. Behind a public
-   * URL the nodes' own addresses are none of its business.
+   * Says where a client or a load balancer would spare a hop by sending its next call on this
+   * queue. Behind a public URL the nodes' own addresses are none of their business.
    */
-  public Bytes leaderHeader() {
-    if (calledShard == NO_SHARD || context.publicUrl() != null) return Bytes.EMPTY;
-    String url = context.backend().calls().forwardsTo(calledShard);
-    return url == null ? Bytes.EMPTY : context.workspace().leaderHeaders.of(url);
+  public void writeLeaderHeaders(Encoder out) {
+    if (calledShard == NO_SHARD) return;
+    if (calledShard == MANY_SHARDS) {
+      out.raw(LeaderHeaders.NO_ONE_LEADER);
+      return;
+    }
+    var calls = context.backend().calls();
+    var headers = context.workspace().leaderHeaders;
+    int node = calls.forwardsToNode(calledShard);
+    if (node != 0) out.raw(headers.ofNode(node));
+    String url = context.publicUrl() == null ? calls.forwardsTo(calledShard) : null;
+    if (url != null) out.raw(headers.of(url));
   }
 
   Params parse() {
@@ -437,7 +445,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   void noteCall(int width, int shard) {
-    calledShard = width == 1 ? shard : NO_SHARD;
+    calledShard = width == 1 ? shard : MANY_SHARDS;
   }
 
   /** Has a receive ended if its client goes, and one that waits also if its key stops working. */
