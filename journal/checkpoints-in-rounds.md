@@ -52,3 +52,11 @@ seeds of ten crashes each, with stalls. It found no bug in the first version, so
 
 The last one lived because simulated records rarely line up with those of a recycled file. Real ones
 of a fixed size would.
+
+## Rarer under load
+
+With Zipf traffic each checkpoint rewrites much the same queues' rows, and RocksDB then compacts them. So a busy node waits 20 s, unless its log or its unsaved pages call for one sooner.
+A restart then replays up to 512 MiB, as it already did at the peak.
+
+At 8,000 messages a second on 8 cores, CPU a message was 467 µs against 473 and 479 on one machine, and 471 and 492 against 499 on a noisier one: about 2%.
+We also hoped for a shorter tail, since one long run had its slow seconds at checkpoints. These runs did not show that. A second's send p99 was 5 to 10 ms either way.

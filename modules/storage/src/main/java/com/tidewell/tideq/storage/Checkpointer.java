@@ -27,6 +27,14 @@ final class Checkpointer {
   /** By then, every group should long have been attached. */
   private static final int HELD_ROUNDS_BEFORE_WARNING = 20;
 
+  /**
+   * A busy node rewrites much the same rows each time, and its flush delays the log's syncs. So it
+   * waits longer, as far as {@link StorageSettings#checkpointBytes} lets it.
+   */
+  private static final long BUSY_BYTES_PER_TICK = 4 << 20;
+
+  private static final int TIMES_LONGER_WHEN_BUSY = 4;
+
   private final StorageSettings settings;
   private final Loop worker;
   private final LoopLog log;
@@ -45,6 +53,7 @@ final class Checkpointer {
   private List<Runnable> waiters = new ArrayList<>();
   private boolean running;
   private long lastStartMillis;
+  private long syncedBytesAtTick;
   private int heldRounds;
 
   /** A group may apply records after its cut without telling us, so activity ends with one more. */
@@ -97,8 +106,10 @@ final class Checkpointer {
 
   /** Only on the worker. */
   void tick(boolean shortOfRoom) {
-    boolean due =
-        shortOfRoom || worker.nowMillis() - lastStartMillis >= settings.checkpointMillis();
+    boolean busy = buffer.syncedBytes() - syncedBytesAtTick >= BUSY_BYTES_PER_TICK;
+    syncedBytesAtTick = buffer.syncedBytes();
+    long gapMillis = settings.checkpointMillis() * (busy ? TIMES_LONGER_WHEN_BUSY : 1);
+    boolean due = shortOfRoom || worker.nowMillis() - lastStartMillis >= gapMillis;
     if (due && !running && (changed || oneMoreOwed)) start();
   }
 
