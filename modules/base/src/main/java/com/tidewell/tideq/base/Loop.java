@@ -87,6 +87,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** The processor time that its thread has used. It jumps when the loop changes threads. */
+  default long cpuMillis() {
+    return 0;
+  }
+
   /** While it lingers, the least time from the start of one turn to that of the next. Else 0. */
   default int lingerMicros() {
     return 0;

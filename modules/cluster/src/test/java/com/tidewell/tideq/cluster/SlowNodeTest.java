@@ -134,6 +134,16 @@ class SlowNodeTest {
   }
 
   @Test
+  void nodeThatIsDeniedItsProcessorGivesWayEvenToBusyPeers() {
+    cluster.process(2).setLoad(0.9);
+    cluster.process(3).setLoad(0.9);
+
+    throttleFor(1, 45, 5_000);
+
+    cluster.eventually(2_000, () -> leadsNothing(1));
+  }
+
+  @Test
   void twoBusyNodesDoNotPileTheirLeadsOnTheThird() {
     var terms = terms();
 

@@ -18,16 +18,21 @@ final class DelayMeter {
 
   private static final double BUSY_LOAD = 0.7;
 
+  /** A loop that is late, and yet runs less than this, is not late because of its work. */
+  private static final long STARVED_PERCENT = 30;
+
   private final Loop loop;
   private final Storage storage;
   private final long periodMillis;
   private final long[] loopMicros = new long[TICKS];
   private final long[] diskMicros = new long[TICKS];
+  private final long[] cpuPercent = new long[TICKS];
   private final long[] sorted = new long[TICKS];
   private final Runnable probe = this::probe;
   private int next;
   private int busyTicks;
   private long recordedMillis;
+  private long recordedCpuMillis;
 
   // The samples since then.
   private int samples;
@@ -58,20 +63,26 @@ final class DelayMeter {
     if (periods > 0) record(Math.min(periods, TICKS / 4));
     busyTicks = loop.load() > BUSY_LOAD ? TICKS : Math.max(0, busyTicks - 1);
     probeWhileWriting();
+    long loopLowMicros = quartile(loopMicros, 1);
     return new Delays(
-        quartile(loopMicros, 1),
+        loopLowMicros,
         quartile(loopMicros, 3),
         quartile(diskMicros, 1),
         quartile(diskMicros, 3),
-        busyTicks > 0);
+        busyTicks > 0,
+        loopLowMicros > 0 && quartile(cpuPercent, 2) < STARVED_PERCENT);
   }
 
   private void record(long periods) {
     long lateMicros = 1000 * loopSumMillis / samples;
     long syncMicros = 1000 * diskSumMillis / Math.max(1, diskSamples);
+    long cpuMillis = loop.cpuMillis();
+    long percent = 100 * (cpuMillis - recordedCpuMillis) / (loop.nowMillis() - recordedMillis);
+    recordedCpuMillis = cpuMillis;
     for (long n = 0; n < periods; n++) {
       loopMicros[next] = lateMicros < LEAST_LATE_MICROS ? 0 : lateMicros;
       diskMicros[next] = syncMicros < LEAST_SYNC_MICROS ? 0 : syncMicros;
+      cpuPercent[next] = percent;
       next = (next + 1) % TICKS;
     }
     recordedMillis = loop.nowMillis();

@@ -9,11 +9,17 @@ import com.tidewell.tideq.base.Encoder;
  * range, from the lower quartile of its samples to the upper.
  *
  * @param busy whether its loops have been near their limit in that time
+ * @param starved whether they are late for want of a processor, as when it is throttled
  */
 record Delays(
-    long loopLowMicros, long loopHighMicros, long diskLowMicros, long diskHighMicros, boolean busy)
+    long loopLowMicros,
+    long loopHighMicros,
+    long diskLowMicros,
+    long diskHighMicros,
+    boolean busy,
+    boolean starved)
     implements Encodable {
-  static final Delays NONE = new Delays(0, 0, 0, 0, false);
+  static final Delays NONE = new Delays(0, 0, 0, 0, false, false);
 
   /** Differences below these are noise, or cost a call less than moving its leader would. */
   private static final long LOOP_MARGIN_MICROS = 10_000;
@@ -30,7 +36,7 @@ record Delays(
    */
   boolean isFarAbove(Delays other) {
     return other.loopHighMicros <= CALM_MICROS
-        && ((!other.busy && loopExceeds(loopLowMicros, 4, other))
+        && (((starved || !other.busy) && loopExceeds(loopLowMicros, 4, other))
             || diskExceeds(diskLowMicros, 4, other));
   }
 
@@ -45,7 +51,8 @@ record Delays(
         Math.min(loopHighMicros, other.loopHighMicros),
         Math.min(diskLowMicros, other.diskLowMicros),
         Math.min(diskHighMicros, other.diskHighMicros),
-        busy && other.busy);
+        busy && other.busy,
+        starved && other.starved);
   }
 
   private static boolean loopExceeds(long micros, int factor, Delays other) {
@@ -63,18 +70,19 @@ record Delays(
         .number(loopHighMicros)
         .number(diskLowMicros)
         .number(diskHighMicros)
-        .bool(busy);
+        .bool(busy)
+        .bool(starved);
   }
 
   static Delays decode(Decoder in) {
-    return new Delays(in.number(), in.number(), in.number(), in.number(), in.bool());
+    return new Delays(in.number(), in.number(), in.number(), in.number(), in.bool(), in.bool());
   }
 
   @Override
   public String toString() {
     return "%sloops %d to %d ms late, syncs %d to %d ms"
         .formatted(
-            busy ? "busy, " : "",
+            starved ? "short of processor time, " : busy ? "busy, " : "",
             loopLowMicros / 1000,
             loopHighMicros / 1000,
             diskLowMicros / 1000,

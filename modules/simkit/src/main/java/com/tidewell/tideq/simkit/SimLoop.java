@@ -70,6 +70,11 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public long cpuMillis() {
+    return (long) (load() * nowMillis());
+  }
+
+  @Override
   public RandomGenerator random() {
     return simulation.random();
   }

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Ports;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
@@ -117,6 +118,11 @@ final class MovableLoop implements Loop {
   @Override
   public double load() {
     return group.load();
+  }
+
+  @Override
+  public long cpuMillis() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000_000;
   }
 
   @Override
