@@ -55,11 +55,22 @@ flood 3 --warmup "${warmup}s" | show "3 times capacity"
 # Syncs stall some ten seconds after a heavy load has ended, which would flatter the comparison.
 quiet 25 | show "quiet tenant alone"
 
-# usage: quiet_beside_flood TITLE TENANTS
+# Calls are under way, so the other nodes notice.
+pause_a_node() {
+  local pid
+  pid=$(node_field 2 pid)
+  sleep 2
+  kill -STOP "$pid"
+  sleep 2
+  kill -CONT "$pid"
+}
+
+# usage: quiet_beside_flood TITLE TENANTS [FAULT]
 # The flood starts before the quiet tenant's measurement, and ends after it.
 quiet_beside_flood() {
-  tenants=$2 duration=$((duration + warmup)) flood 10 --zipf 0 --warmup 4s >"$cluster_dir/flood.json" &
+  tenants=$2 duration=$((duration + warmup + 5)) flood 10 --zipf 0 --warmup 4s >"$cluster_dir/flood.json" &
   local flood_pid=$!
+  "${3:-true}"
   quiet "$warmup" | show "quiet tenant beside $1"
   wait "$flood_pid"
   show "$1" <"$cluster_dir/flood.json"
@@ -67,8 +78,4 @@ quiet_beside_flood() {
 
 quiet_beside_flood "one flooder" 1
 quiet_beside_flood "${FLOODERS:-4} flooders" "${FLOODERS:-4}"
-paused=$(node_field 2 pid)
-kill -STOP "$paused"
-sleep 3
-kill -CONT "$paused"
-quiet_beside_flood "one flooder, after a pause" 1
+quiet_beside_flood "one flooder, after a pause" 1 pause_a_node

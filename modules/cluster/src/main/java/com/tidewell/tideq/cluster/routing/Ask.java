@@ -20,8 +20,8 @@ final class Ask implements Encodable {
   /** Whether its router asks to be counted: see {@link Credit#isCounted}. */
   boolean isRouterBusy;
 
-  /** Whether its router has found a flood: see {@link Pacer}. */
-  boolean isRouterPacing;
+  /** See {@link Pacer#isOverrun}. */
+  boolean isRouterOverrun;
 
   long subject;
   long version;
@@ -44,7 +44,7 @@ final class Ask implements Encodable {
     account = in.fixed64();
     isHeavy = in.bool();
     isRouterBusy = in.bool();
-    isRouterPacing = in.bool();
+    isRouterOverrun = in.bool();
     subject = in.number();
     version = in.number();
     streamDeadlineMillis = in.fixed64();
@@ -56,7 +56,7 @@ final class Ask implements Encodable {
   @Override
   public void encode(Encoder out) {
     attempt.encode(out.choice(ToShard.ASK));
-    out.number(term).fixed64(account).bool(isHeavy).bool(isRouterBusy).bool(isRouterPacing);
+    out.number(term).fixed64(account).bool(isHeavy).bool(isRouterBusy).bool(isRouterOverrun);
     out.number(subject).number(version);
     out.fixed64(streamDeadlineMillis).fixed64(stateDeadlineMillis);
     out.number(key.remaining()).raw(key.array(), key.position(), key.remaining());

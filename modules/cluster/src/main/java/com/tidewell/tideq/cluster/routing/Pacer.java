@@ -92,6 +92,7 @@ final class Pacer {
   private final Runnable tick = this::tick;
 
   private boolean isPacing;
+  private boolean isOverrun;
   private double weightPerMillis;
   private double leastPerMillis;
   private double lastError;
@@ -134,6 +135,11 @@ final class Pacer {
 
   boolean isPacing() {
     return isPacing;
+  }
+
+  /** Whether a flood has more calls waiting than it may hold, and so gets more than its pace. */
+  boolean isOverrun() {
+    return isOverrun;
   }
 
   boolean holdsCallsOf(long account) {
@@ -263,7 +269,9 @@ final class Pacer {
     // A pace that nobody is waiting for must not grow, or it would take long to bind again.
     if (change < 0 || !waiting.isEmpty())
       weightPerMillis = Math.max(leastPerMillis, weightPerMillis * Math.exp(change) + STEP);
-    boolean isOverrun = budget.isScarce() && contendedPercent >= FLOODED_PERCENT;
+    isOverrun =
+        contendedPercent > TARGET_PERCENT
+            && (budget.isScarce() || waiting.weight() > weightPerMillis * MAX_HOLD_MILLIS);
     rounds = waiting.isEmpty() && !isOverrun ? rounds + 1 : 0;
     harmedRounds = harmsLightTenants() ? harmedRounds + 1 : Math.max(0, harmedRounds - 1);
     if (now - beganMillis > LONGEST_MILLIS || harmedRounds >= ROUNDS_OF_HARM)
@@ -271,5 +279,6 @@ final class Pacer {
     else if (rounds < ROUNDS_TO_END) return;
     rounds = 0;
     isPacing = false;
+    isOverrun = false;
   }
 }

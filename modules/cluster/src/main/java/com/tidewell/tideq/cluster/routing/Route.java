@@ -449,7 +449,7 @@ final class Route {
     if (call.attempts > 0) flow.resent.incrementAndGet();
     call.nextAttempt(ask, lead, now);
     ask.isRouterBusy = windowOf(call).isBusy();
-    ask.isRouterPacing = pacer.isPacing();
+    ask.isRouterOverrun = pacer.isOverrun();
     call.sentTo = lead.node;
     call.epoch = lead.epoch;
     postpone(

@@ -116,7 +116,7 @@ public final class ShardHost {
     boolean leads = state.isLeader();
     if (leads) work.count(head);
     if (ask.isRouterBusy) credit.countAsBusy(attempt.node, attempt.lane);
-    if (ask.isRouterPacing) credit.noteFlood();
+    if (ask.isRouterOverrun) credit.noteFlood();
     if (ask.account != 0) contention.note(ask.account, ask.isHeavy, transport.loop());
     if (head.kind() == CallKind.SEND)
       sends.count(ask.subject, head.count(), transport.loop().nowMillis());
