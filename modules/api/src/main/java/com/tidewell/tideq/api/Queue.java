@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -55,6 +56,15 @@ public record Queue(
         settings,
         createdSeconds,
         modifiedSeconds);
+  }
+
+  /**
+   * With these parts, which begin with its own. If there are more, its width becomes a former one.
+   */
+  public Queue widenedTo(List<Part> newParts) {
+    var widths = new ArrayList<>(formerWidths);
+    if (newParts.size() > parts.size()) widths.add(parts.size());
+    return withParts(newParts, widths);
   }
 
   public Queue withSettings(QueueSettings newSettings, long atSeconds) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What a tenant has set on a queue.
  *
  * @param rules what the queue's shards enforce; the gateway enforces the rest
- * @param width how many parts the queue has; it never falls
+ * @param width how many parts the queue has at least; it never falls
  * @param deadLetterQueue empty, or the name of the queue that the rules' dead-letter target follows
  * @param documents further attributes by name, as the tenant wrote them, such as {@code Policy}
  */

@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.NodeMemory.Share;
 import com.tidewell.tideq.cluster.catalog.Admission;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.CatalogSizes;
+import com.tidewell.tideq.cluster.control.AutoWidener;
 import com.tidewell.tideq.cluster.control.Control;
 import com.tidewell.tideq.cluster.control.LaneAdmin;
 import com.tidewell.tideq.cluster.control.Steward;
@@ -128,7 +129,8 @@ public final class Node {
       hosting.start(storage);
       new SetAsideWatch(spec.id(), home, catalog, hosting, storage).start();
       control.start();
-      new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing()).start();
+      var widener = new AutoWidener(catalog, index, directories.getFirst());
+      new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing(), widener).start();
       directories.getFirst().startChores();
     });
 

@@ -8,6 +8,7 @@ import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.routing.SendMeter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -34,6 +35,12 @@ final class BusyQueues {
 
   /** The busiest first. The advised width gives each part half of a node's share. */
   List<ClusterStatus.BusyQueue> in(Survey survey) {
+    return byName(survey).values().stream()
+        .sorted(Comparator.comparingLong(ClusterStatus.BusyQueue::sendsPerSecond).reversed())
+        .toList();
+  }
+
+  NavigableMap<QueueName, ClusterStatus.BusyQueue> byName(Survey survey) {
     var readings = survey.usage().stream().map(Report.Usage::sends).toList();
     double share =
         (double) readings.stream().mapToLong(SendMeter.Reading::all).sum()
@@ -57,8 +64,6 @@ final class BusyQueues {
           new ClusterStatus.BusyQueue(
               tenant == null ? "" : tenant.name(), queue.name(), perSecond, width, advised));
     }
-    return busy.values().stream()
-        .sorted(Comparator.comparingLong(ClusterStatus.BusyQueue::sendsPerSecond).reversed())
-        .toList();
+    return busy;
   }
 }

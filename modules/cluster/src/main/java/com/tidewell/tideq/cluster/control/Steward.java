@@ -49,6 +49,7 @@ public final class Steward {
   private final Watch watch;
   private final Scales scales;
   private final CopyGuard copies;
+  private final AutoWidener widener;
   private @Nullable Findings findings;
   private long surveyDueMillis;
 
@@ -58,7 +59,13 @@ public final class Steward {
   private long stillMillis;
   private long exchangeDueMillis;
 
-  public Steward(Catalog catalog, Control control, long replaceAfterMillis, Weighing weighing) {
+  public Steward(
+      Catalog catalog,
+      Control control,
+      long replaceAfterMillis,
+      Weighing weighing,
+      AutoWidener widener) {
+    this.widener = widener;
     this.catalog = catalog;
     this.topology = catalog.topology();
     this.control = control;
@@ -122,6 +129,7 @@ public final class Steward {
     surveyDueMillis =
         now + Math.max(LEAST_SURVEY_MILLIS, SURVEY_MILLIS_PER_NODE * topology.members().size());
 
+    widener.review(survey, now);
     var weights = scales.weigh(survey, topology, now);
     Runnable next = () -> advance(round, misaligned(survey));
     if (weights.isEmpty()) {

@@ -3,10 +3,12 @@ package com.tidewell.tideq.cluster.directory;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.routing.Router;
@@ -74,6 +76,19 @@ public final class LaneDirectory {
   public void startChores() {
     new Housekeeping(catalog, index, tenantIndex, changes).start(loop);
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
+  }
+
+  /** Tries once to add parts to a queue that has not changed and has no larger backlog. */
+  public void widen(Queue queue, int width, long mostVisible) {
+    Job<Queue> job = Job.detached(loop);
+    var _ =
+        WideCalls.count(queues, queue)
+            .whenComplete((counts, failure) ->
+                job.resume(() -> {
+                  if (failure == null && counts.visible() <= mostVisible)
+                    changes.widen(job, queue, width);
+                  else job.succeed(queue);
+                }));
   }
 
   private void refresh(CallContext context, Consumer<Refusal> done) {

@@ -22,6 +22,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries changes of queues through, from one loop. Every change has the same three steps:
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * overwrite a pending one, because it is made from that one's settings.
  */
 final class QueueChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(QueueChanges.class);
+
   /** A tenant that has left fewer can make queues whatever the disks hold. */
   private static final long FREE_MARKERS = 1_000;
 
@@ -184,9 +188,7 @@ final class QueueChanges {
       return;
     }
     var notes = recent.note(name.account(), call, true);
-    Invariant.check(settings.width() >= old.parts().size(), "queue %s would lose parts", name);
-    var formerWidths = new ArrayList<>(old.formerWidths());
-    if (settings.width() > old.parts().size()) formerWidths.add(old.parts().size());
+    Invariant.check(settings.width() >= old.settings().width(), "queue %s would lose parts", name);
     var changed = old.withSettings(settings, loop.wallMillis() / 1000);
     picker.extend(
         job,
@@ -194,11 +196,24 @@ final class QueueChanges {
         settings.width(),
         parts ->
             replace(
-                job,
-                asOf,
-                changed.withParts(parts, formerWidths),
-                notes,
-                () -> update(job, name, change, call)));
+                job, asOf, changed.widenedTo(parts), notes, () -> update(job, name, change, call)));
+  }
+
+  /** Adds parts unasked, so the queue's settings and its time of change stay as they are. */
+  void widen(Job<Queue> job, Queue queue, int width) {
+    long asOf = catalog.revision();
+    var entry = queues.get(QueueName.of(queue));
+    if (entry == null || entry.queue().version() != queue.version()) {
+      job.succeed(queue);
+      return;
+    }
+    LOG.info(
+        "Widening busy queue {} of account {} to {} parts", queue.name(), queue.account(), width);
+    picker.extend(
+        job,
+        queue.parts(),
+        width,
+        parts -> replace(job, asOf, queue.widenedTo(parts), List.of(), () -> job.succeed(queue)));
   }
 
   /** Spares sends their look-ups. Call it only a dedup window after the entry was seen settled. */
