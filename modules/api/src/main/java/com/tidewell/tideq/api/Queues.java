@@ -31,9 +31,10 @@ public interface Queues {
 
   /**
    * The same, for calls that a tenant's key has signed. A shard that knows the key to be of no use
-   * refuses them, and ends their waits, as NO_SUCH_KEY or TENANT_SUSPENDED.
+   * refuses them, and ends their waits, as NO_SUCH_KEY or TENANT_SUSPENDED. They wait in that
+   * tenant's turn, and others in that of their queue's owner.
    */
-  default Queues signedBy(String keyId) {
+  default Queues signedBy(String keyId, long account) {
     return this;
   }
 

@@ -175,7 +175,11 @@ class ShutOutTest {
 
   private <R extends Reply> CompletableFuture<R> signed(int id, String keyId, Call<R> call) {
     return cluster.begin(
-        id, node -> node.queues().signedBy(keyId).call(queue, queue.parts().getFirst(), call));
+        id,
+        node ->
+            node.queues()
+                .signedBy(keyId, queue.account())
+                .call(queue, queue.parts().getFirst(), call));
   }
 
   private void revokeAndLoseTheCatalog() {

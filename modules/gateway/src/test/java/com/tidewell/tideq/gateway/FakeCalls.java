@@ -40,7 +40,7 @@ final class FakeCalls implements Calls {
   public Ticket call(int shard, long subject, long version, Encodable call, CallContext context) {
     var reply =
         queues
-            .signedBy(context.keyId())
+            .signedBy(context.keyId(), context.account())
             .call(
                 context.queue(),
                 new Part(shard, subject),

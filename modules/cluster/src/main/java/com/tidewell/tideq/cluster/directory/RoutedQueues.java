@@ -15,7 +15,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives {@link Calls} the form of records and futures. */
-record RoutedQueues(Loop loop, Calls calls, String keyId) implements Queues {
+record RoutedQueues(Loop loop, Calls calls, String keyId, long signersAccount) implements Queues {
+  RoutedQueues(Loop loop, Calls calls, String keyId) {
+    this(loop, calls, keyId, 0);
+  }
+
   @Override
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
     return call(queue, part, call, loop.clusterClock().nowMillis(), 0);
@@ -30,8 +34,8 @@ record RoutedQueues(Loop loop, Calls calls, String keyId) implements Queues {
   }
 
   @Override
-  public Queues signedBy(String signer) {
-    return new RoutedQueues(loop, calls, signer);
+  public Queues signedBy(String signer, long account) {
+    return new RoutedQueues(loop, calls, signer, account);
   }
 
   @Override
@@ -65,7 +69,7 @@ record RoutedQueues(Loop loop, Calls calls, String keyId) implements Queues {
 
     @Override
     public long account() {
-      return queue.account();
+      return keyId.isEmpty() ? queue.account() : signersAccount;
     }
 
     @Override

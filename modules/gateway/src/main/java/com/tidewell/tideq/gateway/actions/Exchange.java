@@ -467,7 +467,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     var refusal = admitCall(queue.account(), call instanceof Call.Send, waits);
     if (refusal != null) return failedFuture(refusal);
     noteCall(queue.parts().size(), part.shard());
-    var queues = context.backend().queues().signedBy(caller().keyId());
+    var queues = context.backend().queues().signedBy(caller().keyId(), account);
     var reply =
         attempts.watch(queue, call, queues.call(queue, part, call, arrivedMillis(), pinnedBytes()));
     if (!(call instanceof Call.Receive)) return reply;
