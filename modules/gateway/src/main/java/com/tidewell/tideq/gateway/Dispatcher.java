@@ -11,7 +11,7 @@ import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Callers;
-import com.tidewell.tideq.gateway.tenancy.Gate;
+import com.tidewell.tideq.gateway.tenancy.QuotaGate;
 import com.tidewell.tideq.gateway.tenancy.Usage;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.ArrayDeque;
@@ -31,7 +31,7 @@ final class Dispatcher implements HttpService {
   private final Backend backend;
   private final Context context;
   private final Callers callers;
-  private final Gate gate;
+  private final QuotaGate gate;
   private final SignatureReader reader = new SignatureReader();
   private final SignatureChecker checker = new SignatureChecker();
   private final Pages pages;
@@ -56,7 +56,7 @@ final class Dispatcher implements HttpService {
     routes = new RoutePrefetcher(backend.directory(), RUN);
     context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
-    gate = new Gate(backend.loop(), callers, backend.calls());
+    gate = new QuotaGate(backend.loop(), callers, backend.calls());
   }
 
   @Override
@@ -199,7 +199,7 @@ final class Dispatcher implements HttpService {
       return;
     }
     try {
-      gate.arrive(caller, signed.pass);
+      gate.arrive(caller, signed.permit);
     } catch (Error fatal) {
       // Above this is Netty or a future, and either would swallow it.
       failures.stopNode(fatal);

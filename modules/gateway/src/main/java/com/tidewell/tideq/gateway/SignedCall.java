@@ -17,8 +17,8 @@ import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.http.ResponseHead;
 import com.tidewell.tideq.gateway.tenancy.Applicant;
-import com.tidewell.tideq.gateway.tenancy.Gate;
-import com.tidewell.tideq.gateway.tenancy.Pass;
+import com.tidewell.tideq.gateway.tenancy.Permit;
+import com.tidewell.tideq.gateway.tenancy.QuotaGate;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.SqsException;
 
@@ -30,21 +30,21 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   final HttpCall call;
   final Signature signature;
-  final Pass pass;
+  final Permit permit;
   private final Exchange exchange;
   private final Loop loop;
   private final Traffic traffic;
   private final Failures failures;
   private long startMillis;
 
-  SignedCall(HttpCall call, Context context, Gate gate, Traffic traffic, Failures failures) {
+  SignedCall(HttpCall call, Context context, QuotaGate gate, Traffic traffic, Failures failures) {
     this.call = call;
     this.traffic = traffic;
     this.failures = failures;
     loop = context.backend().loop();
     signature = new Signature(call.headers());
-    pass = new Pass(gate, this);
-    exchange = new Exchange(context, call, pass, signature, this);
+    permit = new Permit(gate, this);
+    exchange = new Exchange(context, call, permit, signature, this);
   }
 
   void begin(long nowMillis) {
@@ -57,7 +57,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   }
 
   @Override
-  public void admit(Pass admitted) {
+  public void admit(Permit admitted) {
     exchange.start(startMillis);
   }
 
@@ -83,7 +83,7 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public void succeed() {
-    pass.end();
+    permit.end();
     var kind = exchange.kind();
     long millis = loop.nowMillis() - startMillis;
     try {
@@ -98,10 +98,10 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
 
   @Override
   public void fail(Throwable failure, boolean begun) {
-    pass.end();
+    permit.end();
     var answer = failures.answer(call.headers(), call.id(), failure, begun ? exchange : null);
     if (begun && Refusals.is(failure, Refusal.OVERLOADED))
-      pass.refuseLater(() -> call.respond(answer));
+      permit.refuseLater(() -> call.respond(answer));
     else call.respond(answer);
   }
 

@@ -29,7 +29,7 @@ import com.tidewell.tideq.gateway.message.Invocation;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.tenancy.Caller;
-import com.tidewell.tideq.gateway.tenancy.Pass;
+import com.tidewell.tideq.gateway.tenancy.Permit;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Protocol;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -53,7 +53,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   private final Context context;
   private final HttpCall http;
-  private final Pass pass;
+  private final Permit permit;
   private final Signature signature;
   private final Outcome outcome;
   private final Encodable requestId;
@@ -73,10 +73,11 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   /** Only an action on futures keeps them. */
   private @Nullable Params params;
 
-  public Exchange(Context context, HttpCall http, Pass pass, Signature signature, Outcome outcome) {
+  public Exchange(
+      Context context, HttpCall http, Permit permit, Signature signature, Outcome outcome) {
     this.context = context;
     this.http = http;
-    this.pass = pass;
+    this.permit = permit;
     this.signature = signature;
     this.outcome = outcome;
     requestId = http::writeId;
@@ -130,7 +131,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   @Override
   public long prefetch() {
     int others =
-        Prefetchable.start(attempts) + Prefetchable.start(pass) + Prefetchable.start(outcome);
+        Prefetchable.start(attempts) + Prefetchable.start(permit) + Prefetchable.start(outcome);
     return request + calledShard + others + http.prefetch();
   }
 
@@ -251,7 +252,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   Caller caller() {
-    return pass.caller();
+    return permit.caller();
   }
 
   String requestId() {
@@ -311,16 +312,16 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   /** Throws if the key has stopped working since the call began. */
   void checkStanding() {
-    pass.checkStanding();
+    permit.checkStanding();
   }
 
   boolean isInGoodStanding() {
-    return pass.isInGoodStanding();
+    return permit.isInGoodStanding();
   }
 
   /** Goes on once this node's copy of the catalog is current, and the key still works in it. */
   CompletableFuture<?> confirmStanding() {
-    return context.backend().tenants().awaitCurrent(pinnedBytes()).thenRun(pass::checkStanding);
+    return context.backend().tenants().awaitCurrent(pinnedBytes()).thenRun(permit::checkStanding);
   }
 
   long wallMillis() {
@@ -423,7 +424,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
         throw SqsError.UNAVAILABLE.because(
             "The tenant has its share of the node's memory in answers that are not yet read. Try again shortly.");
       }
-      pass.checkStanding();
+      permit.checkStanding();
     });
   }
 
@@ -433,7 +434,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
    */
   @Nullable RuntimeException admitCall(long owner, boolean sends, boolean waits) {
     if (http.isAbandoned()) return new RefusedException(Refusal.UNAVAILABLE);
-    if (sends && pass.isFull(owner)) {
+    if (sends && permit.isFull(owner)) {
       return SqsError.OVER_LIMIT.because(
           "The queue's owner has reached its quota of stored bytes. Receives and deletes still work.");
     }
@@ -451,7 +452,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   /** Has a receive ended if its client goes, and one that waits also if its key stops working. */
   void onEndOfWait(Runnable endWait, boolean waits) {
     http.onAbandon(endWait);
-    if (waits) pass.onLosingStanding(endWait);
+    if (waits) permit.onLosingStanding(endWait);
   }
 
   @Override
@@ -491,7 +492,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
       attempts.markInDoubt();
       var _ = context.backend().queues().call(queue, part, new Call.ChangeVisibility(changes));
     }
-    pass.checkStanding();
+    permit.checkStanding();
   }
 
   /** Waits for a turn at some part of a wide queue, for no longer than the client does. */
@@ -510,7 +511,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   /** A wait that was ended because its key has stopped working fails with the key's own error. */
   private <T> CompletableFuture<T> withKeysError(CompletableFuture<T> wait) {
     return wait.exceptionallyCompose(failure -> {
-      if (wait.isCancelled()) pass.checkStanding();
+      if (wait.isCancelled()) permit.checkStanding();
       return failedFuture(failure);
     });
   }

@@ -15,8 +15,8 @@ public interface Applicant {
    */
   void countConnection(ConnectionCount open, int max);
 
-  /** Must lead to {@link Pass#end}. */
-  void admit(Pass pass);
+  /** Must lead to {@link Permit#end}. */
+  void admit(Permit permit);
 
   /** It is going to be refused, so its memory can go. */
   void discardBody();

@@ -14,7 +14,7 @@ import com.tidewell.tideq.gateway.auth.Secret;
  */
 public final class Caller extends KeyTable.Entry implements Prefetchable {
   final long version;
-  final Share share;
+  final TenantUsage usage;
   final Usage.Meter meter;
   final long expiresSeconds;
   final int maxConnections;
@@ -28,11 +28,11 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
   private final TenantKey key;
   private final String tenantName;
 
-  Caller(Tenants.Access access, Secret secret, Share share, long version) {
+  Caller(Tenants.Access access, Secret secret, TenantUsage usage, long version) {
     this.secret = secret;
-    this.share = share;
+    this.usage = usage;
     this.version = version;
-    meter = share.meter;
+    meter = usage.meter;
     key = access.key();
     keyId = key.id();
     account = key.account();
@@ -49,7 +49,7 @@ public final class Caller extends KeyTable.Entry implements Prefetchable {
 
   @Override
   public long prefetch() {
-    return account + version + share.calls + share.openCalls;
+    return account + version + usage.calls + usage.openCalls;
   }
 
   public Secret secret() {

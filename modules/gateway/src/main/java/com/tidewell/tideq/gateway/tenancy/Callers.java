@@ -26,7 +26,7 @@ public final class Callers {
   private final Usage usage;
   private final Admins admins;
   private final KeyTable byKeyId = new KeyTable();
-  private final Map<Long, Share> shares = new HashMap<>();
+  private final Map<Long, TenantUsage> usages = new HashMap<>();
 
   public Callers(Tenants tenants, Bytes clusterSecret, Usage usage) {
     this.tenants = tenants;
@@ -139,10 +139,10 @@ public final class Callers {
   }
 
   private Caller make(Tenants.Access access, Secret secret, long version) {
-    return new Caller(access, secret, shareOf(access.key().account()), version);
+    return new Caller(access, secret, usageOf(access.key().account()), version);
   }
 
-  private Share shareOf(long account) {
-    return shares.computeIfAbsent(account, usage::newShare);
+  private TenantUsage usageOf(long account) {
+    return usages.computeIfAbsent(account, usage::newTenantUsage);
   }
 }

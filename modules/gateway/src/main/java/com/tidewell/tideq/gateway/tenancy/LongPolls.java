@@ -14,7 +14,7 @@ final class LongPolls {
   private final Callers callers;
 
   /** In no order. Each knows its index. */
-  private final List<Pass> waiting = new ArrayList<>();
+  private final List<Permit> waiting = new ArrayList<>();
 
   private final Runnable tick = this::tick;
 
@@ -29,26 +29,26 @@ final class LongPolls {
     this.callers = callers;
   }
 
-  void add(Pass pass, Runnable end) {
-    if (pass.endWait == null) {
-      pass.pollIndex = waiting.size();
-      waiting.add(pass);
+  void add(Permit permit, Runnable end) {
+    if (permit.endWait == null) {
+      permit.pollIndex = waiting.size();
+      waiting.add(permit);
     }
-    pass.endWait = end;
+    permit.endWait = end;
     // Its key was checked before it came here, and so perhaps before the last round.
-    if (!pass.isInGoodStanding()) firstExpirySeconds = 0;
-    firstExpirySeconds = Math.min(firstExpirySeconds, callers.expirySeconds(pass.caller));
+    if (!permit.isInGoodStanding()) firstExpirySeconds = 0;
+    firstExpirySeconds = Math.min(firstExpirySeconds, callers.expirySeconds(permit.caller));
     if (!ticking) loop.onNextBeat(BEAT_MILLIS, tick);
     ticking = true;
   }
 
-  void remove(Pass pass) {
+  void remove(Permit permit) {
     var last = waiting.removeLast();
-    if (pass.pollIndex < waiting.size()) {
-      last.pollIndex = pass.pollIndex;
-      waiting.set(pass.pollIndex, last);
+    if (permit.pollIndex < waiting.size()) {
+      last.pollIndex = permit.pollIndex;
+      waiting.set(permit.pollIndex, last);
     }
-    pass.endWait = null;
+    permit.endWait = null;
   }
 
   private void tick() {
@@ -61,13 +61,13 @@ final class LongPolls {
   private void checkAll() {
     checkedVersion = callers.version();
     firstExpirySeconds = TenantKey.NEVER;
-    for (var pass : waiting.toArray(Pass[]::new)) {
-      var end = pass.endWait;
+    for (var permit : waiting.toArray(Permit[]::new)) {
+      var end = permit.endWait;
       if (end == null) continue;
-      if (pass.isInGoodStanding()) {
-        firstExpirySeconds = Math.min(firstExpirySeconds, callers.expirySeconds(pass.caller));
+      if (permit.isInGoodStanding()) {
+        firstExpirySeconds = Math.min(firstExpirySeconds, callers.expirySeconds(permit.caller));
       } else {
-        remove(pass);
+        remove(permit);
         end.run();
       }
     }

@@ -18,22 +18,22 @@ public final class Usage {
     }
   }
 
-  private final Queue<Share> shares = new ConcurrentLinkedQueue<>();
+  private final Queue<TenantUsage> usages = new ConcurrentLinkedQueue<>();
   private final Map<Long, Meter> meters = new ConcurrentHashMap<>();
 
   /** By account. They may lack the last moment's calls, since the loops count without a fence. */
   public Map<Long, Totals> totals() {
     var totals = new HashMap<Long, Totals>();
-    for (var share : shares)
-      totals.merge(share.account, new Totals(share.calls, share.requestBytes), Totals::plus);
+    for (var usage : usages)
+      totals.merge(usage.account, new Totals(usage.calls, usage.requestBytes), Totals::plus);
     return totals;
   }
 
   /** For a loop that meets the tenant for the first time. */
-  Share newShare(long account) {
-    var share = new Share(account, meters.computeIfAbsent(account, _ -> new Meter()));
-    shares.add(share);
-    return share;
+  TenantUsage newTenantUsage(long account) {
+    var usage = new TenantUsage(account, meters.computeIfAbsent(account, _ -> new Meter()));
+    usages.add(usage);
+    return usage;
   }
 
   /**

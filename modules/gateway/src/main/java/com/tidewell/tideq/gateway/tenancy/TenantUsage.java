@@ -6,7 +6,7 @@ import com.tidewell.tideq.base.Loop;
  * One tenant on one loop. Its quotas are the node's, but each loop has a thousandth of them to
  * itself. So a tenant that is far from its quotas seldom writes what the loops share.
  */
-final class Share {
+final class TenantUsage {
   final long account;
   final Usage.Meter meter;
 
@@ -23,7 +23,7 @@ final class Share {
   /** Requests that the meter has been charged for, and that have yet to come. */
   private int prepaid;
 
-  Share(long account, Usage.Meter meter) {
+  TenantUsage(long account, Usage.Meter meter) {
     this.account = account;
     this.meter = meter;
   }

@@ -7,13 +7,13 @@ import com.tidewell.tideq.base.Loop;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ShareTest {
+class TenantUsageTest {
   private static final int QUOTA = 100_000;
 
   private long nowMillis = 1_000;
   private final Loop clock = Reflection.newProxy(Loop.class, (_, _, _) -> nowMillis);
   private final Usage usage = new Usage();
-  private final List<Share> loops = List.of(usage.newShare(7), usage.newShare(7));
+  private final List<TenantUsage> loops = List.of(usage.newTenantUsage(7), usage.newTenantUsage(7));
 
   @Test
   void loopsThatPayAheadKeepToTheNodesRateWithinAThousandthEach() {

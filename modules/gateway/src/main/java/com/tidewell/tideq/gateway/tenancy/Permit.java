@@ -3,8 +3,8 @@ package com.tidewell.tideq.gateway.tenancy;
 import com.tidewell.tideq.base.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** One call's way through the {@link Gate}. It is reused with its applicant. */
-public final class Pass {
+/** One call's way through the {@link QuotaGate}. It is reused with its applicant. */
+public final class Permit {
   final Applicant applicant;
 
   @SuppressWarnings("NullAway.Init") // Set as each call arrives.
@@ -15,22 +15,22 @@ public final class Pass {
 
   int pollIndex;
 
-  private final Gate gate;
+  private final QuotaGate gate;
   private boolean isCounted;
 
   /** Whether it counts on the node, and not only on its loop. */
   private boolean isMetered;
 
-  public Pass(Gate gate, Applicant applicant) {
+  public Permit(QuotaGate gate, Applicant applicant) {
     this.gate = gate;
     this.applicant = applicant;
   }
 
   void reset(Caller arriving) {
-    Invariant.check(!isCounted && endWait == null, "a pass was reused before its end");
+    Invariant.check(!isCounted && endWait == null, "a permit was reused before its end");
     caller = arriving;
-    arriving.share.calls++;
-    arriving.share.requestBytes += applicant.bodyBytes();
+    arriving.usage.calls++;
+    arriving.usage.requestBytes += applicant.bodyBytes();
   }
 
   public Caller caller() {
@@ -40,15 +40,15 @@ public final class Pass {
   /** Counts the call as the tenant's until it ends. Returns whether that is within its quota. */
   boolean countCall() {
     isCounted = true;
-    isMetered = ++caller.share.openCalls > Share.slackOf(caller.maxConnections);
+    isMetered = ++caller.usage.openCalls > TenantUsage.slackOf(caller.maxConnections);
     return !isMetered || caller.meter.beginCall() <= caller.maxConnections;
   }
 
-  /** Ends the call, and runs its refusal after a while: see {@link Gate}. */
+  /** Ends the call, and runs its refusal after a while: see {@link QuotaGate}. */
   public void refuseLater(Runnable refusal) {
     end();
     applicant.discardBody();
-    gate.holdRefusal(caller.share, refusal);
+    gate.holdRefusal(caller.usage, refusal);
   }
 
   /** Throws if the key has stopped working, as it may have during a long poll. */
@@ -72,7 +72,7 @@ public final class Pass {
 
   /** Safe to repeat. */
   public void end() {
-    if (isCounted) caller.share.openCalls--;
+    if (isCounted) caller.usage.openCalls--;
     if (isMetered) caller.meter.endCall();
     isCounted = false;
     isMetered = false;

@@ -13,7 +13,7 @@ import com.tidewell.tideq.gateway.wire.SqsException;
  * holding the answer is what keeps a client that retries without a pause from filling the loop with
  * refusals.
  */
-public final class Gate {
+public final class QuotaGate {
   private static final long LEAST_HOLD_MILLIS = 200;
   private static final long MAX_HOLD_MILLIS = 2_000;
 
@@ -29,7 +29,7 @@ public final class Gate {
   private final Callers callers;
   private final Calls calls;
 
-  public Gate(Loop loop, Callers callers, Calls calls) {
+  public QuotaGate(Loop loop, Callers callers, Calls calls) {
     this.loop = loop;
     this.callers = callers;
     this.calls = calls;
@@ -37,20 +37,20 @@ public final class Gate {
   }
 
   /** Takes a call whose signature is good, and whose key works. */
-  public void arrive(Caller caller, Pass pass) {
-    var applicant = pass.applicant;
-    pass.reset(caller);
+  public void arrive(Caller caller, Permit permit) {
+    var applicant = permit.applicant;
+    permit.reset(caller);
     if (caller.isAdmin()) {
-      applicant.admit(pass);
+      applicant.admit(permit);
       return;
     }
     applicant.countConnection(caller.meter, caller.maxConnections);
-    if (!pass.countCall()) {
-      throttle(pass, overConnections);
-    } else if (!caller.share.chargeRequest(caller.requestsPerSecond, loop)) {
-      throttle(pass, overRate);
+    if (!permit.countCall()) {
+      throttle(permit, overConnections);
+    } else if (!caller.usage.chargeRequest(caller.requestsPerSecond, loop)) {
+      throttle(permit, overRate);
     } else {
-      applicant.admit(pass);
+      applicant.admit(permit);
     }
   }
 
@@ -77,16 +77,16 @@ public final class Gate {
   }
 
   /** Each refusal that is held makes the next wait a millisecond more, which bounds their rate. */
-  void holdRefusal(Share share, Runnable refusal) {
+  void holdRefusal(TenantUsage usage, Runnable refusal) {
     loop.schedule(
-        Math.min(LEAST_HOLD_MILLIS + share.heldRefusals++, MAX_HOLD_MILLIS),
+        Math.min(LEAST_HOLD_MILLIS + usage.heldRefusals++, MAX_HOLD_MILLIS),
         () -> {
-          share.heldRefusals--;
+          usage.heldRefusals--;
           refusal.run();
         });
   }
 
-  private void throttle(Pass pass, SqsException reason) {
-    pass.refuseLater(() -> pass.applicant.refuse(reason));
+  private void throttle(Permit permit, SqsException reason) {
+    permit.refuseLater(() -> permit.applicant.refuse(reason));
   }
 }
