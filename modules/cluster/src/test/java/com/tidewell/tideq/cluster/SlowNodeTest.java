@@ -93,6 +93,15 @@ class SlowNodeTest {
   }
 
   @Test
+  void nodeThatIsSlowAgainAndAgainGivesWayAsSoonEachTime() {
+    for (int round = 0; round < 5; round++) {
+      throttleFor(1, 45, 3_000);
+      cluster.eventually(2_000, () -> leadsNothing(1));
+      cluster.simulation.runFor(25_000);
+    }
+  }
+
+  @Test
   void overloadOfAllNodesMovesNoLeadAsItBeginsOrEnds() {
     var terms = terms();
 

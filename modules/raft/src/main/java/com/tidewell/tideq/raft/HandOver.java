@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class HandOver {
   private static final long FIRST_STEP_MILLIS = 40;
 
+  private static final int TURNS_PER_STEP = 8;
+
   /** A campaign takes two syncs and a round trip more than the last step does. */
   private static final int STEPS_PER_CAMPAIGN = 4;
 
@@ -50,6 +52,9 @@ final class HandOver {
     if (closing || follower == null || follower.equals(successor) || !isFit(follower)) return;
     successor = follower;
     goalIndex = log.appliedIndex();
+    // A slow node's calls wait anyway, and a step that it cannot finish only keeps them there.
+    long lateMillis = group.node.ticker(group.loop).nodeDelays().loopHighMicros() / 1000;
+    stepMillis = Math.max(stepMillis, FIRST_STEP_MILLIS + TURNS_PER_STEP * lateMillis);
     ticksLeft = group.ticks(group.settings.requestMillis());
     advance();
   }

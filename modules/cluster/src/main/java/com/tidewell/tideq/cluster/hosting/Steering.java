@@ -53,7 +53,7 @@ final class Steering {
   private final Backoff escapes = new Backoff(200, 5_000, 5_000);
 
   /** If it is the load that is slow, the next leader will be too. */
-  private final Backoff resignations = new Backoff(5_000, 300_000, 30_000);
+  private final Backoff resignations = new Backoff(5_000, 300_000, 10_000);
 
   /** Whether this node is stopping, or its replica is moving away. */
   private boolean leaving;
