@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   /** More than the writes that a loss can have taken, so that no revision is used twice. */
   private static final long LEAP = 1L << 32;
 
+  private static final int ROWS_PER_STEP = 128;
+
   /** Below every key, since tables are numbered from 1. */
   private static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
 
@@ -42,8 +45,9 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   private static final Comparator<Stamp> BY_REVISION =
       Comparator.comparingLong(Stamp::revision).thenComparing(Stamp::key);
 
-  private final TreeSet<Stamp> byRevision = new TreeSet<>(BY_REVISION);
-  private final TreeSet<Stamp> removals = new TreeSet<>(BY_REVISION);
+  private final Executor steps;
+  private TreeSet<Stamp> byRevision = new TreeSet<>(BY_REVISION);
+  private TreeSet<Stamp> removals = new TreeSet<>(BY_REVISION);
   private Ledger ledger = new Ledger();
   private @Nullable Pages pages;
   private long revision;
@@ -56,6 +60,14 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   /** No later write gets a revision below this, so a restored catalog repeats no subject. */
   private long epochStart;
+
+  /** Holds what has been read of a snapshot that is not loaded yet. */
+  private @Nullable CatalogMachine prepared;
+
+  /** The executor runs the steps in which a snapshot is read. */
+  CatalogMachine(Executor steps) {
+    this.steps = steps;
+  }
 
   long usedBytes(Allowance allowance) {
     return ledger.usedBytes(allowance);
@@ -70,18 +82,48 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   }
 
   @Override
+  public Runnable prepare(Pages snapshot, int donorNode, Runnable done) {
+    prepared = new CatalogMachine(steps);
+    readInSteps(prepared, snapshot, Bytes.EMPTY, done);
+    return () -> prepared = null;
+  }
+
+  private void readInSteps(CatalogMachine into, Pages snapshot, Bytes fromKey, Runnable done) {
+    if (!into.equals(prepared)) return;
+    var nextKey = into.read(snapshot, fromKey, ROWS_PER_STEP);
+    if (nextKey == null) done.run();
+    else steps.execute(() -> readInSteps(into, snapshot, nextKey, done));
+  }
+
+  @Override
   public void load(Pages from) {
+    var read = prepared;
+    prepared = null;
+    if (read == null) {
+      read = new CatalogMachine(steps);
+      var _ = read.read(from, Bytes.EMPTY, Integer.MAX_VALUE);
+    }
     pages = from;
-    ledger = new Ledger();
-    byRevision.clear();
-    removals.clear();
-    revision = 0;
-    horizon = 0;
-    losses = 0;
-    epochStart = 0;
+    ledger = read.ledger;
+    byRevision = read.byRevision;
+    removals = read.removals;
+    revision = read.revision;
+    horizon = read.horizon;
+    losses = read.losses;
+    epochStart = read.epochStart;
+  }
+
+  /** Returns the key at which to go on, or null at the end. */
+  private @Nullable Bytes read(Pages from, Bytes fromKey, int mostRows) {
+    int[] rows = {0};
+    var unread = new ArrayList<Bytes>();
     from.scanFrom(
-        Bytes.EMPTY,
+        fromKey,
         (key, value) -> {
+          if (rows[0]++ == mostRows) {
+            unread.add(key.compact());
+            return false;
+          }
           var in = new Decoder(value);
           if (key.equals(POSITION_KEY)) {
             revision = in.number();
@@ -93,6 +135,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
           }
           return true;
         });
+    return unread.isEmpty() ? null : unread.getFirst();
   }
 
   @Override

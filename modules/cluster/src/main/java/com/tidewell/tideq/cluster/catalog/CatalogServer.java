@@ -21,7 +21,7 @@ final class CatalogServer {
 
   private record Parked(Question.Poll poll, Consumer<Answer> answer) {}
 
-  private final CatalogMachine machine = new CatalogMachine();
+  private final CatalogMachine machine = new CatalogMachine(this::catchUp);
   private final Replica<Outcomes<Answer.Confirmed>> replica;
   private final Loop loop;
   private final Supplier<Answer> elsewhere;
@@ -134,5 +134,9 @@ final class CatalogServer {
     boolean useful = hasNews(asked.poll) || (level && replica.leader() != 0);
     asked.answer.accept(
         useful && !awaitsRestoration() ? machine.changes(asked.poll, pageBytes) : elsewhere.get());
+  }
+
+  private void catchUp(Runnable step) {
+    replica.catchUp(step);
   }
 }

@@ -19,7 +19,7 @@ class CatalogCopyTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimDisk disk = new SimDisk(simulation);
-  private final CatalogMachine machine = new CatalogMachine();
+  private final CatalogMachine machine = new CatalogMachine(Runnable::run);
   private Tables tables;
   private CatalogCopy copy;
 

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
@@ -12,6 +13,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.MemoryPages;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,7 @@ class LedgerTest {
 
   private final Tables tables = new Tables();
   private final MemoryPages pages = new MemoryPages();
-  private final CatalogMachine machine = new CatalogMachine();
+  private final CatalogMachine machine = new CatalogMachine(Runnable::run);
   private Allowance allowance = new Allowance(100_000, 500, 500);
 
   LedgerTest() {
@@ -93,6 +95,24 @@ class LedgerTest {
     assertThat(isTaken(tables.accounts.put(2L, new Tenant("late", 2)))).isTrue();
     for (int i = 0; i < 250; i++) assertThat(isTaken(removalOf(queue(1, i)))).isTrue();
     assertThat(isTaken(queue(2, 0))).isTrue();
+  }
+
+  @Test
+  void aSnapshotThatIsReadInStepsHoldsTheSame() {
+    allowance = new Allowance(1 << 30, 500, 500);
+    for (int i = 0; i < 1_000; i++) assertThat(isTaken(queue(1 + i % 3, i))).isTrue();
+    machine.save();
+    var steps = new ArrayDeque<Runnable>();
+    var other = new CatalogMachine(steps::add);
+    other.load(new MemoryPages());
+    other.prepare(pages, 1, () -> fail("it was cancelled")).run();
+
+    var _ = other.prepare(pages, 1, () -> other.load(pages));
+    assertThat(other.revision()).isZero();
+    while (!steps.isEmpty()) steps.remove().run();
+
+    assertThat(other.revision()).isEqualTo(machine.revision());
+    assertThat(other.usedBytes(allowance)).isEqualTo(machine.usedBytes(allowance));
   }
 
   @Test
