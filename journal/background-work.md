@@ -49,4 +49,6 @@ With the window the node was level 5 to 9 s after its start.
 Dedup keys are now indexed 4,096 at a time, before the snapshot is installed, and views load in the background. For that while a shard has two indexes.
 If the budget has no room for the second, the keys load in one turn, as before. The gain was not timed.
 
+We had forgotten the catalog. In a drain on one machine the slowest call took 354 ms, while the node that had just installed its snapshot served nothing. It is now read in steps too.
+
 Bodies are still fetched 16 MB at a time for each node, with no window. With 300,000 messages of 4 KB to rebuild, a second's send p99 reached 122 ms, against 50 before.
