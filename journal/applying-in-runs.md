@@ -2,7 +2,7 @@
 
 **Decision.** Raft applies committed entries in runs of up to 32, and the machine reads a run's rows ahead, so that their cache misses overlap.
 A follower lets a run gather, until the next heartbeat at most. A FIFO queue with up to two live messages keeps no groups.
-Raft, the state store and the engine still take about 32 µs a message, down from 37. Part of the gain is in the stream and in routing.
+Raft, the state store and the engine still take 32 to 37 µs a message, against 36 and 39 in two profiles before. Much of the gain shows in the stream and in routing.
 
 ## The problem
 
@@ -62,14 +62,14 @@ From one closed-loop profile of all three nodes, not scaled: 240 µs a message, 
 
 | Item | µs | Why it stays |
 |---|--:|---|
-| Applying on the leader | 7.7 | It must answer now, so its runs are short, and the chain from the group to the caller is eight objects long. |
+| Applying on the leader | 6.7 | It must answer now, so its runs are short, and the chain from the group to the caller is eight objects long. |
 | Taking calls, and serving long polls | 7.8 | Each call finds its view, and a delete its record, at two or three misses each. |
 | Applying on two followers | 4.4 | It was 10.4 in the first profile, of one node at 303 µs a message. |
-| A group's messages and syncs | 4.7 | Each is the group's first for a while. It grows as turns get shorter: all of Raft takes 24 µs at 8,000 a second, and 15 here, both scaled. |
+| A group's messages and syncs, with what a sync lets the leader apply | 6.4 | Each is the group's first for a while. It grows as turns get shorter: all of Raft takes 24 µs at 8,000 a second, and 15 here, both scaled. |
 | Copies of an entry, into two links and out of them | 2.9 | The destination is cold. It takes as long in batches. |
-| The rest: proposing, ticks, checkpoints and cleanup | 3.0 | |
+| The rest: proposing, ticks, checkpoints and cleanup | 2.3 | |
 
-With one queue, where all of it is warm, a follower's three layers took 11 µs before these changes, so most of what remains is the price of 64 groups and 60,000 queues.
+With one queue, where all of it is warm, a follower's three layers took 11 µs before these changes, though that is one replica with no calls to take. We infer that most of what remains is the price of 64 groups and 60,000 queues.
 Rows that lie inside their hash tables would save one miss at each of about 13 look-ups, which we put at 2.6 µs. We did not try that. Sending to the second follower only every 10 ms would halve a group's messages, but a commit could then no longer take the faster of two disks.
 
 After six minutes, with records being retired, cleanup took 2.7 µs of 569. Standing long polls cost the engine 12.5 µs against about 10.
