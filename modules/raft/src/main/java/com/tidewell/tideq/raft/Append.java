@@ -45,6 +45,10 @@ final class Append implements Message.FromLeader {
   @Override
   public void encode(Encoder out) {
     out.u8(KIND).number(term).number(previousIndex).number(previousTerm).number(commit);
+    // A frame that grew entry by entry would be copied again and again.
+    int bytes = 0;
+    for (int i = 0; i < entries.size(); i++) bytes += Entry.size(entries.get(i));
+    out.reserve(bytes);
     for (int i = 0; i < entries.size(); i++) out.raw(entries.get(i), 0, Entry.size(entries.get(i)));
   }
 
