@@ -35,6 +35,7 @@ These were compared between runs or between nodes:
 |---|---|---|---|
 | No groups for small FIFO queues: the engine's time, on 6,000 queues of 16 groups | 17.7 | 14.7, 13.3, 13.0 | Yes |
 | A pooled array is taken without reading its length: the pool's time with the copy of an append, not scaled | 4.0, 6.1 | 2.6, 4.3 | Yes |
+| Room for a whole append at once: its encoding, in incompressible batches, not scaled | 2.5, 3.6 | 2.0, 3.3 | Yes |
 | Numbers coded a word at a time, and gaps in the heap of long polls' timers | | Not timed by themselves | Yes |
 | Less inlining (`FreqInlineSize=60`, `InlineSmallCode=800`), one node at a time: Java's time over that of digests and LZ4 | 6.15, 6.51, 6.52 | 6.37, 6.52, 6.09 | No |
 | More inlining (`InlineSmallCode=8000`, `MaxInlineLevel=25`) | The same | 6.22, 6.55, 6.23 | No |
@@ -73,6 +74,16 @@ With one queue, where all of it is warm, a follower's three layers took 11 µs b
 Rows that lie inside their hash tables would save one miss at each of about 13 look-ups, which we put at 2.6 µs. We did not try that. Sending to the second follower only every 10 ms would halve a group's messages, but a commit could then no longer take the faster of two disks.
 
 After six minutes, with records being retired, cleanup took 2.7 µs of 569. Standing long polls cost the engine 12.5 µs against about 10.
+
+Other work, against `ff4eea3`, one profiled pair each. The newer build has other layers' changes too, and the generator's own cost shows how much of the difference may be the host's.
+
+| Work | µs a message | The generator's | Messages a second |
+|---|---|---|---|
+| FIFO, 6,000 queues of 16 groups | 387 to 268 | 104 to 86 | 12,200 to 16,600 |
+| One queue, single calls | 268 to 207 | 95 to 86 | 17,200 to 20,800 |
+| Batches of 10, incompressible | 140 to 109 | 23 to 20 | 41,900 to 53,700 |
+
+None meets its target. On one queue these three layers take under a tenth of the time, so its rate cannot be doubled here.
 
 ## What we got wrong
 
