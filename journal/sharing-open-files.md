@@ -33,7 +33,9 @@ So unsigned ones are spared while they are under a sixteenth of the signed.
 
 Each loop chooses among its own, which went wrong when a flood made the node add a thread. That thread had no unsigned connections yet, and closed the signed ones that had just
 moved to it. `hostile-clients` failed so in 3 of 36 runs, and in the one that we traced the thread came within 0.2 s of the cut call. Now a loop with under half as many unsigned connections as another takes
-the room at once, and has that one give it back. The budget is overdrawn meanwhile, by at most a sixteenth. The simulator has no connections or threads; `ConnectionLimitTest` has the story.
+the room at once, and has that one give it back. The budget is overdrawn meanwhile, by at most half of that loop's unsigned connections. A first limit of a sixteenth of the budget
+left 1 failure in 72 runs, which we put down to hundreds of idle connections moving at once. Without it 132 runs passed, in a build that also logged closes.
+The simulator has no connections or threads; `ConnectionLimitTest` has both stories.
 
 Links that have shown the secret are not counted. A cap of an eighth, 2,500 of 20,000 files, would be too few for the catalog's leader in a cluster of 1,000 nodes,
 and only members can open them. They and storage share the rest, which nothing checks: RocksDB keeps a file open for each 16 MB of pages.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.gateway.TestNode.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -42,25 +43,27 @@ class ConnectionLimitTest {
   void aLoopThatGetsItsFirstClientsInAFloodTakesTheirRoomFromTheFlood() {
     var crowd = many(MAX, node::connect);
     var late = node.anotherLoop();
-    Supplier<Socket> worker =
-        () -> {
-          var socket = late.connect().write(late.request("ListQueues", "{}"));
-          node.loop.runFor(1);
-          return socket;
-        };
 
-    var workers = many(MAX / 4, worker);
-    var laterCrowd =
-        many(
-            10 * MAX,
-            () -> {
-              var socket = late.connect();
-              node.loop.runFor(1);
-              return socket;
-            });
+    var workers = many(MAX / 4, () -> late.connect().write(late.request("ListQueues", "{}")));
+    var laterCrowd = many(10 * MAX, late::connect);
 
     assertThat(countOpen(workers)).isEqualTo(MAX / 4);
     assertThat(countOpen(crowd) + countOpen(laterCrowd)).isEqualTo(MAX - MAX / 4);
+  }
+
+  @Test
+  void manyThatMoveAtOnceOustNoSignedConnectionWhileTheOtherLoopIsBusy() {
+    var crowd = many(MAX, node::connect);
+    var late = node.anotherLoop();
+    var waiting = new ArrayList<Runnable>();
+    node.loop.executor = waiting::add;
+
+    var workers = many(MAX / 4, () -> late.connect().write(late.request("ListQueues", "{}")));
+    var moved = many(MAX / 8, late::connect);
+    waiting.forEach(Runnable::run);
+
+    assertThat(countOpen(workers)).isEqualTo(MAX / 4);
+    assertThat(countOpen(crowd) + countOpen(moved)).isEqualTo(MAX - MAX / 4);
   }
 
   @Test

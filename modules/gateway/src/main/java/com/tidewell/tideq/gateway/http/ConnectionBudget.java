@@ -18,9 +18,6 @@ public final class ConnectionBudget {
     void repaySoon();
   }
 
-  /** The budget can be overdrawn by this part of it. */
-  private static final int OVERDRAFT_DIVISOR = 16;
-
   private final long maxBytes;
 
   /** A connection counts as at least this, so that one sum keeps both limits. */
@@ -63,7 +60,8 @@ public final class ConnectionBudget {
       most = unsigned;
     }
     long each = Math.max(bytes, leastBytes);
-    long mostOwed = Math.min(maxBytes / OVERDRAFT_DIVISOR, most / 2 * each);
+    // Half of them can arrive at once, when they move to a thread that has just been added.
+    long mostOwed = most / 2 * each;
     if (fullest == null || heldBytes.get() + each > maxBytes + mostOwed) return false;
     hold(bytes);
     fullest.repaySoon();
