@@ -24,6 +24,7 @@ Only the last was built.
 | **Wrap each client's handle, with edge triggers and a line of our own** | Netty keeps the rare cases, and after each the edge is armed again. |
 
 A socket that waits in the line keeps the arrival time that held when epoll found it, so [a late read does not make a call younger](suspended-machines.md).
+`ClientSocketTest` catches the planted bug `waiting-socket-looks-new`.
 
 ## What each change gained
 
@@ -87,3 +88,34 @@ Both suspects were guilty, and neither alone. No thread is full: the window's me
 
 We first wanted to detect the lumps, by how much of a thread's time goes to long turns. But a fixed load on a noisy host looks just the same, and would have lost its lingering.
 So the sign is the cause: one loop gets 80% of the bytes that are sent to shards. With two loops, on 8 cores, not lingering gained nothing, so it takes three.
+
+## The result
+
+Defaults on 32 cores, at `8e2e642`, which also has that day's work on other layers. The builds alternated, and the host grew quieter from one run to the next.
+
+| | `ff4eea3` | `8e2e642` |
+|---|---|---|
+| One queue: messages a second | 39,400; 36,200; 39,900 | 42,400; 46,600; 50,300 |
+| Its CPU, µs | 253; 248; 232 | 203; 192; 182 |
+| 17,000 a second: CPU, µs, and send p99, ms | 702 and 9.9 | 379 and 5.1 on three threads; 286 and 5.1 on two |
+| The same with TLS | | 389 and 4.6 on three threads |
+
+One queue is no longer slower, but not twice as fast either: its shard's thread is now 83 to 89% busy. At 17,000 a second the cost turns on whether two threads will do.
+They fill with small turns, so three were 66% busy on the slower host, and the scaler cannot know that two would have coped. We did not raise its 80%, since that is also what a failover draws on.
+
+## What is left
+
+One profile of the closed loop on 8 cores, at 180 µs a message. The kernel took 67 of those, and `transport` with `Connection` 16.
+
+| Item | µs | Its floor, and why |
+|---|--:|---|
+| Three sends to clients | 34 | About that. On loopback over half of a send is the client's own TCP, and waking it. Only pipelining makes them fewer. |
+| The log's write and sync, and its writer's waits | 10 | Two or three trips to the device a batch, each about 35 µs. It falls with larger batches; spacing them further gained nothing here. |
+| Reads, of clients and links | 7 | One for each request and frame. |
+| Sends to peers | 6 | One for each peer and turn. |
+| Interrupts, faults and switches | 6 | Not examined. |
+| epoll and lingering | 5 | One look for each request. Edges took about a third off. |
+| `transport` in user code | 14 | No method has over 1.3. Copies and checksums of frames are about 3, and Netty's path for links 2. Fetching a round's sockets together took `ClientSocket`'s reads and sends from 2.2 to 1.4, on a host that was a tenth faster. |
+| TLS, on clients and links, in another run | 27 | BoringSSL has 19: 5 for the links, which carry more bytes, and 14 for six small records of clients. So we take most of it to be misses on each connection's state. Netty's engine has 5, and its handler on links 3. |
+
+At 8,000 a second on that machine the same items are about 265 of 500 µs, and all but the clients' reads and sends follow the number of turns and syncs.
