@@ -25,6 +25,7 @@ A shard notes each repeated visibility change for a minute, so that a late copy 
 
 Spare slots had no bound either. A route dropped them only at a tick with no call, which one long poll prevents. So each route of each loop kept its largest burst for good,
 outside every budget. A route now drops the spares that ten ticks have not needed. Their places in its two lists, about 8 bytes each, stay until it is empty. Reading found this, not a run.
+Since then the slots have become [the loop's](credit.md#the-cost-of-a-call), under the same rule.
 
 ## A wrong guess
 

@@ -1,5 +1,7 @@
 # Sharing a saturated cluster
 
+**Today** [credit](credit.md) has replaced the limiter and the shield of this entry. Its lessons hold: wait rather than refuse, and pacing must never refuse.
+
 Past capacity, an open loop filled the loops, links and logs with calls, goodput fell, and every tenant got the same delay.
 The aims: over 80% of capacity at three times the load, a quiet tenant's p99 at most doubled beside a flood, no refusal
 below saturation, and next to no cost otherwise.

@@ -107,6 +107,7 @@ so the fix's rows leave out those that it turned away. The node is no faster, an
 
 A call that found its link congested tried again at each tick, while new calls took the gaps between ticks. `SlowShardTest` shows one overtaken. Now each loop has a line for each link,
 for all its shards, and a new call first moves that line on. Replication and other loops can still fill a link ahead of it.
+Since then these lines have become the lines for [credit](credit.md).
 
 ## Leads on a replica that is behind
 
