@@ -95,6 +95,7 @@ public final class Node {
             peers.getFirst(),
             spec.founders().stream().map(Founder::asMember).toList(),
             spec.shards(),
+            spec.cellSize(),
             CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()));
     admission.follow(catalog.revocations());
     var index = QueueIndex.of(catalog);

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 /**
  * What a node is told when it starts.
  *
- * @param shards fixed when the cluster is created
+ * @param shards fixed when the cluster is created, as is {@code cellSize}
  * @param cpuMillis the CPU time that this process has used
  * @param memoryBytes what {@link NodeMemory} divides
  * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 public record NodeSpec(
     int id,
     int shards,
+    int cellSize,
     List<Founder> founders,
     LongSupplier cpuMillis,
     long memoryBytes,

@@ -10,7 +10,9 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +124,71 @@ class BalancingTest {
     System.out.println("Even after " + (cluster.simulation.nowMillis() - startMillis) + " ms");
     assertThat(traffic.failed()).isZero();
     traffic.stopAndCheck();
+  }
+
+  @Test
+  void busyCellSwapsWholeShardsWithAQuietOneThroughTheLossOfTheCatalogsLeader() {
+    var cluster =
+        new TestCluster(
+            87,
+            12,
+            3,
+            IntStream.rangeClosed(1, 6).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var traffic = new Traffic(cluster);
+    var queues = cluster.queueOnEachShard(1);
+    IntUnaryOperator sends = shard -> shard % 2 == 0 ? 15 : 1;
+    assertThat(busiest(cluster, 12, sends)).isGreaterThan(1.8);
+
+    for (int second = 0; second < 60 && replicaSets(cluster, 12).size() == 2; second++)
+      load(cluster, queues, sends, 1);
+    assertThat(replicaSets(cluster, 12)).hasSizeGreaterThan(2);
+    int leader = cluster.leader(Groups.CATALOG_SHARD);
+    cluster.kill(leader);
+    cluster.start(leader);
+    cluster.awaitReady();
+
+    load(cluster, queues, sends, 100);
+    assertThat(replicaSets(cluster, 12)).containsOnly(Set.of(1, 2, 3), Set.of(4, 5, 6));
+    assertThat(busiest(cluster, 12, sends)).isLessThan(1.15);
+    traffic.stopAndCheck();
+  }
+
+  @Test
+  void nodesThatJoinOneByOneEndInCells() {
+    var cluster =
+        new TestCluster(
+            88,
+            72,
+            9,
+            IntStream.rangeClosed(1, 9).mapToObj(id -> founder(id, "zone" + id % 3)).toList());
+    var traffic = new Traffic(cluster);
+    for (int id = 10; id <= 18; id++) {
+      cluster.join(1, id, "zone" + id % 3);
+      cluster.simulation.runFor(3_000);
+    }
+
+    cluster.eventually(
+        120_000,
+        () -> {
+          var sets = replicaSets(cluster, 72);
+          return loads(cluster).stream()
+              .allMatch(node ->
+                  node.leads() == 4
+                      && sets.stream()
+                              .filter(set -> set.contains(node.member().id()))
+                              .flatMap(Set::stream)
+                              .distinct()
+                              .count()
+                          <= 7);
+        });
+    assertThat(traffic.failed()).isZero();
+    traffic.stopAndCheck();
+  }
+
+  private static Set<Set<Integer>> replicaSets(TestCluster cluster, int shards) {
+    return IntStream.range(0, shards)
+        .mapToObj(shard -> Set.copyOf(cluster.hosts(shard)))
+        .collect(Collectors.toSet());
   }
 
   @Test

@@ -19,6 +19,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.raft.RaftSettings;
@@ -69,6 +70,7 @@ final class TestCluster {
 
   private final Set<List<Integer>> starved = new HashSet<>();
   private final int shards;
+  private final int cellSize;
   List<Founder> founders;
   private final Map<Integer, Machine> machines = new TreeMap<>();
 
@@ -77,7 +79,12 @@ final class TestCluster {
   }
 
   TestCluster(long seed, int shards, List<Founder> founders) {
+    this(seed, shards, Cells.UNBOUNDED, founders);
+  }
+
+  TestCluster(long seed, int shards, int cellSize, List<Founder> founders) {
     this.shards = shards;
+    this.cellSize = cellSize;
     this.founders = founders;
     simulation = new Simulation(seed);
     network = new SimNetwork(simulation);
@@ -154,7 +161,8 @@ final class TestCluster {
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
     var loops = List.<Loop>of(process.newLoop(), process.newLoop());
     var spec =
-        new NodeSpec(id, shards, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS, WEIGHING);
+        new NodeSpec(
+            id, shards, cellSize, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS, WEIGHING);
     Network dialled =
         greeter -> {
           var peers = network.join(id, process, greeter).peers(loops);

@@ -5,6 +5,7 @@ import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.cluster.placement.Placement;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -20,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code node.yaml}; docs/configuration.md explains each setting.
  *
  * @param secret the cluster's permanent secret, in Base64
+ * @param cellSize 0, as in a file that has none, for a cluster without cells
  */
 public record NodeConfig(
     int id,
     String secret,
     int shards,
+    int cellSize,
     String clientListen,
     String peerListen,
     @Nullable String publicUrl,
@@ -80,6 +83,7 @@ public record NodeConfig(
     UserException.require(id > 0, "id must be given, and be 1 or more");
     UserException.require(shards > 0, "shards must be given, and be 1 or more");
     UserException.require(shards <= MAX_SHARDS, "shards must be " + MAX_SHARDS + " or fewer");
+    requireCellSize(cellSize);
     UserException.require(founders != null && !founders.isEmpty(), "founders must be given");
     UserException.require(
         secret != null && secret.matches("[A-Za-z0-9+/]{43}="),
@@ -109,6 +113,12 @@ public record NodeConfig(
         "publicUrl must be like https://queues.example.com, not '" + publicUrl + "'");
     var _ = address("clientListen", clientListen);
     var _ = address("peerListen", peerListen);
+  }
+
+  public static void requireCellSize(int cellSize) {
+    UserException.require(
+        cellSize >= 0 && cellSize % Placement.REPLICAS == 0,
+        "cellSize must be a multiple of 3, or 0 for no cells, not " + cellSize);
   }
 
   public static Path file(Path nodeDir) {

@@ -81,6 +81,7 @@ public final class NodeServer implements AutoCloseable {
         new NodeSpec(
             config.id(),
             config.shards(),
+            config.cellSize(),
             founders,
             NodeServer::cpuMillis,
             config.memoryBytes(),

@@ -67,6 +67,11 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldWhileShardsChangeCells() {
+    var _ = passing(Shape.FIRST_DIVIDED_SEED, 30);
+  }
+
+  @Test
   void promisesHoldWhileLeadsAndReplicasFollowTheLoad() {
     var decisions = new ListAppender<ILoggingEvent>();
     decisions.start();

@@ -65,12 +65,13 @@ public final class Catalog {
   private volatile Usage usage;
   private long wantedRevision;
 
-  public Catalog(Loop home, Peers peers, List<Member> founders, int shards, CatalogSizes sizes) {
+  public Catalog(
+      Loop home, Peers peers, List<Member> founders, int shards, int cellSize, CatalogSizes sizes) {
     this.sizes = sizes;
     usage = new Usage(0, sizes.budgetBytes());
     this.home = home;
     lobby = new Lobby(home, sizes.stalledBytes());
-    topology = new Topology(founders, shards, tables);
+    topology = new Topology(founders, shards, cellSize, tables);
     self = peers.self();
     revocations = new Revocations(self, home, tables, topology);
     budget = new CatalogBudget(peers.self(), sizes.budgetBytes(), tables, topology);

@@ -78,7 +78,7 @@ final class CatalogCopy {
       storage.checkpoint(() -> {});
     } else if (!stored.equals(given)) {
       throw new IllegalStateException(
-          "founders or shards are not those that this node's data was written with. Put them back: they never change. Nodes are added with 'tideq join'.");
+          "founders, shards or cellSize are not those that this node's data was written with. Put them back: they never change. Nodes are added with 'tideq join'.");
     }
   }
 

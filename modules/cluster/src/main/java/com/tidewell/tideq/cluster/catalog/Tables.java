@@ -70,6 +70,9 @@ public final class Tables {
   /** By account, about how many parts of deleted queues have left their markers on shards. */
   public final Table<Long, Long> markers = new Table<>(21, NUMBER, NUMBER);
 
+  /** By node, the cell that it is in. Empty while the cluster is one cell. */
+  public final Table<Integer, Integer> cells = new Table<>(30, ID, ID);
+
   private final List<Table<?, ?>> all =
       List.of(
           tenants,
@@ -84,6 +87,7 @@ public final class Tables {
           adminKeys,
           recentCalls,
           markers,
+          cells,
           weights);
 
   Tables() {

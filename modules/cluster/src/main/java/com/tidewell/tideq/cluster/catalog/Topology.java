@@ -26,15 +26,17 @@ import org.jspecify.annotations.Nullable;
 public final class Topology implements Exchange.AddressBook {
   private final NavigableMap<Integer, Member> founders = new TreeMap<>();
   private final List<Placement> first;
+  private final int cellSize;
   private final Tables tables;
   private final long fingerprint;
 
   /** The addresses of nodes that the copy was too old to know when they called, or were named. */
   private final Map<Integer, String> hearsay = new ConcurrentSkipListMap<>();
 
-  Topology(List<Member> founders, int shards, Tables tables) {
+  Topology(List<Member> founders, int shards, int cellSize, Tables tables) {
     founders.forEach(founder -> this.founders.put(founder.id(), founder));
-    this.first = FirstPlacement.of(founders, shards);
+    this.first = FirstPlacement.of(founders, shards, cellSize);
+    this.cellSize = cellSize;
     this.tables = tables;
     fingerprint =
         Hashing.farmHashFingerprint64()
@@ -49,6 +51,10 @@ public final class Topology implements Exchange.AddressBook {
 
   public int shards() {
     return first.size();
+  }
+
+  public int cellSize() {
+    return cellSize;
   }
 
   /** Every shard's number, after that which stands for the catalog. */

@@ -5,7 +5,10 @@ import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.placement.CellDivider;
+import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Health;
 import com.tidewell.tideq.cluster.placement.Loads;
@@ -13,6 +16,7 @@ import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Planner;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -164,17 +168,43 @@ public final class Steward {
 
   private void plan(Job<Boolean> round) {
     long asOf = catalog.revision();
+    var members = topology.members();
+    var placements = topology.placements();
+    var stored = new Cells(new TreeMap<>(catalog.tables().cells.sorted()));
+    var cells =
+        CellDivider.divide(topology.cellSize(), stored, members, placements, findings().health());
+    if (!cells.equals(stored)) {
+      catalog.write(
+          round,
+          asOf,
+          edits(stored, cells),
+          revision -> {
+            if (revision == 0) round.succeed(true);
+            else plan(round);
+          });
+      return;
+    }
     var loads =
         new Loads(
             catalog.tables().weights.sorted(),
             findings().heldBytes(),
             findings().roomBytes(),
             home.nowMillis() >= exchangeDueMillis);
-    var changes =
-        Planner.plan(topology.members(), topology.placements(), findings().health(), loads);
+    var changes = Planner.plan(members, placements, findings().health(), loads, cells);
     var moves = changes.values().stream().filter(Placement::isMoving).toList();
     if (!moves.isEmpty()) trading = areTrades(moves);
     write(round, asOf, changes, () -> round.succeed(true));
+  }
+
+  private List<Edit> edits(Cells stored, Cells next) {
+    var table = catalog.tables().cells;
+    var changed = new TreeMap<>(next.byNode());
+    changed.entrySet().removeAll(stored.byNode().entrySet());
+    var edits = new ArrayList<>(table.putAll(changed));
+    for (int node : stored.byNode().keySet()) {
+      if (!next.byNode().containsKey(node)) edits.add(table.remove(node));
+    }
+    return edits;
   }
 
   /** Each node that gives a replica also takes one. */

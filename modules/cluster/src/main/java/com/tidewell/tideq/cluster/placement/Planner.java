@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 /**
  * Decides which replicas and leads should move next. It begins only a few moves per node, so it is
  * run again as they finish. Repairs come first, then the numbers of replicas, then the traffic of
- * the leads, and last the weights of the replicas. No step undoes an earlier one, and each ends, so
- * balancing does.
+ * the leads, then the {@link Cells}, and last the weights of the replicas within each cell. No step
+ * undoes an earlier one, and each ends, so balancing does.
  */
 public final class Planner {
   static final int MOVES_PER_NODE = 2;
@@ -28,6 +28,7 @@ public final class Planner {
   private final Health health;
   private final Loads loads;
   private final Domains domains;
+  private final Cells cells;
   private final boolean mayReplaceDead;
   private final NavigableMap<Integer, Placement> changes = new TreeMap<>();
 
@@ -47,15 +48,20 @@ public final class Planner {
   /** The first of those in each failure domain. */
   private List<Member> firstTargets = List.of();
 
+  /** Whether a node is being filled from one that drains, and should get nothing else yet. */
+  private boolean successorAwaited;
+
   private Planner(
       List<Member> current,
       NavigableMap<Integer, Placement> placements,
       Health health,
-      Loads loads) {
+      Loads loads,
+      Cells cells) {
     current.forEach(member -> members.put(member.id(), member));
     this.placements = placements;
     this.health = health;
     this.loads = loads;
+    this.cells = cells;
     domains =
         Domains.among(
             current.stream().filter(member -> member.role() == Member.Role.ACTIVE).toList());
@@ -73,8 +79,9 @@ public final class Planner {
       List<Member> members,
       NavigableMap<Integer, Placement> placements,
       Health health,
-      Loads loads) {
-    var planner = new Planner(members, placements, health, loads);
+      Loads loads,
+      Cells cells) {
+    var planner = new Planner(members, placements, health, loads, cells);
     placements.forEach(planner::rescue);
     planner.forEachSettled(planner::repair);
     boolean allUp =
@@ -82,9 +89,9 @@ public final class Planner {
             .map(Member::id)
             .filter(health::isDown)
             .noneMatch(planner::isActiveAndNeeded);
-    if (allUp) planner.forEachSettled(planner::balanceReplicas);
+    if (allUp && !planner.successorAwaited) planner.balanceReplicas();
     planner.balanceLeads();
-    if (allUp && loads.mayExchange() && planner.isAtRest()) planner.exchangeReplicas();
+    if (allUp && planner.isAtRest()) planner.exchangeReplicas();
     return planner.changes;
   }
 
@@ -121,19 +128,60 @@ public final class Planner {
             .min(Comparator.comparing(node -> !health.isDown(node)))
             .orElse(0);
     if (from == 0 && placement.replicas().size() >= Placement.REPLICAS) return;
+    boolean awaits = from != 0 && !health.isDown(from) && hasSuccessor(shard, placement, from);
+    successorAwaited |= awaits;
     // A node that is down sends nothing, so its shards are rebuilt side by side.
     if (from == 0 || health.isDown(from) || moves.count(from) < MOVES_PER_NODE) {
-      move(shard, placement, from, Integer.MAX_VALUE);
+      move(shard, placement, from, Integer.MAX_VALUE, awaits);
     }
   }
 
-  private void balanceReplicas(int shard, Placement placement) {
+  /**
+   * Whether the shard's cell has a node that is short of replicas and could take this one. Unless a
+   * copy is missing, it is better to wait for that node than to move the replica twice.
+   */
+  private boolean hasSuccessor(int shard, Placement placement, int from) {
+    if (!cells.areSeveral() || shard == Groups.CATALOG_SHARD) return false;
+    int usual =
+        placement.replicas().stream()
+            .filter(node -> node != from)
+            .mapToInt(replicas::count)
+            .min()
+            .orElse(0);
+    return members.keySet().stream()
+        .anyMatch(node ->
+            replicas.count(node) < usual
+                && cells.parted(placement.replicas(), from, node) < 0
+                && fits(shard, from, node));
+  }
+
+  private void balanceReplicas() {
+    if (cells.areSeveral()) {
+      // A node that is filled past the mean, for its cell's sake, would have to pass replicas on.
+      double mean =
+          (double) replicas.size() / members.keySet().stream().filter(this::isServing).count();
+      // Shards that have begun to change cells go on first, and others are split only at need.
+      forEachSettled((shard, placement) -> {
+        if (cells.split(placement.replicas())) shed(shard, placement, mean, mean, true);
+      });
+      forEachSettled((shard, placement) -> shed(shard, placement, mean, mean, true));
+      forEachSettled((shard, placement) -> shed(shard, placement, mean, mean, false));
+      if (!moves.isEmpty()) return;
+      forEachSettled((shard, placement) -> shed(shard, placement, 0, Integer.MAX_VALUE, true));
+    }
+    forEachSettled((shard, placement) -> shed(shard, placement, 0, Integer.MAX_VALUE, false));
+  }
+
+  /** Moves a replica from a node with over so many to one with under so many, and two fewer. */
+  private void shed(int shard, Placement placement, double over, double under, boolean together) {
     if (shard == Groups.CATALOG_SHARD || !placement.replicas().stream().allMatch(this::isServing))
       return;
     var fullestFirst = Comparator.<Integer>comparingInt(replicas::count).reversed();
     for (int from : placement.replicas().stream().sorted(fullestFirst).toList()) {
-      if (moves.count(from) < MOVES_PER_NODE
-          && move(shard, placement, from, replicas.count(from) - 2)) return;
+      int most = Math.min(replicas.count(from) - 2, (int) Math.ceil(under) - 1);
+      if (replicas.count(from) > over
+          && moves.count(from) < MOVES_PER_NODE
+          && move(shard, placement, from, most, together)) return;
     }
   }
 
@@ -154,16 +202,34 @@ public final class Planner {
   }
 
   private void exchangeReplicas() {
-    var shards = placements.tailMap(Groups.CATALOG_SHARD, false);
-    for (var trade : new ReplicaExchange(shards, loads, this::fits).trades()) {
+    List<Trade> trades =
+        cells.areSeveral()
+            ? new CellExchange(shards(), cells, loads, this::fits).trades()
+            : List.of();
+    if (trades.isEmpty() && loads.mayExchange()) {
+      ReplicaExchange.Fit withinCell =
+          (shard, from, to) -> cells.of(from) == cells.of(to) && fits(shard, from, to);
+      trades = new ReplicaExchange(shards(), loads, withinCell).trades();
+    }
+    for (var trade : trades) {
       changes.put(trade.given(), placement(trade.given()).moving(trade.heavy(), trade.light()));
       changes.put(trade.taken(), placement(trade.taken()).moving(trade.light(), trade.heavy()));
     }
   }
 
-  /** Moves a replica to the emptiest node that may have it, and holds at most so many. */
+  /** Without the catalog. */
+  private NavigableMap<Integer, Placement> shards() {
+    return placements.tailMap(Groups.CATALOG_SHARD, false);
+  }
+
+  /**
+   * Moves a replica to the emptiest node that may have it, and holds at most so many.
+   *
+   * @param together whether it must stay in its cell, or go to that of another replica
+   */
   @CanIgnoreReturnValue
-  private boolean move(int shard, Placement placement, int from, int mostReplicas) {
+  private boolean move(
+      int shard, Placement placement, int from, int mostReplicas, boolean together) {
     // Where zones differ in size, the emptiest nodes are in one that has a replica of every shard.
     if (firstTargets.stream()
         .takeWhile(target -> replicas.count(target.id()) <= mostReplicas)
@@ -172,14 +238,26 @@ public final class Planner {
     for (var target : targets) {
       int load = replicas.count(target.id());
       if (load > (best == null ? mostReplicas : replicas.count(best.joining()))) break;
+      if (together && !isInCellOfAny(placement, target.id())) continue;
+      if (together && cells.parted(placement.replicas(), from, target.id()) > 0) continue;
       if (!fits(shard, from, target.id())) continue;
       var candidate = placement.moving(from, target.id());
-      // Among equals, a set of nodes that already shares a shard adds no new way to lose a
-      // majority.
-      if (best == null || sharers(candidate) > sharers(best)) best = candidate;
+      if (best == null || isCloser(candidate, best)) best = candidate;
     }
     if (best != null) change(shard, best);
     return best != null;
+  }
+
+  private boolean isInCellOfAny(Placement placement, int node) {
+    return placement.replicas().stream().anyMatch(replica -> cells.of(replica) == cells.of(node));
+  }
+
+  /** A set of nodes that already shares a shard adds no link, and no new way to lose a majority. */
+  private boolean isCloser(Placement move, Placement other) {
+    int parted =
+        cells.parted(move.replicas(), move.leaving(), move.joining())
+            - cells.parted(other.replicas(), other.leaving(), other.joining());
+    return parted != 0 ? parted < 0 : sharers(move) > sharers(other);
   }
 
   /** Whether the node has room for the shard, and would be alone in its failure domain there. */

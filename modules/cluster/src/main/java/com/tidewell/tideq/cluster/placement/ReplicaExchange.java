@@ -38,8 +38,7 @@ final class ReplicaExchange {
     boolean allows(int shard, int from, int to);
   }
 
-  /** The heavy node gives one shard's replica to the light node, and takes another's. */
-  record Trade(int heavy, int given, int light, int taken, double gain) {}
+  private record Offer(Trade trade, double gain) {}
 
   private final Loads loads;
   private final Fit fit;
@@ -78,7 +77,8 @@ final class ReplicaExchange {
           .filter(light -> !offers(heavy, light).isEmpty())
           .limit(MOST_PARTNERS)
           .flatMap(light -> tradesBetween(heavy, light).stream())
-          .max(Comparator.comparingDouble(Trade::gain))
+          .max(Comparator.comparingDouble(Offer::gain))
+          .map(Offer::trade)
           .ifPresent(trade -> {
             trades.add(trade);
             withdraw(trade);
@@ -87,10 +87,10 @@ final class ReplicaExchange {
     return trades;
   }
 
-  private List<Trade> tradesBetween(int heavy, int light) {
+  private List<Offer> tradesBetween(int heavy, int light) {
     var gap = weight(heavy).minus(weight(light));
     var returns = offers(light, heavy);
-    var trades = new ArrayList<Trade>();
+    var trades = new ArrayList<Offer>();
     for (int given : offers(heavy, light)) {
       for (int taken : returns) {
         var moved = loads.weight(given).minus(loads.weight(taken));
@@ -99,7 +99,7 @@ final class ReplicaExchange {
         double gain =
             gain(moved.traffic(), gap.traffic(), meanTraffic)
                 + gain(moved.bytes(), gap.bytes(), meanBytes);
-        if (gain >= LEAST_GAIN) trades.add(new Trade(heavy, given, light, taken, gain));
+        if (gain >= LEAST_GAIN) trades.add(new Offer(new Trade(heavy, given, light, taken), gain));
       }
     }
     return trades;
@@ -117,9 +117,9 @@ final class ReplicaExchange {
   }
 
   private void withdraw(Trade trade) {
-    free.remove(trade.heavy);
-    free.remove(trade.light);
-    free.values().forEach(shards -> shards.removeAll(List.of(trade.given, trade.taken)));
+    free.remove(trade.heavy());
+    free.remove(trade.light());
+    free.values().forEach(shards -> shards.removeAll(List.of(trade.given(), trade.taken())));
   }
 
   /** The worse of the node's traffic and bytes, against the average node's. */

@@ -110,7 +110,8 @@ public final class Exchange {
     }
     if (in.fixed64() != addresses.fingerprint()) {
       if (misfits.add(from))
-        LOG.error("Ignoring node {}: its founders or shards differ from this node's", from);
+        LOG.error(
+            "Ignoring node {}: its founders, shards or cellSize differ from this node's", from);
       return;
     }
     var address = in.text();

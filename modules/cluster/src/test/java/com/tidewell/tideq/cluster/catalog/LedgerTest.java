@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.raft.MemoryPages;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -65,7 +66,8 @@ class LedgerTest {
             .toList();
     long ownBytes = CatalogSizes.budgetFor(nodeBytes);
     allowance =
-        new CatalogBudget(1, ownBytes, stated, new Topology(founders, 3, stated)).allowance();
+        new CatalogBudget(1, ownBytes, stated, new Topology(founders, 3, Cells.UNBOUNDED, stated))
+            .allowance();
   }
 
   @Test

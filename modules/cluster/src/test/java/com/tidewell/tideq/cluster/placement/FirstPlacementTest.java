@@ -42,7 +42,7 @@ class FirstPlacementTest {
     var members = members(nodes, zones, machines);
     var domains = Domains.among(members);
 
-    var placements = FirstPlacement.of(members, shards);
+    var placements = FirstPlacement.of(members, shards, Cells.UNBOUNDED);
 
     var replicas = new int[nodes];
     var leads = new int[nodes];
@@ -62,7 +62,7 @@ class FirstPlacementTest {
 
   @Test
   void isPartOfTheStoredFormat() {
-    var placements = FirstPlacement.of(members(5, 0, 1).reversed(), 6);
+    var placements = FirstPlacement.of(members(5, 0, 1).reversed(), 6, Cells.UNBOUNDED);
 
     assertThat(placements)
         .extracting(Placement::replicas)

@@ -21,9 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlannerTest {
   static final Health ALL_WELL = withDead(Set.of(), Set.of());
 
-  private static final Loads UNWEIGHED = new Loads(Map.of(), Map.of(), Map.of(), true);
+  static final Loads UNWEIGHED = new Loads(Map.of(), Map.of(), Map.of(), true);
 
-  private static Health withDead(Set<Integer> dead, Set<Integer> leaderless) {
+  static Health withDead(Set<Integer> dead, Set<Integer> leaderless) {
     var up =
         IntStream.rangeClosed(1, 1000)
             .filter(node -> !dead.contains(node))
@@ -33,8 +33,12 @@ class PlannerTest {
   }
 
   static NavigableMap<Integer, Placement> first(List<Member> founders, int shards) {
+    return first(founders, shards, Cells.UNBOUNDED);
+  }
+
+  static NavigableMap<Integer, Placement> first(List<Member> founders, int shards, int cellSize) {
     var placements = new TreeMap<Integer, Placement>();
-    FirstPlacement.of(founders, shards)
+    FirstPlacement.of(founders, shards, cellSize)
         .forEach(placement -> placements.put(placements.size(), placement));
     return placements;
   }
@@ -55,9 +59,19 @@ class PlannerTest {
       NavigableMap<Integer, Placement> placements,
       Health health,
       Loads loads) {
+    return settle(members, placements, health, loads, Cells.UNDIVIDED);
+  }
+
+  @CanIgnoreReturnValue
+  static long settle(
+      List<Member> members,
+      NavigableMap<Integer, Placement> placements,
+      Health health,
+      Loads loads,
+      Cells cells) {
     long moved = 0;
     for (int round = 0; round < 500; round++) {
-      var changes = Planner.plan(members, placements, health, loads);
+      var changes = Planner.plan(members, placements, health, loads, cells);
       placements.putAll(changes);
       if (changes.isEmpty() && placements.values().stream().noneMatch(Placement::isMoving))
         return moved;
@@ -161,7 +175,13 @@ class PlannerTest {
   void shardWithoutALeaderIsLeftAlone() {
     var members = members(6, 0, 6);
 
-    assertThat(Planner.plan(members, first(members, 4), withDead(Set.of(1), Set.of(0)), UNWEIGHED))
+    assertThat(
+            Planner.plan(
+                members,
+                first(members, 4),
+                withDead(Set.of(1), Set.of(0)),
+                UNWEIGHED,
+                Cells.UNDIVIDED))
         .containsOnlyKeys(2);
   }
 }

@@ -12,7 +12,8 @@ class ShardLanesTest {
   @ParameterizedTest
   @CsvSource({"3,32,3", "3,32,7", "9,36,3", "12,48,4", "27,108,2", "27,108,3", "81,324,3"})
   void eachNodesLeadsAndReplicasAreSpreadOverItsLoops(int nodes, int shards, int loops) {
-    var first = FirstPlacement.of(FirstPlacementTest.members(nodes, 3, nodes), shards);
+    var first =
+        FirstPlacement.of(FirstPlacementTest.members(nodes, 3, nodes), shards, Cells.UNBOUNDED);
 
     for (int id = 1; id <= nodes; id++) {
       int node = id;

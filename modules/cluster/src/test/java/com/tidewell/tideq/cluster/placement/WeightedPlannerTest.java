@@ -26,7 +26,7 @@ class WeightedPlannerTest {
   private static final int SEEDS = Integer.getInteger("seeds", 5);
 
   /** Zipf traffic on random shards, with the queues that status would name widened or not. */
-  private static Loads zipf(long seed, int nodes, int shards, boolean widened) {
+  static Loads zipf(long seed, int nodes, int shards, boolean widened) {
     var random = new SplittableRandom(seed);
     double all = IntStream.rangeClosed(1, QUEUES).mapToDouble(rank -> 1.0 / rank).sum();
     double[] traffic = new double[shards];
@@ -51,7 +51,7 @@ class WeightedPlannerTest {
   }
 
   /** The busiest node's total, against the average node's. */
-  private static double busiest(
+  static double busiest(
       int nodes,
       Map<Integer, Placement> placements,
       Function<Placement, List<Integer>> bearers,
@@ -64,7 +64,7 @@ class WeightedPlannerTest {
         / totals.size();
   }
 
-  private static double busiestLeader(int nodes, Map<Integer, Placement> placements, Loads loads) {
+  static double busiestLeader(int nodes, Map<Integer, Placement> placements, Loads loads) {
     return busiest(
         nodes,
         placements,
@@ -73,7 +73,7 @@ class WeightedPlannerTest {
   }
 
   /** Against the average node, which no placement can beat. */
-  private static double heaviestShard(int nodes, Loads loads) {
+  static double heaviestShard(int nodes, Loads loads) {
     var traffic = loads.weights().values().stream().mapToInt(Weight::traffic).summaryStatistics();
     return (double) traffic.getMax() * nodes / traffic.getSum();
   }
@@ -177,7 +177,11 @@ class WeightedPlannerTest {
 
     assertThat(
             Planner.plan(
-                members, placements, ALL_WELL, new Loads(weights, Map.of(), Map.of(), true)))
+                members,
+                placements,
+                ALL_WELL,
+                new Loads(weights, Map.of(), Map.of(), true),
+                Cells.UNDIVIDED))
         .isEmpty();
   }
 }

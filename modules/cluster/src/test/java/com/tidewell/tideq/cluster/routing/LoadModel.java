@@ -17,6 +17,7 @@ import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.CatalogSizes;
+import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.queue.Census;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.queue.Responder;
@@ -181,7 +182,9 @@ final class LoadModel {
             .mapToObj(each ->
                 new Member(each, "peer" + each, "http://node" + each, "", "", Member.Role.ACTIVE))
             .toList();
-    var catalog = new Catalog(loop, peers, founders, 2, CatalogSizes.of(1 << 30, 1 << 20, 1 << 16));
+    var catalog =
+        new Catalog(
+            loop, peers, founders, 2, Cells.UNBOUNDED, CatalogSizes.of(1 << 30, 1 << 20, 1 << 16));
     var flow = new FlowControl(ROOM_BYTES, BACKLOG_BYTES);
     var transport = new ShardTransport(0, loop, peers, flow, 1 << 20);
     var router =

@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.cli;
 import com.google.common.net.HostAndPort;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.NodeProcess;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 record Founding(
     String secret,
     int shards,
+    int cellSize,
     @Nullable String publicUrl,
     boolean tlsOnLoopback,
     boolean behindTlsProxy,
@@ -48,6 +51,7 @@ record Founding(
     return new Founding(
         NodeConfig.newSecret(),
         shards,
+        Objects.requireNonNullElse(hosts.cellSize(), Cells.DEFAULT_SIZE),
         hosts.publicUrl(),
         tlsOnLoopback,
         hosts.behindTlsProxy(),
@@ -79,6 +83,7 @@ record Founding(
         id,
         secret,
         shards,
+        cellSize,
         host.listenAddress(host.clientPort()),
         host.listenAddress(host.linkPort()),
         publicUrl,
@@ -111,7 +116,7 @@ record Founding(
 
   Founding withAuthority(Identity newAuthority) {
     return new Founding(
-        secret, shards, publicUrl, tlsOnLoopback, behindTlsProxy, founders, newAuthority);
+        secret, shards, cellSize, publicUrl, tlsOnLoopback, behindTlsProxy, founders, newAuthority);
   }
 
   /** The ID of the first admin key names a cluster, even when that key has been replaced. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 record Hosts(
     @Nullable Integer plannedNodes,
     @Nullable Integer shards,
+    @Nullable Integer cellSize,
     @Nullable String publicUrl,
     boolean behindTlsProxy,
     List<Host> nodes) {
@@ -84,6 +85,7 @@ record Hosts(
     UserException.require(nodes != null && !nodes.isEmpty(), "a cluster needs at least one node");
     UserException.require(
         shards == null || plannedNodes == null, "give shards or plannedNodes, not both");
+    if (cellSize != null) NodeConfig.requireCellSize(cellSize);
     var taken = new HashSet<String>();
     for (var node : nodes) {
       for (var address : List.of(node.address(node.clientPort()), node.address(node.linkPort()))) {
@@ -97,6 +99,6 @@ record Hosts(
     var nodes =
         IntStream.range(0, count)
             .mapToObj(i -> new Host(LOOPBACK, firstPort + i, null, null, null, null, null, null));
-    return new Hosts(null, null, null, false, nodes.toList());
+    return new Hosts(null, null, null, null, false, nodes.toList());
   }
 }

@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.warmup;
 import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Trust;
 import com.tidewell.tideq.cluster.Node;
+import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.gateway.Gateway;
 import com.tidewell.tideq.server.NodeConfig;
 import com.tidewell.tideq.server.NodeServer;
@@ -113,6 +114,7 @@ final class ScratchCluster implements AutoCloseable {
         id,
         secret,
         SHARDS,
+        Cells.UNBOUNDED,
         ANY_PORT,
         ANY_PORT,
         model.publicUrl() != null ? endpoint(0) : null,

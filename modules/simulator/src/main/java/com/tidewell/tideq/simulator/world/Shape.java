@@ -2,6 +2,8 @@ package com.tidewell.tideq.simulator.world;
 
 import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.NodeSpec;
+import com.tidewell.tideq.cluster.placement.Cells;
+import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.storage.StorageSettings;
@@ -12,6 +14,7 @@ public record Shape(
     int nodes,
     int loops,
     int shards,
+    int cellSize,
     long memoryBytes,
     long replaceAfterMillis,
     StorageSettings storage,
@@ -20,18 +23,23 @@ public record Shape(
   /** Lower seeds are left as they were, so that those which once failed keep their course. */
   public static final long FIRST_WEIGHED_SEED = 2_000_000;
 
+  /** From here on a cluster has the nodes and shards for two cells, or has once one joins. */
+  public static final long FIRST_DIVIDED_SEED = 10_000_000;
+
   /** So that leads and replicas follow the little traffic and data that a run has. */
   private static final Weighing TOUCHY = new Weighing(0, 1, 1, 1 << 10);
 
   public static Shape draw(long seed, Dice dice) {
+    boolean divided = seed >= FIRST_DIVIDED_SEED;
     var raft =
         RaftSettings.defaults()
             .withWindow(dice.powerOfTwo(3, 10), dice.powerOfTwo(14, 20))
             .withBuffers(dice.powerOfTwo(16, 20), dice.powerOfTwo(9, 14), dice.powerOfTwo(13, 17));
     return new Shape(
-        dice.oneIn(3) ? 5 : 3,
+        divided ? dice.between(5, 7) : dice.oneIn(3) ? 5 : 3,
         dice.between(1, 3),
-        dice.between(1, 3),
+        divided ? dice.between(4, 8) : dice.between(1, 3),
+        divided ? Placement.REPLICAS : Cells.UNBOUNDED,
         dice.powerOfTwo(21, 25),
         dice.oneIn(2) ? dice.between(3_000, 10_000) : NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS,
         drawStorage(dice),
@@ -44,7 +52,8 @@ public record Shape(
         IntStream.rangeClosed(1, nodes)
             .mapToObj(each -> new Founder(each, "peer" + each, "http://node" + each, "", ""))
             .toList();
-    return new NodeSpec(id, shards, founders, () -> 0, memoryBytes, replaceAfterMillis, weighing);
+    return new NodeSpec(
+        id, shards, cellSize, founders, () -> 0, memoryBytes, replaceAfterMillis, weighing);
   }
 
   /** The ID of the one node that may join later. */
