@@ -44,6 +44,10 @@ final class BodyFetcher {
     new Round(wanted, context.otherReplicas(firstNode).iterator(), timeoutMillis, done).askNext();
   }
 
+  void fetchOnlyFrom(int node, List<BodyRef> wanted, long timeoutMillis, Consumer<Result> done) {
+    new Round(wanted, List.of(node).iterator(), timeoutMillis, done).askNext();
+  }
+
   /** Stores a true copy, unless another has come meanwhile. Returns whether it is still live. */
   @CanIgnoreReturnValue
   boolean keep(BodyRef ref, Bytes body) {

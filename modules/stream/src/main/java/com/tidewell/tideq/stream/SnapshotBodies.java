@@ -29,6 +29,7 @@ final class SnapshotBodies {
   private final Pruner pruner;
   private final PageReader snapshot;
   private final int donorNode;
+  private final SecondDonor second;
   private final Runnable done;
   private final BacklogCursor cursor = BacklogCursor.atStart();
   private @Nullable Bytes prunePosition = RowKind.LOCATIONS.key();
@@ -50,6 +51,7 @@ final class SnapshotBodies {
     this.pruner = pruner;
     this.snapshot = snapshot;
     this.donorNode = donorNode;
+    second = new SecondDonor(context, fetcher, donorNode);
     this.done = done;
   }
 
@@ -75,12 +77,13 @@ final class SnapshotBodies {
   }
 
   private void step() {
-    if (inFlight >= BATCHES_IN_FLIGHT) return;
+    // On a full disk, bodies come no faster than the reserve was sized for.
+    if (inFlight >= BATCHES_IN_FLIGHT && (!second.isFree() || context.storage().isFull())) return;
     if (pruner.isRunning()) {
       // It works from the previous snapshot, and would drop what is fetched for this one.
       stepAfter(PAUSE_MILLIS);
     } else if (cursor.isFinished()) {
-      if (inFlight > 0) return;
+      if (inFlight > 0 || !second.isIdle()) return;
       ended = true;
       done.run();
     } else if (context.storage().isFull() && prunePosition != null) {
@@ -93,12 +96,33 @@ final class SnapshotBodies {
       stepAfter(PAUSE_MILLIS);
     } else {
       var batch = cursor.next(snapshot, context.settings().batchBytes(), context.bodies()::lacks);
-      if (!batch.isEmpty()) {
-        inFlight++;
-        fetch(batch, FIRST_TIMEOUT_MILLIS, 0);
-      }
+      if (!batch.isEmpty()) begin(batch);
       stepAfter(0);
     }
+  }
+
+  private void begin(List<BodyRef> batch) {
+    if (inFlight < BATCHES_IN_FLIGHT) {
+      askDonor(batch);
+      if (inFlight == BATCHES_IN_FLIGHT && !context.storage().isFull())
+        second.probe(batch.getFirst(), this::resume);
+      return;
+    }
+    second.fetch(
+        batch,
+        missing -> {
+          if (!missing.isEmpty() && !context.isClosed()) askDonor(missing);
+          resume();
+        });
+  }
+
+  private void resume() {
+    if (!ended && !context.isClosed()) stepAfter(0);
+  }
+
+  private void askDonor(List<BodyRef> batch) {
+    inFlight++;
+    fetch(batch, FIRST_TIMEOUT_MILLIS, 0);
   }
 
   private void fetch(List<BodyRef> batch, long timeoutMillis, int earlierDenials) {

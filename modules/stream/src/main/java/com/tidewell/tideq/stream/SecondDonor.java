@@ -1,0 +1,74 @@
+package com.tidewell.tideq.stream;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Another replica from which a snapshot's bodies are fetched, while its donor has all the batches
+ * that it will read at a time. A replica gets batches only after it has given a body, so that no
+ * snapshot waits for one that is down or behind.
+ */
+final class SecondDonor {
+  private static final long TIMEOUT_MILLIS = 1_000;
+  private static final long PROBE_EVERY_MILLIS = 1_000;
+
+  private final StreamContext context;
+  private final BodyFetcher fetcher;
+  private final int firstDonor;
+
+  /** 0 while there is none. */
+  private int node;
+
+  private int inFlight;
+  private long probeDueMillis;
+
+  SecondDonor(StreamContext context, BodyFetcher fetcher, int firstDonor) {
+    this.context = context;
+    this.fetcher = fetcher;
+    this.firstDonor = firstDonor;
+  }
+
+  boolean isFree() {
+    return node != 0 && inFlight < BodyServer.MAX_BATCHES && !context.peers().isCongested(node);
+  }
+
+  boolean isIdle() {
+    return inFlight == 0;
+  }
+
+  /** Looks for one, unless there is one, with a body that the first donor is asked for too. */
+  void probe(BodyRef ref, Runnable found) {
+    long now = context.loop().nowMillis();
+    if (node != 0 || now < probeDueMillis) return;
+    probeDueMillis = now + PROBE_EVERY_MILLIS;
+    for (int other : context.otherReplicas(firstDonor)) {
+      if (other == firstDonor) continue;
+      fetcher.fetchOnlyFrom(
+          other,
+          List.of(ref),
+          TIMEOUT_MILLIS,
+          result -> {
+            if (node != 0 || result.bodies().isEmpty()) return;
+            node = other;
+            found.run();
+          });
+    }
+  }
+
+  /** Passes on the bodies that it did not get. */
+  void fetch(List<BodyRef> batch, Consumer<List<BodyRef>> done) {
+    inFlight++;
+    fetcher.fetchOnlyFrom(
+        node,
+        batch,
+        TIMEOUT_MILLIS,
+        result -> {
+          inFlight--;
+          if (!result.missing().isEmpty()) {
+            node = 0;
+            probeDueMillis = context.loop().nowMillis() + PROBE_EVERY_MILLIS;
+          }
+          done.accept(result.missing());
+        });
+  }
+}
