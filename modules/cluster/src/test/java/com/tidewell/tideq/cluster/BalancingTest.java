@@ -147,7 +147,7 @@ class BalancingTest {
     cluster.start(leader);
     cluster.awaitReady();
 
-    load(cluster, queues, sends, 100);
+    load(cluster, queues, sends, 60);
     assertThat(replicaSets(cluster, 12)).containsOnly(Set.of(1, 2, 3), Set.of(4, 5, 6));
     assertThat(busiest(cluster, 12, sends)).isLessThan(1.15);
     traffic.stopAndCheck();

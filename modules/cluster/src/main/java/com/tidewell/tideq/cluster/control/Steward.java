@@ -54,6 +54,7 @@ public final class Steward {
   private final Scales scales;
   private final CopyGuard copies;
   private final AutoWidener widener;
+  private final TradeGate gate = new TradeGate();
   private @Nullable Findings findings;
   private long surveyDueMillis;
 
@@ -87,6 +88,7 @@ public final class Steward {
     if (!catalog.isLeader()) {
       watch.forget();
       scales.forget();
+      gate.open();
       copies.keepOnly(Map.of());
       findings = null;
       start();
@@ -184,16 +186,23 @@ public final class Steward {
           });
       return;
     }
-    var loads =
-        new Loads(
-            catalog.tables().weights.sorted(),
-            findings().heldBytes(),
-            findings().roomBytes(),
-            home.nowMillis() >= exchangeDueMillis);
+    var weights = catalog.tables().weights.sorted();
+    boolean mayTrade = home.nowMillis() >= exchangeDueMillis && gate.isOpen(placements, weights);
+    var loads = new Loads(weights, findings().heldBytes(), findings().roomBytes(), mayTrade);
     var changes = Planner.plan(members, placements, findings().health(), loads, cells);
+    if (mayTrade && changes.isEmpty() && isCalm(placements)) gate.close(placements, weights);
     var moves = changes.values().stream().filter(Placement::isMoving).toList();
     if (!moves.isEmpty()) trading = areTrades(moves);
     write(round, asOf, changes, () -> round.succeed(true));
+  }
+
+  /** Otherwise the planner does not look for trades. */
+  private boolean isCalm(Map<Integer, Placement> placements) {
+    var health = findings().health();
+    return health.leaderless().isEmpty()
+        && placements.values().stream()
+            .allMatch(placement ->
+                !placement.isMoving() && health.up().containsAll(placement.replicas()));
   }
 
   private List<Edit> edits(Cells stored, Cells next) {
