@@ -24,7 +24,11 @@ class BalancingTest {
       TestCluster cluster, List<Queue> queues, IntUnaryOperator sendsByShard, int seconds) {
     var messages =
         queues.stream()
-            .map(queue -> cluster.sendOf("load on " + queue.name()).messages().getFirst())
+            .map(queue ->
+                cluster
+                    .sendOf("load on " + queue.name() + " at " + cluster.simulation.nowMillis())
+                    .messages()
+                    .getFirst())
             .toList();
     for (int step = 0; step < seconds * 1000 / STEP_MILLIS; step++) {
       for (var queue : queues) {
