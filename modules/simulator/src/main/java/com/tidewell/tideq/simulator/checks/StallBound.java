@@ -30,7 +30,8 @@ public final class StallBound {
     recover.run();
     var probes = new Probes(world);
     world.simulation.runFor(CALM_MILLIS);
-    int shard = dice.between(0, world.shape.shards() - 1);
+    // A node that writes nothing cannot tell that its disk is slow.
+    int shard = probes.probedShard(dice.between(0, world.shape.shards() - 1));
     var victim = pickVictim(shard);
     var faults = new MinorityFaults(world, victim, shard);
     probes.start(victim.id());

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simulator.world.World;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +33,11 @@ public final class Probes {
       var name = "probe-" + i;
       queues.putIfAbsent(tenant.create(name, Tenant.rules(false, null)).shard(), name);
     }
+  }
+
+  /** That shard, or another if it got no queue, since new queues shun a heavy shard. */
+  public int probedShard(int shard) {
+    return queues.containsKey(shard) ? shard : Collections.min(queues.keySet());
   }
 
   /** Calls every node but that one. */

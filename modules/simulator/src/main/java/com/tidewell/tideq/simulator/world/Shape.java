@@ -40,7 +40,8 @@ public record Shape(
         dice.between(1, 3),
         divided ? dice.between(4, 8) : dice.between(1, 3),
         divided ? Placement.REPLICAS : Cells.UNBOUNDED,
-        dice.powerOfTwo(21, 25),
+        // The catalog of a 2 MB node has no room for queues on so many shards.
+        dice.powerOfTwo(divided ? 22 : 21, 25),
         dice.oneIn(2) ? dice.between(3_000, 10_000) : NodeSpec.DEFAULT_REPLACE_AFTER_MILLIS,
         drawStorage(dice),
         raft,
