@@ -37,6 +37,8 @@ class GapTest {
     int wiped = cluster.follower();
     cluster.nodes.followers(SimulatedStream.GROUP).forEach(cluster::catchUp);
     int donor = damage(cluster.leader());
+    // Or the third replica would give half of the bodies, and the donor would never read those.
+    cluster.nodes.network().cut(cluster.nodes.followers(SimulatedStream.GROUP).getLast(), wiped);
 
     cluster.nodes.wipe(wiped);
     cluster.nodes.restart(wiped);

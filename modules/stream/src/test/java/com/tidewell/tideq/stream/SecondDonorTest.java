@@ -9,7 +9,6 @@ class SecondDonorTest {
   private static final int MESSAGES = 10_000;
 
   private final SimulatedStream cluster = new SimulatedStream(3);
-  private int leader;
   private int other;
   private int wiped;
 
@@ -18,7 +17,7 @@ class SecondDonorTest {
     cluster.appendAll(ORDERS, 1, MESSAGES);
     var followers = cluster.nodes.followers(SimulatedStream.GROUP);
     followers.forEach(cluster::catchUp);
-    leader = cluster.leader();
+    int leader = cluster.leader();
     wiped = followers.getFirst();
     other = followers.getLast();
     cluster.nodes.wipe(wiped);
@@ -34,7 +33,7 @@ class SecondDonorTest {
   }
 
   @Test
-  void bothPeersGiveBodiesAndHardlyAnyComesTwice() {
+  void bothPeersGiveAboutHalfOfTheBodies() {
     beginRebuild();
     long before = cluster.faults(other).reads;
     long start = cluster.simulation.nowMillis();
