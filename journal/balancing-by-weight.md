@@ -31,7 +31,7 @@ The busiest leader on 27 nodes, over 12 assignments of queues:
 | 105% | 2% | 1.10, 1.14 | 14 to 42 | 23 to 41 |
 
 Three points are not worth half as many moves again, and weights are only good to 10%. What is left comes from four leads a node being coarse, and from shards that alone exceed a node.
-Automatic widening would remove the latter. We left it to the operator, since a width can never be lowered.
+Automatic widening would remove the latter. We first left it to the operator, since a width can never be lowered, and [built it later](widening-unasked.md).
 
 The first model of widening put new parts on random shards, and left a node at 1.66 on 81 nodes. That showed a real flaw: weights lag, so queues widened together
 would all have picked the same light shards. Parts now avoid shards that have wide parts already.
