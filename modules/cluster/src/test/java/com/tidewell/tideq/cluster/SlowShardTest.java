@@ -39,7 +39,8 @@ class SlowShardTest {
     assertThat(stuck.stream().filter(call -> !call.isDone()).count())
         .isBetween((long) FIT, (long) FIT + dead.size());
     assertThat(cluster.refusal(stuck.getLast())).isEqualTo(Refusal.NO_ROOM_TO_WAIT);
-    send(cluster, 5, healthy.getFirst(), FIT / 4).forEach(cluster::finish);
+    // All that the gateway's 4 MB for requests would still let in.
+    send(cluster, 5, healthy.getFirst(), FIT - dead.size()).forEach(cluster::finish);
   }
 
   @Test
@@ -69,9 +70,8 @@ class SlowShardTest {
     cluster.start(1, 2);
 
     held.forEach(cluster::finish);
-    var more = send(cluster, 4, queue, FIT + FIT / 4);
-    more.forEach(cluster::finish);
-    assertThat(more).noneMatch(CompletableFuture::isCompletedExceptionally);
+    // All that the gateway's 4 MB for requests would let in, less what other loops hold spare.
+    send(cluster, 4, queue, 2 * FIT - 1).forEach(cluster::finish);
   }
 
   @Test

@@ -407,8 +407,6 @@ final class Route {
         outcomes.refuseSoon(call, Refusal.OVERLOADED);
       } else {
         window.takeTurn(call);
-        // A shard takes a first attempt whose ID is not the newest for a copy.
-        if (call.attempts == 0) call.id = ids.next();
         start(call, now);
       }
     }
@@ -446,7 +444,10 @@ final class Route {
 
   /** The call has its credit. */
   private void send(PendingCall call, long now) {
-    if (call.attempts > 0) flow.resent.incrementAndGet();
+    // A shard takes a first attempt whose ID is not the newest for a copy, and this may have
+    // waited.
+    if (call.attempts == 0) call.id = ids.next();
+    else flow.resent.incrementAndGet();
     call.nextAttempt(ask, lead, now);
     ask.isRouterBusy = windowOf(call).isBusy();
     ask.isRouterOverrun = pacer.isOverrun();

@@ -153,7 +153,7 @@ class CreditTest {
   @Test
   void aQuietTenantDoesNotWaitInTheLineOfAFloodWithEndlessConnections() {
     var quiet = model.flow(1, Kind.SEND, 200);
-    var flood = model.flow(2, Kind.SEND, 3 * CAPACITY);
+    var flood = model.flow(2, Kind.SEND, 10 * CAPACITY);
     model.runFor(10_000);
 
     model.measure(5);

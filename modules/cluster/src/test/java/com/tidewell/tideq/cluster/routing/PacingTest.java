@@ -5,10 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Percentage.withPercentage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallContext;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.routing.FlowControl.Stats;
 import com.tidewell.tideq.cluster.routing.LoadModel.Flow;
 import com.tidewell.tideq.cluster.routing.LoadModel.Kind;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -332,6 +340,120 @@ class PacingTest {
     flood.perSecond = CAPACITY * 8 / 10;
 
     assertNothingWaits();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 5_000, 8_000})
+  void aNewTenantThatIsTakenForAFloodIsRefusedNothingAndLetGo(int perSecond) {
+    model.runFor(2_000);
+    var steady = model.flow(2, Kind.SEND, CAPACITY * 11 / 10);
+    model.runFor(2_000);
+    steady.perSecond = perSecond;
+
+    model.measure(310);
+
+    assertThat(model.total(Stats::waitedForPace)).isPositive();
+    assertThat(steady.refused).isZero();
+    assertNothingWaits();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 9000, 500", "5000, 9000, 2000"})
+  void aTenantOfFourSecondsIsRefusedNothingAfterAStall(
+      int perSecond, int stallMillis, int connections) {
+    var young = sendThroughAStall(perSecond, connections, 4_000, stallMillis);
+
+    model.runFor(30_000);
+
+    assertThat(young.refused).isZero();
+  }
+
+  /** One that leaps from nothing to over 85% is slowed like a flood. */
+  @ParameterizedTest
+  @CsvSource({"0, 80", "50, 95"})
+  void aLargeTenantBelowCapacityIsNotSlowed(int usualPercent, int percent) {
+    var large = model.flow(2, Kind.SEND, CAPACITY * usualPercent / 100);
+    model.runFor(10_000);
+    large.perSecond = CAPACITY * percent / 100;
+
+    model.measure(20);
+
+    assertThat(large.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+    assertThat(large.done()).isCloseTo(20 * large.perSecond, withPercentage(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 12_000})
+  void aFloodOfLongPollsIsHeldLikeAnyOther(int connections) {
+    model.runFor(2_000);
+    flood(2, Kind.POLL).connections = connections;
+    model.runFor(10_000);
+
+    model.measure(5);
+
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(25);
+  }
+
+  /** A shard hands back a change whose ID is not its router's newest, as it may be a copy. */
+  @Test
+  void aPacedVisibilityChangeThatAnotherHasPassedIsSentOnce() {
+    flood(2, Kind.SEND);
+    model.runFor(5_000);
+    var answered = new ArrayList<Long>();
+
+    model
+        .host(1)
+        .loop()
+        .execute(() -> {
+          changeVisibility(2, answered);
+          changeVisibility(1, answered);
+        });
+    model.runFor(100);
+
+    assertThat(answered).containsExactly(1L, 2L);
+    assertThat(model.total(Stats::resent)).isZero();
+  }
+
+  private void changeVisibility(long account, List<Long> answered) {
+    var host = model.host(1);
+    long nowMillis = host.loop().clusterClock().nowMillis();
+    var context =
+        new CallContext() {
+          @Override
+          public Queue queue() {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public String keyId() {
+            return "";
+          }
+
+          @Override
+          public long account() {
+            return account;
+          }
+
+          @Override
+          public long arrivedMillis() {
+            return nowMillis;
+          }
+
+          @Override
+          public long pinnedBytes() {
+            return 0;
+          }
+
+          @Override
+          public void replied(Decoder reply) {
+            answered.add(account);
+          }
+
+          @Override
+          public void refused(Refusal refusal, boolean inDoubt) {}
+        };
+    var change = new Call.ChangeVisibility(List.of(new Call.Change(new Receipt(1, 1), 30)));
+    var _ = host.router().call(0, 1, 1, change, context);
   }
 
   private void assertQuietIsShieldedAfter(long millis) {
