@@ -108,12 +108,13 @@ class FifoQueueTest {
     assertThat(bodies(queue.receive(10, 600))).containsExactly("of " + blocked);
   }
 
+  /** Their claims alone back the small log of a test up, which must hold back only sends. */
   @Test
   void workersThatAskAtOnceAllGetWork() {
-    sendInTurn(30, 10);
+    sendInTurn(100, 10);
     var replies = new ArrayList<Reply>();
-    for (int i = 0; i < 30; i++) queue.start(queue.receiveCall(10, 30, 0), replies::add);
-    simulation.runUntil(5_000, () -> replies.size() == 30);
+    for (int i = 0; i < 100; i++) queue.start(queue.receiveCall(10, 30, 0), replies::add);
+    simulation.runUntil(5_000, () -> replies.size() == 100);
 
     assertThat(replies)
         .allSatisfy(reply ->

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One term of leading: it appends, commits, and owns all state that only a leader has. */
 final class Leadership {
-  /** Smaller commands, such as claims and deletes, go on while the disk is behind. */
+  /** Smaller commands go on while the disk is behind. */
   private static final int BULK_BYTES = 2048;
 
   final Followers followers;
@@ -89,8 +89,13 @@ final class Leadership {
 
   boolean hasRoomFor(int commandBytes) {
     return log.unappliedBytes() < group.settings.pendingBytes()
-        && (commandBytes < BULK_BYTES || !group.storage.isBackedUp())
+        && !(isBulk(commandBytes) && group.storage.isBackedUp())
         && !followers.needRightOfWay(log.lastIndex());
+  }
+
+  /** Only bodies are. A turn's claims and deletes share one command, which may be as large. */
+  private boolean isBulk(int commandBytes) {
+    return commandBytes >= BULK_BYTES && core.machine.retainsCommands();
   }
 
   void appendMembership(Membership membership) {
