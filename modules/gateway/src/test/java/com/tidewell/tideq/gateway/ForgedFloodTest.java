@@ -55,4 +55,20 @@ class ForgedFloodTest {
     node.loop.runFor(1);
     assertThat(caller.read()).isNotNull().returns("ServiceUnavailable", answer -> answer.code());
   }
+
+  @Test
+  void aClientThatLeavesWhileItsRefusalIsHeldEndsNobodyElsesReceive() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+    node.shards.holding = true;
+    String receive = node.request("ReceiveMessage", "{'QueueUrl':'jobs','WaitTimeSeconds':20}");
+    var refused = node.connect().write(receive);
+    node.shards.held.removeFirst().completeExceptionally(new RefusedException(Refusal.OVERLOADED));
+    assertThat(refused.read()).isNull();
+    var other = node.connect().write(receive);
+
+    refused.close();
+
+    assertThat(node.shards.held).singleElement().matches(poll -> !poll.isDone(), "still waits");
+    assertThat(other.read()).isNull();
+  }
 }

@@ -181,6 +181,8 @@ public final class HttpCall {
 
   /** Gives the memory back early, for a call that is going to be refused. */
   public void discardBody() {
+    // The task belongs to an action, which may serve another call while this one's refusal is held.
+    onAbandon = null;
     dropBody();
     if (heldBytes > 0) budget.release(heldBytes);
     heldBytes = 0;
@@ -256,7 +258,6 @@ public final class HttpCall {
     discardBody();
     answer.release();
     connection = null;
-    onAbandon = null;
     underWay = false;
   }
 
