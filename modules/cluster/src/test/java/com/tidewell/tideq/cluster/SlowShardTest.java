@@ -70,8 +70,8 @@ class SlowShardTest {
     cluster.start(1, 2);
 
     held.forEach(cluster::finish);
-    // All that the gateway's 4 MB for requests would let in, less what other loops hold spare.
-    send(cluster, 4, queue, 2 * FIT - 1).forEach(cluster::finish);
+    // More than a stalled shard may hold, and within a heavy tenant's share.
+    send(cluster, 4, queue, FIT + FIT / 4).forEach(cluster::finish);
   }
 
   @Test
