@@ -29,9 +29,9 @@ public final class StallBound {
   public void demand() {
     recover.run();
     var probes = new Probes(world);
+    if (probes.shards().isEmpty()) return;
     world.simulation.runFor(CALM_MILLIS);
-    // A node that writes nothing cannot tell that its disk is slow.
-    int shard = probes.probedShard(dice.between(0, world.shape.shards() - 1));
+    int shard = dice.anyOf(probes.shards());
     var victim = pickVictim(shard);
     var faults = new MinorityFaults(world, victim, shard);
     probes.start(victim.id());

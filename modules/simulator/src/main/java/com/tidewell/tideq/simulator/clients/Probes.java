@@ -2,11 +2,13 @@ package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simulator.world.World;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,16 +30,22 @@ public final class Probes {
   public Probes(World world) {
     this.world = world;
     wire = new Wire(world);
-    var tenant = new Tenant(new Client(world, world.dice, wire, new History(world)));
+    var settings = QueueSettings.plain(Tenant.rules(false, null), 30, 1 << 10);
     for (int i = 0; i < MOST_QUEUES && queues.size() < world.shape.shards(); i++) {
       var name = "probe-" + i;
-      queues.putIfAbsent(tenant.create(name, Tenant.rules(false, null)).shard(), name);
+      Answer<Queue> created =
+          world.simulation.await(done ->
+              wire.ask(backend -> backend.directory().create(Wire.ACCOUNT, name, settings), done));
+      if (created.refusal() == Refusal.CATALOG_FULL) return;
+      if (!created.ok())
+        throw new AssertionError("queue changes: a healthy cluster creates a queue: " + created);
+      queues.putIfAbsent(created.get().parts().getFirst().shard(), name);
     }
   }
 
-  /** That shard, or another if it got no queue, since new queues shun a heavy shard. */
-  public int probedShard(int shard) {
-    return queues.containsKey(shard) ? shard : Collections.min(queues.keySet());
+  /** Those that have a queue: all, unless the run has filled the catalog. */
+  public List<Integer> shards() {
+    return List.copyOf(queues.keySet());
   }
 
   /** Calls every node but that one. */
