@@ -30,6 +30,8 @@ raising it did little. Over epoll, Netty also guesses from each read whether mor
 about: it needs a loaded cluster at build time.
 
 ## A silent leader
+The timeout has since been [halved, and made to follow the machine](noticing-a-failed-leader.md).
+
 Each follower waited a random 600 to 1,000 ms, and a stall is set by the slowest of 22 groups. Randomness is there to avoid split votes, and
 the fixed order that a closed link already used does that too. The worst of 1,000 simulated elections fell from 988 to 704 ms, and the
 shortest silence that starts one is still 600 ms. The turns are 125 ms apart, since nodes tick up to 100 ms apart and the earlier would otherwise take every lead.
