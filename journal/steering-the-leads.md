@@ -36,7 +36,7 @@ It passed the simulator, whose work takes no time, and was wrong.
 | And the peers are at most 3 ms late | None there. | |
 | And the peers are under 70% busy | None on one-core nodes at three times their capacity, where the first rule had passed leads back and forth every 3 s. | 1.5, 2.4, 3.4 s, and twice never |
 | **Or the late loops get under 30% of a processor** | None there either. | 1.4, 1.7, 1.8, 2.1 s, and once never |
-| **And a slow node's hand-over gets more time** | Not run again. | 1.4, 1.4, 1.5, 1.7 and 2.1 s |
+| **And a slow node's hand-over gets more time** | None beside the 48 busy loops. | 1.4, 1.4, 1.5, 1.7 and 2.1 s |
 
 The last three rows are of a slower machine, on which that rate often took the peers over 70%. In the fourth the node resigned after about a second;
 the rest is hand-overs on a node that hardly runs. The 2.1 s misses the goal, and calls stalled for 0.7 to 1.8 s meanwhile.
