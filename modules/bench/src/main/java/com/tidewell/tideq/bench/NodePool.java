@@ -24,11 +24,15 @@ final class NodePool {
   static final int NO_NODE = -1;
 
   private static final long CHECK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** The most connections that are opened at once to follow leaders, while others lie idle. */
+  static final int MOST_OPENING = 4;
+
   private static final Call CHECK =
       new Call(new Credentials("", ""), Actions.READY, new byte[0], Duration.ofSeconds(1), null);
 
   /** A connection that carries a call. */
-  record Lease(int node, Connection connection) {}
+  record Lease(int node, Connection connection, boolean isNew) {}
 
   private static final class Node {
     final URI endpoint;
@@ -47,6 +51,7 @@ final class NodePool {
   private final List<Node> nodes;
   private final int maxConnections;
   private int connections;
+  private int opening;
   private int turn;
 
   /** The caller must never hold more than {@code maxConnections} leases. */
@@ -62,10 +67,21 @@ final class NodePool {
     return lease(choose(failedNode));
   }
 
-  /** Leases a connection to that node, unless it is {@link #NO_NODE} or has just failed. */
+  /**
+   * Leases a connection to that node, unless it is {@link #NO_NODE} or has just failed. In a burst
+   * it may give an idle one to another: TLS handshakes for all would slow the calls, so that still
+   * more were needed.
+   */
   Lease takeAt(int index) {
     boolean usable = index != NO_NODE && !nodes.get(index).down;
-    return usable ? lease(index) : take(NO_NODE);
+    if (!usable) return take(NO_NODE);
+    if (opening >= MOST_OPENING && nodes.get(index).idle.isEmpty()) {
+      for (int step = 0; step < nodes.size(); step++) {
+        turn = (turn + 1) % nodes.size();
+        if (!nodes.get(turn).down && !nodes.get(turn).idle.isEmpty()) return lease(turn);
+      }
+    }
+    return lease(index);
   }
 
   private Lease lease(int index) {
@@ -80,13 +96,15 @@ final class NodePool {
       var spare = Collections.max(nodes, Comparator.comparingInt(other -> other.idle.size()));
       spare.idle.removeLast().connection().close();
     }
-    return new Lease(index, connect.apply(node.endpoint));
+    opening++;
+    return new Lease(index, connect.apply(node.endpoint), true);
   }
 
   void giveBack(Lease lease, boolean answered) {
     Node node = nodes.get(lease.node());
     node.busy--;
-    node.idle.push(lease);
+    if (lease.isNew()) opening--;
+    node.idle.push(lease.isNew() ? new Lease(lease.node(), lease.connection(), false) : lease);
     node.down |= !answered;
   }
 
