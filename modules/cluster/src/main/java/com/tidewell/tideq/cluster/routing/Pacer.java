@@ -33,6 +33,11 @@ final class Pacer {
    */
   private static final int FLOOD_RATIO = 2;
 
+  /** While most heavy calls take less, no queue stands, and a busy node is keeping up. */
+  private static final int QUEUED_MILLIS = 10;
+
+  private static final int TIMED_EVERY = 8;
+
   /** A burst, or the backlog of a failover, is worked off at full speed for this long. */
   private static final int ROUNDS_TO_BEGIN = 10;
 
@@ -108,6 +113,11 @@ final class Pacer {
   private long heavyWeight;
   private long lightWeight;
   private long lastAccount;
+  private int answers;
+
+  /** By how many the quick calls outnumber the slow, of those that were timed. */
+  private int quickLead;
+
   private int highestPercent;
 
   /** The same, of the nodes for which tenants compete. */
@@ -151,6 +161,8 @@ final class Pacer {
     if (!isInRound) beginRound();
     heavyWeight += call.weight();
     lastAccount = call.account;
+    if (!call.parks() && answers++ % TIMED_EVERY == 0)
+      quickLead += loop.clusterClock().nowMillis() - call.startMillis < QUEUED_MILLIS ? 1 : -1;
     hear(credit.loadPercent, credit.isContended);
   }
 
@@ -213,18 +225,24 @@ final class Pacer {
   private void endRound() {
     long now = loop.nowMillis();
     hear(flow.contention.loadPercent(), flow.contention.isContended());
-    baseline.add(heavyWeight, !isPacing && highestPercent < FLOODED_PERCENT, now);
+    baseline.add(heavyWeight, !isPacing && !isFlooded(highestPercent), now);
     if (isPacing) steer(now);
     else watch(now);
     isInRound = false;
     if (isPacing || rounds > 0) beginRound();
     heavyWeight = 0;
+    answers = 0;
+    quickLead = 0;
     highestPercent = 0;
     contendedPercent = 0;
   }
 
+  private boolean isFlooded(int percent) {
+    return percent >= FLOODED_PERCENT && quickLead <= 0;
+  }
+
   private void watch(long now) {
-    if (contendedPercent < FLOODED_PERCENT || heavyWeight <= FLOOD_RATIO * lightWeight) {
+    if (!isFlooded(contendedPercent) || heavyWeight <= FLOOD_RATIO * lightWeight) {
       rounds = Math.max(0, rounds - 1);
       return;
     }

@@ -30,6 +30,7 @@ final class Flooder {
   private static final long ACCOUNT = Wire.ACCOUNT + 2;
   private static final String QUEUE = "flood";
   private static final int PINNED_BYTES = 1 << 10;
+  private static final int QUEUED_MILLIS = 12;
   private static final int BATCH = 50;
 
   /** Its other calls store nothing, which keeps a run short. */
@@ -62,8 +63,8 @@ final class Flooder {
     int millis = dice.between(500, 3_000);
     for (var each : boots) {
       if (dice.oneIn(4)) continue;
-      each.process().setLoad(1);
-      world.simulation.afterMillis(millis, () -> each.process().setLoad(0));
+      setSaturated(each, boot, true);
+      world.simulation.afterMillis(millis, () -> setSaturated(each, boot, false));
     }
     // The gateway would refuse more.
     long memory = new NodeMemory(world.shape.memoryBytes()).bytes(NodeMemory.Share.REQUESTS);
@@ -92,6 +93,12 @@ final class Flooder {
       for (var message : messages) seen.set(Integer.parseInt(message.payload().asUtf8()));
       call(new Call.Delete(messages.stream().map(Flooder::receiptOf).toList()));
     }
+  }
+
+  /** Simulated work takes no time, so a late link stands for the queue of a saturated node. */
+  private void setSaturated(Boot node, Boot gateway, boolean is) {
+    node.process().setLoad(is ? 1 : 0);
+    world.network.delay(node.id(), gateway.id(), is ? QUEUED_MILLIS : 0);
   }
 
   private static Receipt receiptOf(Message message) {
