@@ -116,10 +116,35 @@ class InitCommandTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"plannedNodes: 2", "plannedNodes: 999999999", "plannedNodes: 9\nshards: 9"})
+      strings = {
+        "plannedNodes: 2",
+        "plannedNodes: 999999999",
+        "plannedNodes: 9\nshards: 9",
+        "cellSize: 4",
+        "cellSize: -3"
+      })
   void aPlanThatMakesNoSenseIsRefused(String lines) throws IOException {
     assertThat(init(lines + "\n" + HOSTS.replaceAll("shards: .*", ""))).isEqualTo(1);
     assertThat(dir.resolve("out")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 9", "'cellSize: 3', 3", "'cellSize: 0', 0"})
+  void aNewClusterHasCellsUnlessItIsToldOtherwise(String line, int size) throws IOException {
+    assertThat(init(line + "\n" + HOSTS)).isZero();
+    assertThat(NodeConfig.read(dir.resolve("out/node1")).cellSize()).isEqualTo(size);
+  }
+
+  @Test
+  void filesWithoutACellSizeMeanNoCellsAlsoForANodeThatJoins() throws IOException {
+    assertThat(init(HOSTS)).isZero();
+    for (var name : List.of("out/founding.yaml", "out/node1/node.yaml")) {
+      var file = dir.resolve(name);
+      Files.writeString(file, Files.readString(file).replace("cellSize: 9", ""));
+    }
+
+    assertThat(NodeConfig.read(dir.resolve("out/node1")).cellSize()).isZero();
+    assertThat(Founding.readBeside(dir.resolve("out/cluster.json")).cellSize()).isZero();
   }
 
   private int init(String hosts) throws IOException {
