@@ -89,6 +89,22 @@ On 1,000 nodes in zones of 360, 320 and 320, the catalog's replicas used half a 
 a replica there. Every plan tried all 360 for each of 8,000 replicas. It now first asks whether the emptiest node of any free domain would do: 15 to 23 ms for such a plan, against 280 to 310,
 and a 256 MB node has the slower compiler. The simulated 999 nodes had equal zones, and the simulator charges nothing for CPU.
 
+## Staying still
+
+Replicas were seen moving five minutes into steady traffic. We had argued that balancing ends under constant weights, and that weights seldom change. Both hold, but trading stops just inside its
+tolerance, so one late change of one weight can begin it again. `TradeGate` now notes each node's weight when the planner finds nothing to do, and allows no trade until one has drifted by a tenth of a node.
+
+`TradeGateTest` runs the gauges and the planner for an hour of noisy samples on 27 nodes. Replicas moved after the first three minutes, over 12 seeds:
+
+| Noise in a sample | No cells, before | With the gate | Cells of 9, before | With the gate |
+|---|---|---|---|---|
+| 3% | 0 to 6 | 0 | 0 to 4 | 0 |
+| 8% | 0 to 10 | 0 | 0 to 10 | 0 |
+| 15% | 10 to 26 | 0 to 14 | 10 to 94 | 0 to 28 |
+
+The price is that a node can drift to 120% before it trades. Leads are not gated, since they are cheap to move. The gate is in memory, so a new catalog leader looks once more.
+That this was the cause on the real machines is inferred: the long run was not repeated.
+
 ## Not built
 
 Weights by a node's speed. Seen from outside, the median machine of a saturated cluster was 88% busy, so the gain would be a tenth at most. And a machine's speed changed from minute to minute, with its neighbours.
