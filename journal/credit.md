@@ -57,12 +57,16 @@ An integral rule alone swung between 36 and 67% every five seconds, since a load
 | Then ten tenants kept 52%, on a host that gave twenty 68% | Pacing that hardly bound still cut credit to 20 ms | Seven, ten and fourteen tenants keep 88 to 99% of the runs with one beside them |
 | In the model, two flooders slowed each other | After a hiccup of 64 ms each was light again | A flooder stays heavy for a second |
 | In the model, 200 sends were repeated after a backlog had cleared | Deletes had overtaken them, which looked like a loss | Each window judges its own losses, and none for a second after a backlog |
+| In the model, a steady tenant at 95% was slowed | Load alone does not show a queue | Most heavy calls must also take over 10 ms |
 | A paced visibility change was taken for a copy, and sent again | It kept the ID of its arrival, which later calls had passed | A call gets its ID as it first leaves |
 | One run at three times capacity had 72%, and an earlier one 69% | In the first, the busiest node took itself for slow and passed its leads on, five times in 10 s. The second was not traced. | An overloaded node keeps its leads while its peers are busy too |
 
 ## Results
 
-[The manual](../docs/flow-control.md#figures) has the floods.
+[The manual](../docs/flow-control.md#figures) has the floods. Before, one run of the same script had 69% goodput, and a quiet p99 of 8.3 ms alone, 10 beside one flooder, 96 beside four and 48 after a pause.
+
+At full size, `overload` kept 107% (`2cd64127`) and 103% (`610220b8`), with no election and no failed call. `retry-storm` passed on both, with nine nodes and 100,000 clients on those eight cores.
+The first send begun after the kill was acknowledged after 7 and 11 s, and the last after 16 and 34 s. We did not trace that, and have no run from before on this machine.
 
 | Alternated runs | Before | `b8996b62` |
 |---|---|---|
@@ -87,5 +91,6 @@ A shard sees about two calls a turn, so keeping its times for a turn would save 
 ## Open
 
 - Floods of calls that reach no shard. The old limiter held those too, once other calls had slowed.
+- One of three floods by four tenants took the quiet p99 to 2.2 times. It was not traced.
 - A quiet tenant in a broad overload shares a queue of up to 200 ms.
 - Pacing was measured with one loop a node. With more, the load is their mean, or that of one overworked thread.

@@ -368,7 +368,16 @@ class PacingTest {
     assertThat(young.refused).isZero();
   }
 
-  /** One that leaps from nothing to over 85% is slowed like a flood. */
+  @Test
+  void aLargeTenantBelowCapacityNeverWaits() {
+    model.runFor(2_000);
+    model.flow(2, Kind.SEND, CAPACITY * 95 / 100);
+
+    model.measure(20);
+
+    assertThat(model.waited()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 80", "50, 95"})
   void aLargeTenantBelowCapacityIsNotSlowed(int usualPercent, int percent) {
