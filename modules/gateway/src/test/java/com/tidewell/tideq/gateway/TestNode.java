@@ -49,7 +49,7 @@ final class TestNode {
     this(new Gateway(settings, (_, _) -> false, _ -> {}));
   }
 
-  private TestNode(Gateway gateway) {
+  TestNode(Gateway gateway) {
     this.gateway = gateway;
     gateway.attach(backend);
   }

@@ -11,8 +11,6 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Receipt;
-import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.CallLimits;
@@ -36,6 +34,7 @@ import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -433,7 +432,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
    * client that has gone: it may have retried long ago.
    */
   @Nullable RuntimeException admitCall(long owner, boolean sends, boolean waits) {
-    if (http.isAbandoned()) return new RefusedException(Refusal.UNAVAILABLE);
+    if (http.isAbandoned()) return new CancellationException();
     if (sends && permit.isFull(owner)) {
       return SqsError.OVER_LIMIT.because(
           "The queue's owner has reached its quota of stored bytes. Receives and deletes still work.");
@@ -497,7 +496,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   /** Waits for a turn at some part of a wide queue, for no longer than the client does. */
   CompletableFuture<Optional<WidePolls.Turn>> awaitTurn(Queue queue, int waitMillis) {
-    if (http.isAbandoned()) return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
+    if (http.isAbandoned()) return failedFuture(new CancellationException());
     var turn = context.widePolls().await(queue, waitMillis);
     onEndOfWait(() -> turn.cancel(false), true);
     return withKeysError(turn);
