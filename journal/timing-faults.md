@@ -1,7 +1,7 @@
 # Timing faults
 
 **Decision.** `benchmarks/stall.sh` repeats faults under one steady load, on a schedule that each machine works out for itself, and keeps a timeline in tenths of a second.
-By it, silent faults are about within their targets. **Kills, returns, rolling restarts and drains miss theirs, by up to seven times.**
+By it, silent faults are about within their targets. **Kills, returns, rolling restarts and drains miss theirs, by up to eight times.**
 
 ## The set-up
 Three virtual machines of 4 cores, TLS, 60,000 queues, and a generator on a fourth with `--connections 3072`. Their network is a tunnel in user space, on the same cores.
@@ -11,7 +11,7 @@ The peak was 13,510 a second on `928a53cf`, over 15 s. Before a fault, the slowe
 |---|---|---|
 | Kills, stops, empty disks, second failures | `928a53cf` | 8,100 a second, through all nodes |
 | Pauses, cuts, slowness | `5730dbaf` | 7,200 through the two others, and 500 for a bystander |
-| Drains, with a fourth node | `09b9b3b5` | 7,700 |
+| Drains, with a fourth node | Shortly before `09b9b3b5` | 7,700 |
 
 No message was lost, duplicated or changed among 13.6 million.
 
@@ -20,7 +20,7 @@ No message was lost, duplicated or changed among 13.6 million.
 | SIGKILL | 250 | 611, 493, 415, 394, 350; later 989, 341, 556, 278, 282, 301 | **Missed** |
 | Pause | 600 | 506, 470, 505, 612, 498 | One miss |
 | Cut; inward only; outward only | 600 | 448, 559, 489; 502; 483 | Met |
-| A bystander's p99 in those, by the tenth of a second | 50 | 108 to 347, and 42 to 137 just before | **Missed** |
+| A bystander's p99 in those, by the tenth of a second | 50 | 108 to 347, and 46 to 137 just before | **Missed** |
 | Return after a pause or cut | 250 | 87 to 237, and once 401 | One miss |
 | Return with its disk | 250 | 385, 563, 633, 553, 358 | **Missed** |
 | Return with an empty disk and no backlog | 250 | 573, 897, 631, 325, 279 | **Missed** |
@@ -74,14 +74,14 @@ the unsealing of tenants' keys, and about 100 deoptimisations. Only 7 of these 1
 **A drain, 325 ms.** It is a spike of 0.2 s, 13.6 s in and about a second after the node's last lead had gone. The rate hardly falls. It was not traced.
 
 **A second failure, 5.9 s.** The first node lacks 8 s of sends: 270 MB before compression. These links have carried 38 to 221 MB/s, which makes a bound of 1.2 to 7 s. It has also only just
-opened its storage, and loads for about 2 s more. In the worst run nothing completes for 4.1 s, and the backlog is gone 12 s later. The node skips its warm-up, and is ready after 8 or 9 s.
+opened its storage, and loads for about 2 s more. In the worst run nothing completes for 4.1 s, and the backlog lasts over 12 s more. The node skips its warm-up, and is ready after 8 or 9 s.
 
 In four of those runs the first kill also came while the other node was still warming up. That left one node for all clients until the warm-up noticed, and calls took 1.2 to 1.7 s.
 
 ## Faults of the benchmark
 | What we saw | Cause | Now |
 |---|---|---|
-| Stalls of over 2 s, with bursts of failed attempts a second apart | The generator tried a dead node with all its calls once a second, and closed idle connections to do so | It waits for `/health/ready` |
+| Stalls of over 2 s, with bursts of failed attempts a second apart | Probably the generator, which tried a dead node with all its calls once a second, and closed idle connections to do so | It waits for `/health/ready` |
 | Single calls of 15 to 23 s, even once the load had ended | Probably lost packets: 264,000 segments were resent in the runs with 8,192 connections, and about 600 in the next with 3,072 | Fewer connections |
 | A first kill took 0.6 to 2.4 s, and later ones a fraction | Partly the generator's own thousands of new handshakes. With its pools filled beforehand, one took 403 ms. | The same |
 | A fault that cost nothing | A node that fails every 17 s gets its leads back ever later, and led 0 to 3% | The report shows that share, and faults are 35 s apart |
