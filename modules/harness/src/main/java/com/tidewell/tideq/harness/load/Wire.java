@@ -50,6 +50,7 @@ public final class Wire implements AutoCloseable {
   /** A node answers within 10 s, if only to say that it cannot. */
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
+  private static final int NO_NODE = 0;
   private static final int DIALS_AT_ONCE = 100;
   private static final int READY_TIMEOUT_MILLIS = 2000;
 
@@ -93,15 +94,27 @@ public final class Wire implements AutoCloseable {
     return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
   }
 
-  /** The nodes for a call's retries: any node first, and then never the same one twice running. */
+  /**
+   * The nodes for a call's retries: any node first, and then never the same one twice running. A
+   * node for which calls {@linkplain #whenFree wait here} is passed over, since that line can
+   * outlast a retry's patience without the cluster being asked.
+   */
   IntSupplier retryNodes() {
-    var next = new AtomicInteger(anyNode());
-    return () -> next.getAndUpdate(this::nodeOtherThan);
+    var last = new AtomicInteger(NO_NODE);
+    return () -> last.updateAndGet(this::nodeOtherThan);
   }
 
   private int nodeOtherThan(int node) {
     List<Integer> others = nodes.stream().filter(other -> other != node).toList();
-    return others.isEmpty() ? node : others.get(ThreadLocalRandom.current().nextInt(others.size()));
+    List<Integer> free = others.stream().filter(this::hasNoLine).toList();
+    List<Integer> choices = free.isEmpty() ? others : free;
+    return choices.isEmpty()
+        ? node
+        : choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
+  }
+
+  private boolean hasNoLine(int node) {
+    return !requireNonNull(pools.get(node)).room().hasQueuedThreads();
   }
 
   URI endpoint(int node) {
