@@ -47,6 +47,7 @@ class DiagnosisTest {
     status.withObject("/shards/1/stream").put("leader", 0);
 
     assertThat(conditions()).containsExactly(Condition.SHORT, Condition.LEADERLESS);
+    assertThat(conditions().reversed()).as("the order in which status lists them").isSorted();
     assertThat(problems())
         .noneMatch(problem -> problem.contains("still served"))
         .map(DiagnosisTest::headline)

@@ -104,7 +104,8 @@ public final class MinorityFaults {
     transfer(stream, dice.anyOf(heirs));
     world.simulation.runFor(PLANNED_MILLIS);
     network.starve(victim.id(), Ports.raft(stream));
-    world.simulation.afterMillis(dice.between(0, 600), () -> transfer(Groups.state(shard), victim));
+    world.simulation.afterMillis(
+        dice.between(0, 1_000), () -> transfer(Groups.state(shard), victim));
   }
 
   /** The newcomer stops taking one group's entries, at some moment of the move. */
