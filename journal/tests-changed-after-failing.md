@@ -170,3 +170,27 @@ Two runs on lent machines failed for their ports: those of the harness lay in th
 | `FullCatalogTest`: the heap's ceiling stayed at 2,048 MB | [The product](dividing-the-heap.md#a-ceiling-that-did-not-fall). | Unchanged. |
 | `RetriedChangeTest`: a deleted queue's name was still in one node's copy of the catalog | The test. A change of the simulated timing showed it. A copy may be behind, and only the shard's refusal is promised. | It asks all three nodes, not one. Each must know no such queue, or have its route refused as stale and then know none. |
 | `ShutOutTest` of `acceptance` had not failed | It gave a revocation 2 s to reach every node. | The poll must end with an error before any message is sent, and every node must come to refuse the key. The message must still be received for the first time. |
+
+## A seventh review
+
+This one covers the changes after `0a5289b`. **Two eased tests had hidden faults of the product.**
+
+| Change | Verdict |
+|---|---|
+| `FifoQueueTest`: 30 workers ask at once, after 100 were refused | **It hid a fault,** which 0.1.0 has too: [claims counted as bulk data](reading-for-faults.md). It has 100 again. |
+| `aLargeTenantBelowCapacityNeverWaits` went with the limiter | **It hid a fault.** Put back, it failed: a steady tenant at 95% of capacity was paced like a flood. Pacing now needs a standing queue, and the original passes. |
+| `ShieldTest` and `FairSharingTest` became `PacingTest` and `CreditTest` | They run real routers, **but had lost cases.** Back, and passing unchanged code: floods of long polls over 5,000 and 12,000 connections, a new tenant taken for a flood, two stalls of a young tenant, and a flood of ten times capacity where three had been left. |
+| The same lost their stalls of 20 s | The originals were wrong. Their model had no deadline, and a real router refuses a call after 10 s. |
+| The same no longer join the `connections` quota to pacing, nor spare a flood after a fault; `TenantsTest` lost four tests of that | Follows the product. The quota is in `KeysAndQuotasTest`, and a flood after a fault must now be slowed. |
+| `SlowShardTest` sends 25 calls to the healthy shard, not 200, and 125 to one that is back, not 300 | The originals held more than the gateway's 4 MB let in. **25 was far too few,** and is now all that fits beside the stalled calls. 125 is kept: it is over a stalled shard's 100, and a heavy tenant's share ends below 140. |
+| The simulator gives a starved node the state's lead within 600 ms, not 1,000 | **Was narrower.** With 600 to 1,000 ms alone, 147 stalls kept their bound. It is 1,000 again, and 4 of 300 seeds catch `state-lead-stays`. |
+| The simulator strikes only a shard that its probes reach, and none if the catalog is full | The original was wrong: a slow disk that writes nothing delays nobody. The bounds are the same, and every group must still leave the victim. |
+| `LaggingReplicaTest` waits 1.5 s for the leads, not 1 | As strict. It lost a wait of 0.5 s before that, and its send now has 1 s. |
+| `DiagnosisTest` moved to the gateway | **Lost the order of shards.** The order of their conditions is asserted again, but not the command's table. |
+| `CommandLineTest` waits for "All is well" | The original failed on any stall of a busy machine. Every look must agree with its exit code. |
+| `GapTest` cuts the third replica off | Follows the product, which has two donors. The count is still exact. |
+| `DirectoryTest` takes its old route from the node that calls | As strict. That node's copy now surely has the old route. |
+| `FakeShards` holds counts apart; `ForgedFloodTest` sets saturation by hand | As strict. A count that hangs has a test of its own, and `CreditTest` asks when a router is saturated. |
+| `ArchitectureTest` lets the gateway use the transport; `FifoTest` expects SQS's code | Follow the product. |
+
+`LocalDiskTest`, `RetriedChangeTest`, `ShutOutTest` and `DamageTest` are as the section above says. The rest followed a new parameter, or gained assertions.
