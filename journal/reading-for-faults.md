@@ -1,6 +1,6 @@
 # Reading the new data path for faults
 
-**Decision:** code that the simulator does not run is read by someone who did not write it, and each suspicion becomes a test before it is fixed.
+**Decision.** Code that the simulator does not run is read by someone who did not write it, and each suspicion becomes a test before it is fixed.
 Reading the changes after `0a5289b` found four faults. None loses or doubles a message.
 
 | Fault | Fix | Why the simulator missed it |

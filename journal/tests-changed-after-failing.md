@@ -1,5 +1,7 @@
 # Tests that were changed after they failed
 
+**Decision.** A test that fails is replaced only by one as strict, and someone other than its author judges each such change.
+
 ## The problem
 
 Six checks had been eased after a failure, each by someone who wanted it to pass. A wrong test may be
@@ -185,6 +187,9 @@ This one covers the changes after `0a5289b`. **Two eased tests had hidden faults
 | `SlowShardTest` sends 25 calls to the healthy shard, not 200, and 125 to one that is back, not 300 | The originals held more than the gateway's 4 MB let in. **25 was far too few,** and is now all that fits beside the stalled calls. 125 is kept: it is over a stalled shard's 100, and a heavy tenant's share ends below 140. |
 | The simulator gives a starved node the state's lead within 600 ms, not 1,000 | **Was narrower.** With 600 to 1,000 ms alone, 147 stalls kept their bound. It is 1,000 again, and 4 of 300 seeds catch `state-lead-stays`. |
 | The simulator strikes only a shard that its probes reach, and none if the catalog is full | The original was wrong: a slow disk that writes nothing delays nobody. The bounds are the same, and every group must still leave the victim. |
+| The simulator's nodes have at least 4 MB in the seeds with two cells | Kept. At 2 MB the catalog rightly refuses their wide queues, and lower seeds still have such nodes. |
+| The harness's retries pass over a node for which its own calls are in line | As strict. `suspended-leader` (seed 303977) failed with 4,096 open files: 8 retries waited 90 s, and 287,517 calls were held back by that limit. A retry in that line asks no node. First attempts still go to the hung node, the limit stands, and with no line nothing changes. This was judged from the code, not from that run's history. |
+| `CellsTest` lets the busiest leader have 1.3 of the mean, after 1.257 failed 1.25 | **Looser than `WeightedPlannerTest`,** for every shape. It now has that test's 1.2 and 1.25. Only 27 nodes in cells of three need 1.25 for 1.2, and reach 1.23. |
 | `LaggingReplicaTest` waits 1.5 s for the leads, not 1 | As strict. It lost a wait of 0.5 s before that, and its send now has 1 s. |
 | `DiagnosisTest` moved to the gateway | **Lost the order of shards.** The order of their conditions is asserted again, but not the command's table. |
 | `CommandLineTest` waits for "All is well" | The original failed on any stall of a busy machine. Every look must agree with its exit code. |

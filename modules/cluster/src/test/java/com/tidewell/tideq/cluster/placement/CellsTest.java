@@ -124,8 +124,17 @@ class CellsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"9,3", "9,9", "27,0", "27,3", "27,9", "81,0", "81,3", "81,9"})
-  void zipfTrafficIsEvenedOutAndCellsStay(int nodes, int size) {
+  @CsvSource({
+    "9,3,1.2",
+    "9,9,1.2",
+    "27,0,1.2",
+    "27,3,1.25",
+    "27,9,1.2",
+    "81,0,1.25",
+    "81,3,1.25",
+    "81,9,1.25"
+  })
+  void zipfTrafficIsEvenedOutAndCellsStay(int nodes, int size, double most) {
     double[] sums = new double[5];
     int mostPartners = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
@@ -143,7 +152,7 @@ class CellsTest {
       assertApart(members, placements);
       assertThat(counts(placements, Placement::replicas).values()).containsOnly(12L);
       assertThat(busiestLeader(nodes, placements, loads))
-          .isLessThan(Math.max(1.3, 1.01 * heaviestShard(nodes, loads)));
+          .isLessThan(Math.max(most, 1.01 * heaviestShard(nodes, loads)));
     }
     System.out.printf(
         "%d nodes, cells of %d: %.0f replicas moved, busiest leader %.2f, busiest heir %.2f, %.1f partners (%d at most), %.0f replica sets%n",
