@@ -20,7 +20,7 @@ overloaded by other work, and each row is one run.
 
 The second row taught the most. A smaller heap gave a higher peak, probably because the stall filled the buffers. So the figure
 to design for is the one under overload, and the kept settings were also run with twice the load that the nodes could
-carry, with half-megabyte bodies, and with a backlog. [Deployment](../docs/deployment.md#memory) has those peaks.
+carry, with half-megabyte bodies, and with a backlog. [The last section](#the-peaks) has those peaks.
 
 ## The choice
 
@@ -35,3 +35,16 @@ keys with the JDK alone. That change went in with the last row, and was not meas
 
 Connections are not capped by `memoryMb`. Dedup keys were not either, but [now are](dedup-table.md#the-cap). No run lasted the five minutes that fill the dedup window, and
 none had more than 10,000 queues.
+
+## The peaks
+
+Peak resident memory (`VmHWM`, the largest of three nodes) with `memoryMb: 256`, TLS on, 32 shards, and each node held
+to one core with `taskset` on a busy 32-core machine. One run each; every run passed the load generator's checks.
+
+| `tideq bench`, on a build with a heap of 80 MB | Peak |
+|---|---|
+| None: just started | 139 MB |
+| `--queues 3000 --rate 1000 --size-spread 1 --duration 40s` | 191 MB |
+| `--queues 3000 --mode fill --messages 300000 --size 100 --batch 10 --rate 6000` | 216 MB |
+| `--queues 20 --rate 120 --size 500000 --body random --batch 2 --duration 6s` (some calls refused and retried) | 217 MB |
+| `--queues 10000 --rate 5000 --duration 10s` (about twice what the nodes could carry) | 225 MB |

@@ -1,7 +1,7 @@
 # A slot for each call
 
 **Decision.** A call lives in a reused slot from its head to its answer. Its signature is checked on the head's own bytes, and its answer goes from the loop's
-buffer straight to the socket. [HTTP and signatures](../docs/http.md) describes the result.
+buffer straight to the socket. [HTTP and signatures](../docs/internals/gateway.md) describes the result.
 
 ## The problem
 A message is three calls. For them the packages `http` and `auth` allocated 17,700 bytes at `ff4eea3`: a copy of each body and head, strings for the

@@ -1,7 +1,7 @@
 # Actions in place
 
 **Today.** Both protocols are parsed onto one tape of offsets, the message actions are pooled state machines, and answers are written from the reply's bytes.
-A call on messages allocates nothing in `wire`, `actions` or `message`. Its rare branches still use futures, over the same calls. [The manual](../docs/actions.md) has the path.
+A call on messages allocates nothing in `wire`, `actions` or `message`. Its rare branches still use futures, over the same calls. [The manual](../docs/internals/gateway.md) has the path.
 [Later work](what-is-left-in-the-gateway.md) parses a copy of the request, keeps less of a waiting send, and does use LZ4's acceleration.
 
 ## The problem

@@ -108,3 +108,15 @@ That this was the cause on the real machines is inferred: the long run was not r
 ## Not built
 
 Weights by a node's speed. Seen from outside, the median machine of a saturated cluster was 88% busy, so the gain would be a tenth at most. And a machine's speed changed from minute to minute, with its neighbours.
+
+## The planner's results
+
+The busiest leader's traffic against the mean, for 60,000 Zipf queues. These are the planner's results without cells, on computed weights, over 12 random
+assignments of queues (`WeightedPlannerTest -Dseeds=12`), with the queues that `status` names [widened](../docs/wide-queues.md) once as it advises.
+
+| Nodes | Shards | By count alone | Balanced | Replicas moved | Replica sets, before and after |
+|---|---|---|---|---|---|
+| 3 | 32 | 1.08 to 1.34 | 1.01 to 1.04 | 0 | 1, 1 |
+| 9 | 36 | 1.42 to 1.81 | 1.04 to 1.11 | 8 to 12 | 3, 5 to 13 |
+| 27 | 108 | 1.45 to 2.31 | 1.06 to 1.17 | 6 to 40 | 9, 15 to 40 |
+| 81 | 324 | 1.91 to 2.50 | 1.12 to 1.43 | 54 to 106 | 27, 79 to 109 |

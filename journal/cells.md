@@ -69,3 +69,17 @@ While a drained node has a replacement in its cell, nothing else moves to it. Be
 
 Its clusters had at most six nodes and three shards, and it charges nothing for links, so it could show none of this. Seeds from 10,000,000 on now have two cells. Four of the first 1,501 failed, all through the new shape:
 in three, nodes of 2 MB rightly had no room in the catalog for wide queues on so many shards, and once a slow disk struck a node that no probe reached, and so wrote nothing. Such nodes now have 4 MB, and the victim holds a probed shard.
+
+## The sizes side by side
+
+| `cellSize` | 3 | 9 | 0 |
+|---|---|---|---|
+| Nodes that one shares a shard with: mean, most | 2, 2 | 6, 6 | 3.9, 10 |
+| Pairs of nodes whose joint failure stops a shard | 8% | 23% | 15% |
+| Busiest leader, against the mean | 1.10 | 1.09 | 1.13 |
+| Busiest heir of a dead node, against the mean | 1.76 | 1.56 | 1.69 |
+| Messages a second on 18 machines | 68,000 | 65,900 and 65,800 | 67,800 |
+| The same, 5 to 19 s after one is killed | 57,000 | 57,900 and 65,400 | 53,300 |
+
+The first four rows are the planner's results for 27 nodes and computed Zipf weights (`CellsTest -Dseeds=24`). The last two are single runs on four-core virtual machines with TLS, under eight
+generators: `bench --queues 24000 --width 6 --follow-leaders --window 800 --connections 3072 --warmup 70s --part I/8`.

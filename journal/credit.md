@@ -63,7 +63,7 @@ An integral rule alone swung between 36 and 67% every five seconds, since a load
 
 ## Results
 
-[The manual](../docs/flow-control.md#figures) has the floods. Before, one run of the same script had 69% goodput, and a quiet p99 of 8.3 ms alone, 10 beside one flooder, 96 beside four and 48 after a pause.
+[The last section](#the-floods) has the floods. Before, one run of the same script had 69% goodput, and a quiet p99 of 8.3 ms alone, 10 beside one flooder, 96 beside four and 48 after a pause.
 
 At full size, `overload` kept 107% (`2cd64127`) and 103% (`610220b8`), with no election and no failed call. `retry-storm` passed on both, with nine nodes and 100,000 clients on those eight cores.
 The first send begun after the kill was acknowledged after 7 and 11 s, and the last after 16 and 34 s. We did not trace that, and have no run from before on this machine.
@@ -94,3 +94,17 @@ A shard sees about two calls a turn, so keeping its times for a turn would save 
 - One of three floods by four tenants took the quiet p99 to 2.2 times. It was not traced.
 - A quiet tenant in a broad overload shares a queue of up to 200 ms.
 - Pacing was measured with one loop a node. With more, the load is their mean, or that of one overworked thread.
+
+## The floods
+
+The aims are 80% of capacity at three times the load, and a quiet tenant's p99 at most doubled beside a flood of ten times capacity.
+The first held in each of these runs of `benchmarks/flood.sh`, and the second in all floods but one. The last run is of `da3a3726`, for 10 s a step, and the others of `610220b8`, with one core and one loop a node, on an 8-core EPYC virtual machine:
+
+| Capacity, messages/s | Goodput at 3 times | Quiet p99 alone, ms | Beside one flooder | Beside four | Beside one, after a node's pause | The floods' messages/s |
+|--:|--:|--:|--:|--:|--:|--:|
+| 14,349 | 159% | 8.9 | 10.6 | 14.8 | 9.1 | 4,900 to 5,800 |
+| 14,787 | 121% | 10.0 | 11.2 | **22.1** | 13.9 | 3,200 to 5,300 |
+| 12,087 | 116% | 10.2 | 15.6 | 11.6 | 13.8 | 3,600 to 5,200 |
+
+No attempt failed. The script leaves out a flood's first seconds, in which nothing shields a quiet tenant. Capacity is a closed loop of 512 messages, which an open loop can pass, and the host's speed drifts.
+A third of a flood's 6,000 connections carry sends. Once all of those are waiting, its further sends queue in the generator, so the nodes do not see ten times their capacity arrive.

@@ -1,7 +1,7 @@
 # Noticing a failed leader
 
 **Today.** Followers judge their leader, on a clock that stops while they are overdue themselves. The timeout is 300 ms, and grows to 1,200 ms with the
-gaps lately seen. A leader admits in its heartbeats that it is unanswered or stuck, and never resigns for that. [Consensus](../docs/consensus.md#elections) has the rules.
+gaps lately seen. A leader admits in its heartbeats that it is unanswered or stuck, and never resigns for that. [Consensus](../docs/internals/consensus.md#elections) has the rules.
 
 ## The problem
 

@@ -36,7 +36,7 @@ its first delay was, so that all other queues are spared.
 
 ## Numbers
 
-The memory figures are in [the manual](../docs/queue-engine.md#the-view). The structures are primitive
+The memory figures are in [the manual](../docs/internals/queue-engine.md#the-view). The structures are primitive
 arrays on the heap, not off it, under [a budget](a-budget-for-views.md).
 
 One profile of a node (Flight Recorder, 1,928 samples, 20,000 messages a second offered over 6,000

@@ -1,7 +1,7 @@
 # Staging the turn
 
 **Decision.** A turn takes its peers first. It then reads a ration of clients, many at a time, serves them, and writes all answers back to back. Plain reads and writes pass Netty's pipeline by,
-also under TLS. The log's writer lingers with the loops, and nothing lingers while one shard has most of a node's work. epoll stays. [Threads and links](../docs/threads.md) has the rules.
+also under TLS. The log's writer lingers with the loops, and nothing lingers while one shard has most of a node's work. epoll stays. [Threads and links](../docs/internals/threads.md) has the rules.
 
 ## The problem
 

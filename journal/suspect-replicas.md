@@ -6,7 +6,7 @@ nats-server issues 2792 and 7038 a wiped node helped to elect a lagging one, and
 was lost. With suspicion switched off, 93 of 600 of our own simulated runs fail.
 
 ## The rule
-A replica that may have forgotten is left out until a leader vouches for it (`docs/consensus.md`).
+A replica that may have forgotten is left out until a leader vouches for it (`docs/internals/consensus.md`).
 The alternative, only reasoned about, is to give a wiped node a new identity and change the
 membership. That needs an operator or a controller for each disk fault, and does nothing for a
 restored backup, which still has its old identity.

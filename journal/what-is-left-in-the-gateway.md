@@ -1,7 +1,7 @@
 # What is left in the gateway
 
 **Decision.** A request is parsed in one warm array, a JSON body is stored as its sender escaped it, and cold objects are fetched for a run of calls at once.
-The launcher has the loops over a body compiled by themselves. LZ4 stays, at acceleration 3. [Actions](../docs/actions.md) and [HTTP](../docs/http.md) describe the result.
+The launcher has the loops over a body compiled by themselves. LZ4 stays, at acceleration 3. [Actions](../docs/internals/gateway.md) and [HTTP](../docs/internals/gateway.md) describe the result.
 
 The gateway's user time went from 62 µs a message to about 40 on a quiet host, and to 50 to 57 on a busy one. **About 21 µs are passes over bytes, and stay.**
 

@@ -44,7 +44,7 @@ class ManualTest {
   }
 
   private static List<Path> pagesIn(String folder) throws IOException {
-    try (var files = Files.list(README.resolveSibling(folder))) {
+    try (var files = Files.walk(README.resolveSibling(folder))) {
       return files.filter(file -> file.toString().endsWith(".md")).toList();
     }
   }

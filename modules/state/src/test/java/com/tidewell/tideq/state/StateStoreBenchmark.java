@@ -7,7 +7,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Times a record's life (create, swap, retire) on three simulated replicas on one thread, so the
- * figure is the CPU of the store, Raft and the log together. docs/state-store.md has the command.
+ * figure is the CPU of the store, Raft and the log together. See docs/internals/state-store.md.
  */
 final class StateStoreBenchmark {
   private static final int SPACES = 2_000;
