@@ -1,6 +1,6 @@
 # A budget for views
 
-All that the engine keeps for a queue, beyond its fixed cost, is charged to its tenant from one budget for the node: [a share of
+**Decision.** All that the engine keeps for a queue, beyond its fixed cost, is charged to its tenant from one budget for the node: [a share of
 its heap](dividing-the-heap.md). The largest holders are refused first. A tenant past its share can still empty each queue, one message at a time.
 
 ## The problem

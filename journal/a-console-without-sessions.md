@@ -1,5 +1,7 @@
 # A console without sessions
 
+**Decision.** The console is a static page that signs ordinary API calls in the browser. The server keeps no sessions, and has no second copy of the access rules.
+
 Tenants must see only their own queues, and a console is the usual place for a second, weaker copy of that rule to grow. The options that
 lost were reasoned about, not built.
 

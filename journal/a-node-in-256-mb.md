@@ -1,5 +1,7 @@
 # A node in 256 MB
 
+**Decision.** A small node sets 128 MB aside for the JVM, and sizes everything from the rest. Its heap has since grown to 88 MB and [been divided into budgets](dividing-the-heap.md), which cap connections too.
+
 ## The problem
 
 `memoryMb: 256` gave half to the heap and about a quarter to storage, as on a large node. Under light load the process

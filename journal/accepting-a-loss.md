@@ -1,5 +1,7 @@
 # Going on after a majority has lost its data
 
+**Decision.** After an accepted loss, a shard's live messages are copied to fresh subjects, and the catalog is restored from the newest copy on any node. So no number is given out twice.
+
 ## The problem
 
 Raft can make one survivor the truth. But the survivor may lack the newest entries, and then it gives out the same numbers again. A new message

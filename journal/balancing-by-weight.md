@@ -1,5 +1,7 @@
 # Balancing by measured load
 
+**Decision.** Lasting changes of a shard's traffic and bytes become weights in the catalog, and the planner passes leads and trades replicas by those. Trades now keep within [cells](cells.md).
+
 ## The problem
 
 Every node led four shards, and that was called even. With 60,000 Zipf queues on 27 nodes the busiest leader then carries 3.0 times the mean, and 1.5 to 2.3 times once the largest

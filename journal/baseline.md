@@ -1,5 +1,7 @@
 # The baseline
 
+**Decision.** Later builds are timed against the first one that did the whole job, as well as against the last release.
+
 The baseline is commit `a48d9a3ae1c1`: the first in which a stock SDK carries messages through a three-process cluster
 that survives the loss of any node, the simulator passes 1,000 seeds, and the benchmark completes the main job with 60,000
 queues of 3,000 tenants. Later versions are timed against it.

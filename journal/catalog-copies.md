@@ -1,5 +1,7 @@
 # Every read of the catalog comes from a local copy
 
+**Decision.** Every node serves from its own copy of the catalog, which one feed keeps current. A read that must be current asks for a confirmed revision, and waits until the copy has it.
+
 ## The problem
 
 Each call needs a key and a route, 300,000 times a second. Existing queues must work while the catalog has no majority,

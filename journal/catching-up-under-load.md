@@ -1,5 +1,7 @@
 # Catching up under load
 
+**Decision.** A leader pins the log that a lagging follower will need, and slows new entries for one that cannot gain. Catch-up has since become [background work](background-work.md), and takes bodies from [two donors](two-donors.md).
+
 All runs had the nodes and the generator on 10 shared cores (`taskset -c 22-31`).
 
 ## Snapshots that never ended

@@ -1,5 +1,7 @@
 # Checking histories by bounds, not by search
 
+**Decision.** The checker works out when each message may and must have existed, and holds every call to those bounds. It does not search for a linearization, and shares no code with the product.
+
 ## The problem
 The promises are about what clients see, so the judge has to be a record of calls. Three things make
 that hard. A full-size run has 150 million events. Under faults many calls have no known outcome.

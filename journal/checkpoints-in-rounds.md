@@ -1,5 +1,7 @@
 # Checkpoints in rounds
 
+**Decision.** A checkpoint cuts every group in turn, waits for the log to be synced past the cuts, and writes them as one RocksDB batch and one flush.
+
 ## The problem
 
 Restart must not read the backlog, and the log cannot be freed until what it told is saved elsewhere.

@@ -1,5 +1,7 @@
 # Cold objects on the message path
 
+**Decision.** A message should touch as few cold objects as it can. The structures here have since been replaced: see [the view](a-queue-in-one-object.md), [the stream](flat-stream.md) and [state writes](state-writes-in-place.md).
+
 ## The problem
 
 With 60,000 queues, a profile put about 45 µs a message, for three replicas together, in the engine

@@ -1,5 +1,7 @@
 # Moving and repairing bodies
 
+**Decision.** Where bodies lie is a node-local table beside the replicated index, and compaction, repair and snapshots all work through it. [Missing bodies](missing-bodies.md) has the later rules for repair.
+
 ## Problem
 A body stays in the log record that brought it, and each node's log is different. Survivors of a
 mostly dead segment must move, damaged bodies must come back from a peer, and a snapshot must not

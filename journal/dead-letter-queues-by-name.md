@@ -1,5 +1,7 @@
 # A dead-letter queue that is created again
 
+**Decision.** A `RedrivePolicy` follows its target's name. A create points its sources at the new queue before it answers, and the catalog's leader mends any that raced it.
+
 A source's shard knows its dead-letter queue as a subject, and subjects are never reused. So a queue that was deleted and created again got no
 dead letters, although its sources' `RedrivePolicy` still named it. Infrastructure tools replace queues in just this way.
 

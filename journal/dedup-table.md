@@ -1,5 +1,7 @@
 # The dedup table
 
+**Decision.** Dedup keys are an append-only log in rows of 128, which expires from its front. Only an index of under 10 bytes a key stays in memory, and it is capped.
+
 ## Problem
 At 100,000 sends a second a node of a three-node cluster holds 31.5 million keys. They are replicated
 state, so they must be in every checkpoint and snapshot, the same on every replica, and expire by log

@@ -1,5 +1,7 @@
 # Draining a cold backlog beside live traffic
 
+**Decision.** Long runs of cold bodies are read with `O_DIRECT`, and spare segments are freed 4 MB at a time. On 0.1.0 that met the goal for the rate, and **missed** that for live latency.
+
 The goal is 100,000 messages a second from the disk, with the p99 of live traffic at most doubled. The rate is met. The latency is not.
 
 ## A figure that flattered

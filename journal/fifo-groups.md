@@ -1,5 +1,7 @@
 # FIFO groups
 
+**Decision.** A receive finds a free group by searching the stream's tags lazily, and remembers at most 32 messages of each group that it passes. It is filled from one group before the next.
+
 ## The problem
 
 A receive must find a group that is not blocked. One group may be blocked for hours with millions of

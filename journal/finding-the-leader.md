@@ -1,5 +1,7 @@
 # Finding a shard's leader
 
+**Decision.** A router probes a shard's replicas, which tell it when one wins, and sends a payload only to a node that says that it leads. The waits have [since been shortened](../docs/internals/placement.md#routing), and [credit](credit.md) has replaced resends to a busy shard.
+
 ## The problem
 
 A killed leader resets its connections, but a paused or cut-off one says nothing. A long poll is silent for 20 s when all is

@@ -1,5 +1,7 @@
 # Following the manual
 
+**Decision.** A command calls a node that is ready, and `status` ends with what is wrong and what to do. [A later trial](saying-what-is-so.md) moved that diagnosis to the node.
+
 Every test passed, but Tideq had never been used from its manual alone. So we followed the manual to the letter, as an on-call engineer
 and as a tenant's developer, made the usual mistakes, and then read the tree. These findings took a decision.
 

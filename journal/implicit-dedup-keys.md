@@ -1,7 +1,6 @@
 # Every send has a dedup key
 
-## The decision
-A send with no dedup ID is keyed by its SDK's invocation ID and its content. That ID is proof of one call only from SDKs that are known to draw it afresh.
+**Decision.** A send with no dedup ID is keyed by its SDK's invocation ID and its content. That ID is proof of one call only from SDKs that are known to draw it afresh.
 From any other it is evidence: two first attempts are two messages, a retry matches only a lone earlier attempt, and a receive is not replayed.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The stream's index: pages against rows
 
+**Decision.** The stream's index is in pages of 64 messages. They took a third of the CPU of a row for each message.
+
 ## Problem
 A node holds up to 222 million messages, so the index cannot be on the heap. It also takes 100,000
 appends and as many releases a second, on each of three replicas, out of 200 µs of CPU a message for

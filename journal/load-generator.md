@@ -1,5 +1,7 @@
 # The load generator
 
+**Decision.** The generator has its own client, derives each message from the seed so that it keeps two bits for it, and sends a long poll as each send leaves.
+
 ## The problem
 The target is 150,000 unbatched messages a second, which is 450,000 signed HTTP calls. The generator shares 32 cores with
 three nodes, so it has about 10: some 65 µs a message. It must also check every message for ten minutes (90 million of them),

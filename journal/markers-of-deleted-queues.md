@@ -1,6 +1,6 @@
 # Markers of deleted queues
 
-A deleted queue's marker is never removed. It is archived, so that no start reads it, and its bytes count among what its tenant holds of the disk.
+**Decision.** A deleted queue's marker is never removed. It is archived, so that no start reads it, and its bytes count among what its tenant holds of the disk.
 Near a full disk the largest holders are refused new queues as well as sends.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Metrics that cost the data path nothing
 
+**Decision.** Each loop counts calls in plain arrays, which a scrape sums. Figures of queues come from a census on the leader at scrape time, and only the worst queues get series.
+
 Two problems. The main job is bound by cache misses, so a metric may not add shared counters or label look-ups to a call. And 60,000
 queues cannot be series on every scrape, yet "which queue is stuck?" is the question people ask. The options that lost below were
 reasoned about, not built.

@@ -1,5 +1,7 @@
 # Moving replicas
 
+**Decision.** A move's whole state is a placement in the catalog, towards which each group's leader takes one step at a time. The newcomer learns in both groups, and then [takes over the old vote](exchanging-voters.md).
+
 ## The problem
 
 A shard is two groups that must stay on the same nodes. Its stream may take hours to copy and its state seconds. Any node may

@@ -1,5 +1,7 @@
 # When one part is slow
 
+**Decision.** One slow node, loop or shard may take only a bounded part of what others need: TLS handshakes run off the loops, and calls for a silent shard or catalog get a fixed share of memory. [Credit](credit.md) and [the staged turn](staging-the-turn.md) have since changed how calls wait.
+
 ## The problem
 
 Three failures of availability were open, and their logs were gone: [two on busy machines](separate-machines.md#checking-availability-on-busy-machines)

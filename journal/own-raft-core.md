@@ -1,5 +1,7 @@
 # Our own Raft core
 
+**Decision.** Tideq has its own Raft core. The libraries that were measured needed hundreds of threads, and cannot be replayed from a seed.
+
 ## The problem
 A node hosts 30 to 100 groups. They must share one log and one fsync, fit a 256 MB process, and run
 under a seeded simulator. Writing Raft means owning its bugs, so libraries were measured first.

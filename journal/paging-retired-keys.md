@@ -1,6 +1,6 @@
 # Paging retired keys
 
-A space's retired keys, and the numbers of its record pages, stay in its own row only while they are four runs or fewer and lie
+**Decision.** A space's retired keys, and the numbers of its record pages, stay in its own row only while they are four runs or fewer and lie
 close together. Any other set lies in bitmaps of 32,768 numbers, one to a row, behind a small cache.
 
 ## The problem

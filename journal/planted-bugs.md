@@ -1,5 +1,7 @@
 # Planted bugs
 
+**Decision.** Bugs are planted as patches, never as switches in the product, and `planted-bugs/run` shows that each is caught. The results below are of several earlier builds.
+
 ## The problem
 
 A simulator that passes says little until it has been seen to fail. So bugs were planted, as patches

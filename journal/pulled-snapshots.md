@@ -1,5 +1,7 @@
 # Snapshots are pulled into a spare table
 
+**Decision.** A follower pulls a snapshot into a spare table, at its own pace, and then flips the tables. Bodies now come from [two donors](two-donors.md).
+
 ## The problem
 A group's pages can be hundreds of megabytes, and its bodies far more. A node that returns may need
 snapshots of all its groups at once, from many leaders, under full load. A crash at any step must

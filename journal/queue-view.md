@@ -1,6 +1,6 @@
 # The queue view
 
-Every replica keeps a view of each queue, derived from the two stores. Its usual case is [one flat object](a-queue-in-one-object.md).
+**Decision.** Every replica keeps a view of each queue, derived from the two stores. Its usual case is [one flat object](a-queue-in-one-object.md).
 
 ## The problem
 

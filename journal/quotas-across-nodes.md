@@ -1,5 +1,7 @@
 # Quotas and keys without a shared counter
 
+**Decision.** No quota has a shared counter. Rates and connections count on each node, queues are counted from the node's copy of the catalog, and stored bytes are measured afterwards.
+
 A tenant can call any node, and the catalog is off the data path. An exact cluster-wide quota would put a round trip, or
 a lease protocol, on every call. The options here were reasoned about, not built, except the chosen ones.
 

@@ -1,5 +1,7 @@
 # A restore that only adds
 
+**Decision.** A restore creates what is missing, by the ordinary steps, and changes nothing that exists. So it is safe on a cluster that is serving.
+
 ## The problem
 
 Every node has a copy of the catalog, so a lost majority was already [mended from copies](accepting-a-loss.md). Nothing helped after a tenant was removed by

@@ -1,5 +1,7 @@
 # A retried receive must get its claim back
 
+**Decision.** A retried receive ends its earlier attempt, waits for the claims under way, and then looks for that attempt's claim, in every part of a wide queue.
+
 ## The problem
 After a kill under load, one message once took 32 s from send to receive: a visibility timeout. Nothing was lost or duplicated, so no
 checker objected. A claim records its attempt ID, and a retry looks for it. That covers a lost reply, but only if the retry comes

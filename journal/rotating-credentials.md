@@ -1,5 +1,7 @@
 # Rotating the cluster's own credentials
 
+**Decision.** Later admin keys are random, and sealed in the catalog. Certificates are shut out by replacing the authority. The cluster's secret cannot be rotated.
+
 ## The admin key
 
 It was derived from the cluster's secret, which is permanent, so a leaked `cluster.json` meant a new cluster. The options

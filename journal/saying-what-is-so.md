@@ -1,6 +1,6 @@
 # Saying what is so, on call and in the console
 
-The node makes one diagnosis, which `tideq status` and the console both show. A figure that could not be read again looks old. What destroys or shares messages is audited, and a
+**Decision.** The node makes one diagnosis, which `tideq status` and the console both show. A figure that could not be read again looks old. What destroys or shares messages is audited, and a
 command that destroys them asks first.
 
 A trial of 0.1.0 as a new user found about twenty places that misled. Our tests had each asked whether a fault that we had thought of is shown, and never whether "All is well" can appear

@@ -1,5 +1,7 @@
 # Securing the two ports
 
+**Decision.** A node uses TLS whenever it listens beyond loopback, unless a proxy ends it for clients. Every peer link also proves the cluster's secret by a challenge, and a certificate names its node's ID.
+
 ## The problem
 
 At first a peer was let in if its hello held a hash of the cluster's secret. That hash went over the wire as it was, so

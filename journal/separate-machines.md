@@ -1,5 +1,7 @@
 # What separate machines showed
 
+**Decision.** Faults and scale are also run on separate machines, since one machine hides power cuts and the cost of links. This entry records what those runs found in earlier builds.
+
 ## The problem
 
 Everything had run on one machine or in the simulator. There a kill keeps the page cache, links are free, and nobody

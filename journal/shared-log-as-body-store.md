@@ -1,5 +1,7 @@
 # One log for all groups, which is also the body store
 
+**Decision.** All of a node's groups append to one log, and a body stays where it was first written. The writer now [lingers](the-cost-of-a-sync.md) under load.
+
 ## The problem
 
 A node takes up to 400 MB/s of bodies for dozens of groups, and the goal is at most 1.2 disk bytes a

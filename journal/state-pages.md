@@ -1,6 +1,6 @@
 # State records in pages
 
-Records lie in pages of 32 keys, which are now [read and changed in place](state-writes-in-place.md).
+**Decision.** Records lie in pages of 32 keys, which are now [read and changed in place](state-writes-in-place.md).
 
 ## Problem
 A finished record stays for five minutes, so that a repeated delete can be told from a stale receipt. At 100,000 messages a

@@ -1,5 +1,7 @@
 # Stopping a node without failing a call
 
+**Decision.** On SIGTERM a node hands its leads over, closes its port, and ends each connection with an answer, for a second at most. Long polls that outlast that are cut, not answered empty.
+
 SIGTERM handed a node's leads over and then ended the process. Other nodes' clients noticed nothing, but its own had their calls cut off halfway. An SDK's retry hides that,
 and only fault tests with SIGKILL existed, so nothing showed it. A client that does not retry could not know whether its send was stored.
 

@@ -1,5 +1,7 @@
 # Suspect replicas
 
+**Decision.** A replica that may have forgotten a vote or an entry counts toward no majority until a leader vouches for it. Peers remember how far each disk had synced, and so notice a rollback.
+
 ## The problem
 Raft assumes that a disk never forgets. Operators wipe, restore and copy directories. In
 nats-server issues 2792 and 7038 a wiped node helped to elect a lagging one, and acknowledged data

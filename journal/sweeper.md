@@ -1,5 +1,7 @@
 # The sweeper
 
+**Decision.** The sweeper keeps no durable state. It releases each queue's finished prefix as one range, and retires it by raising the floor.
+
 ## The problem
 
 At full load a node finishes 100,000 messages a second over tens of thousands of queues. Their bodies

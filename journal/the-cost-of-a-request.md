@@ -1,5 +1,7 @@
 # What a request costs in the gateway
 
+**Decision.** The gateway has its own HTTP parser and JSON escaper. The code measured here has since been replaced: see [slots](a-slot-for-each-call.md), [actions in place](actions-in-place.md) and [what is left](what-is-left-in-the-gateway.md).
+
 ## The problem
 The main job makes three signed HTTP calls a message. In the first CPU profile of a node under that job,
 the gateway's own code was 28% and the system calls that read and write its sockets another 17%. Of the 28,

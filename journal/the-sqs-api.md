@@ -1,5 +1,7 @@
 # The API is Amazon SQS's
 
+**Decision.** Tideq speaks SQS, in both its protocols, so that stock clients work unchanged. Where SQS is weaker it is stricter. The actions have since been [rebuilt](actions-in-place.md).
+
 ## The problem
 Three thousand apps have to move onto this service. Whatever API it has, each of them needs a client
 with signing, retries and long polling, and many use a framework such as Celery or Spring on top.

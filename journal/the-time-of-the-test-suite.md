@@ -1,5 +1,7 @@
 # The time of the test suite
 
+**Decision.** `bin/test` compiles once, and then tests modules side by side, one for every eight cores.
+
 `bin/test` had reached 14 min 15 s on 32 idle cores, against an aim of under 15. Its log, with a time on each line, showed where that goes.
 Both runs below had 20 cores of a machine that other work kept at a load of 45 to 80. So they are slow, and only roughly comparable.
 

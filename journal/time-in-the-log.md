@@ -1,5 +1,7 @@
 # Time in the log
 
+**Decision.** Timers run on the leader's monotonic clock, which is stamped on entries and sent in heartbeats. It can run slow, as in an outage, and never fast.
+
 ## The problem
 Visibility timeouts, delays and dedup windows must end at the same entry on every replica. They must
 not end early because a wall clock jumped, or because an outage kept a worker from extending its

@@ -1,5 +1,7 @@
 # Torn tail versus damage
 
+**Decision.** A bad batch is damage if anything shows that it was synced, and otherwise a torn tail. Only one batch is ever unsynced.
+
 ## The problem
 
 After a power cut, the last write may be in any state, and nobody was promised it. After a bit flip,

@@ -1,5 +1,7 @@
 # Tuning the peers
 
+**Decision.** Each peer is compared at the best settings that a pass over its likely limits found, with none of its guarantees weakened.
+
 The first comparison used settings found in a few trials, and flushing Kafka kept only 5 cores busy. A win over an untuned peer
 says little, so each got a pass over the settings most likely to bind: client concurrency, batching, and server threads.
 Nothing that weakens a peer's guarantees was tried.

@@ -1,6 +1,6 @@
 # Two donors for a rebuild
 
-A snapshot's bodies come from its donor and from one other replica, four batches at a time from each. The second is used only while the first has its four, and only after it has given a body.
+**Decision.** A snapshot's bodies come from its donor and from one other replica, four batches at a time from each. The second is used only while the first has its four, and only after it has given a body.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Two groups a shard, and the seam between them
 
+**Decision.** A shard's stream and state store are separate Raft groups, and no operation needs both to commit together.
+
 ## The problem
 
 A message's body and its state live in different stores, each with its own Raft group. Nothing can

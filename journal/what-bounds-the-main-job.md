@@ -1,5 +1,7 @@
 # What bounds the main job
 
+**Today.** The data path that this entry measured has been [rebuilt](rebuilding-the-data-path.md), and its conclusion is withdrawn.
+
 **This entry's conclusion, that the main job is near the machine's limit, was wrong.** A skeleton does the necessary work in 102 µs on a host where we take 266. Three steps were at fault:
 
 - **A flat profile was read as no headroom.** It says only that the cost is spread. Thirteen parts of 6 to 27 µs can each be several times too dear.

@@ -1,5 +1,7 @@
 # What the simulator found
 
+**Decision.** One simulator runs whole clusters from below HTTP, and the harness's checker judges it. A failing seed is a bug, and is kept as a test. [Why clean seeds missed others](why-clean-seeds-missed-them.md) has the later lesson.
+
 ## The problem
 
 Raft, storage, the stream and the engine each had a simulation of their own, and all passed. None

@@ -1,5 +1,7 @@
 # Holding every promise to a recorded run
 
+**Decision.** One recorded workload exercises the promises together, so that each meets every fault, also on separate machines.
+
 ## The problem
 
 We listed the manual's promises afresh and compared them with what `bin/faults record` did. These had never met a fault on real

@@ -1,0 +1,154 @@
+# The journal
+
+Why Tideq is as it is: each entry has a problem, the options with their numbers, and what failed. It opens with today's decision.
+The rest describes the code of its time, so class names and figures may be old. [The manual](../README.md#manual) describes today's.
+
+Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and the seam between them](two-groups-a-shard.md), [One log for all groups, which is also the body store](shared-log-as-body-store.md), [Credit in place of limits and resends](credit.md) and [Rebuilding the data path](rebuilding-the-data-path.md).
+
+## The API and retries
+
+- [The API is Amazon SQS's](the-sqs-api.md)
+- [Matching what AWS was recorded to answer](recorded-sqs-answers.md)
+- [Every send has a dedup key](implicit-dedup-keys.md)
+- [A late retry destroys nothing](late-retries.md)
+- [A retried receive must get its claim back](retried-receives.md)
+- [Refusals after a repeat](refusals-after-a-repeat.md)
+- [Suspended machines](suspended-machines.md)
+
+## The gateway
+
+- [A slot for each call](a-slot-for-each-call.md)
+- [Actions in place](actions-in-place.md)
+- [What is left in the gateway](what-is-left-in-the-gateway.md)
+- [What a request costs in the gateway](the-cost-of-a-request.md), overtaken by [Actions in place](actions-in-place.md)
+
+## The queue engine
+
+- [Two groups a shard, and the seam between them](two-groups-a-shard.md)
+- [The queue view](queue-view.md)
+- [A queue's view in one object](a-queue-in-one-object.md)
+- [Operations from pools](pooled-operations.md)
+- [Frames for calls and replies](frames-for-calls.md)
+- [FIFO groups](fifo-groups.md)
+- [The sweeper](sweeper.md)
+- [Moving messages between queues](moving-messages.md)
+- [A dead-letter queue that is created again](dead-letter-queues-by-name.md)
+- [Markers of deleted queues](markers-of-deleted-queues.md)
+- [Widening a queue while it serves](wide-queues.md)
+- [Widening a queue unasked](widening-unasked.md)
+- [Cold objects on the message path](cold-objects-on-the-message-path.md), overtaken by [A queue's view in one object](a-queue-in-one-object.md)
+
+## The stream and the state store
+
+- [The stream's index: pages against rows](index-pages-against-rows.md)
+- [Appends with nothing allocated](flat-stream.md)
+- [The dedup table](dedup-table.md)
+- [Moving and repairing bodies](compaction-and-repair.md)
+- [Missing bodies](missing-bodies.md)
+- [State records in pages](state-pages.md)
+- [State writes in place](state-writes-in-place.md)
+- [Paging retired keys](paging-retired-keys.md)
+
+## Raft
+
+- [Our own Raft core](own-raft-core.md)
+- [Time in the log](time-in-the-log.md)
+- [An entry is encoded once](entries-encoded-once.md)
+- [Applying entries in runs](applying-in-runs.md)
+- [Noticing a failed leader](noticing-a-failed-leader.md)
+- [Exchanging voters](exchanging-voters.md)
+- [Snapshots are pulled into a spare table](pulled-snapshots.md)
+- [Catching up under load](catching-up-under-load.md)
+- [Two donors for a rebuild](two-donors.md)
+- [Suspect replicas](suspect-replicas.md)
+- [An epoch after every full stop](epochs-after-a-restore.md)
+- [Going on after a majority has lost its data](accepting-a-loss.md)
+
+## Storage
+
+- [One log for all groups, which is also the body store](shared-log-as-body-store.md)
+- [Torn tail versus damage](torn-tail-versus-damage.md)
+- [Checkpoints in rounds](checkpoints-in-rounds.md)
+- [A checkpoint's rows in arrays](checkpoint-rows-in-arrays.md)
+- [What a sync costs](the-cost-of-a-sync.md)
+- [Full disks](full-disks.md)
+- [Draining a cold backlog beside live traffic](draining-a-cold-backlog.md)
+
+## Catalog, placement and routing
+
+- [Every read of the catalog comes from a local copy](catalog-copies.md)
+- [A restore that only adds](restoring-the-catalog.md)
+- [Moving replicas](moving-replicas.md)
+- [Balancing by measured load](balancing-by-weight.md)
+- [Cells](cells.md)
+- [Steering the leads](steering-the-leads.md)
+- [Finding a shard's leader](finding-the-leader.md)
+- [The router holds bytes](calls-in-slots.md)
+- [Routing stock SDKs to their queues' leaders](routing-to-leaders.md)
+
+## Overload and budgets
+
+- [Credit in place of limits and resends](credit.md)
+- [When one part is slow](one-slow-part.md)
+- [Quotas and keys without a shared counter](quotas-across-nodes.md)
+- [Dividing the heap](dividing-the-heap.md)
+- [A budget for views](a-budget-for-views.md)
+- [The catalog's budget](the-catalogs-budget.md)
+- [Memory for answers](memory-for-answers.md)
+- [Sharing the open files](sharing-open-files.md)
+- [A node in 256 MB](a-node-in-256-mb.md)
+- [Sharing a saturated cluster](fair-sharing.md), overtaken by [Credit in place of limits and resends](credit.md)
+
+## Threads, links and the JVM
+
+- [Threads that follow load](threads-that-follow-load.md)
+- [Staging the turn](staging-the-turn.md)
+- [Catch-up and cleanup as background work](background-work.md)
+- [The garbage collector](garbage-collector.md)
+- [Warming a returning node up](warming-up.md)
+- [Packets between nodes](packets-between-nodes.md), overtaken by [Threads that follow load](threads-that-follow-load.md)
+- [One busy queue](one-busy-queue.md), overtaken by [Threads that follow load](threads-that-follow-load.md)
+- [What an idle node spends its time on](idle-wake-ups.md), overtaken by [Threads that follow load](threads-that-follow-load.md)
+- [How a loop waits: pacing, io_uring and the log's writes](turns-sockets-and-syncs.md), overtaken by [Staging the turn](staging-the-turn.md)
+
+## Security and operations
+
+- [Securing the two ports](securing-links.md)
+- [Rotating the cluster's own credentials](rotating-credentials.md)
+- [Shutting out keys and nodes](shutting-out.md)
+- [Stopping a node without failing a call](stopping-a-node.md)
+- [A hung node behind a load balancer](a-hung-node-behind-a-load-balancer.md)
+- [Metrics that cost the data path nothing](metrics-without-cost.md)
+- [A console without sessions](a-console-without-sessions.md)
+- [Following the manual](following-the-manual.md)
+- [Saying what is so, on call and in the console](saying-what-is-so.md)
+
+## Testing
+
+- [Checking histories by bounds, not by search](checking-histories-by-bounds.md)
+- [Holding every promise to a recorded run](widening-the-recorded-workload.md)
+- [What the simulator found](what-the-simulator-found.md)
+- [Why 100,000 clean seeds missed them](why-clean-seeds-missed-them.md)
+- [A bound on stalls in the simulator](bounding-stalls.md)
+- [Planted bugs](planted-bugs.md)
+- [Tests that were changed after they failed](tests-changed-after-failing.md)
+- [Reading the new data path for faults](reading-for-faults.md)
+- [The time of the test suite](the-time-of-the-test-suite.md)
+
+## Measuring
+
+- [Rebuilding the data path](rebuilding-the-data-path.md)
+- [Timing faults](timing-faults.md)
+- [The load generator](load-generator.md)
+- [Tuning the peers](tuning-the-peers.md)
+- [The baseline](baseline.md)
+- [What bounds the main job](what-bounds-the-main-job.md), overtaken by [Rebuilding the data path](rebuilding-the-data-path.md)
+- [Where a stall goes](where-a-stall-goes.md), overtaken by [Timing faults](timing-faults.md)
+
+## Records of earlier builds
+
+- [Tideq 0.1.0 beside other queues](peers-in-0.1.0.md)
+- [What features cost in 0.1.0](feature-costs-in-0.1.0.md)
+- [0.1.0 at the limits](limits-in-0.1.0.md)
+- [What separate machines showed](separate-machines.md)
+- [Fault runs of earlier builds](fault-runs-of-earlier-builds.md)
