@@ -10,6 +10,8 @@ import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker releases a message and then hides it again. No straggler may release it once more. */
 class LateChangeTest {
@@ -26,6 +28,24 @@ class LateChangeTest {
     cluster.finish(change(gateway, receipt, 0));
     cluster.finish(change(leader, receipt, 600));
     cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.drain(leader, queue)).isEmpty();
+  }
+
+  /**
+   * With no quicker way through the third node, the first attempt is answered before the second.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1_200, 2_000, 3_000})
+  void repeatThatIsAsSlowAsTheFirstAttemptDoesNotUndoTheNextChange(int delayMillis) {
+    var receipt = receiveOne();
+    cluster.network.delay(gateway, leader, delayMillis);
+    cluster.network.delay(gateway, gateway % 3 + 1, delayMillis);
+
+    var release = change(gateway, receipt, 0);
+    cluster.simulation.runUntil(15_000, release::isDone);
+    cluster.finish(change(leader, receipt, 600));
+    cluster.simulation.runFor(10_000);
 
     assertThat(cluster.drain(leader, queue)).isEmpty();
   }
