@@ -27,10 +27,11 @@ count_deepest() {
   call_deepest GetQueueAttributes '"AttributeNames": ["ApproximateNumberOfMessages"]'
 }
 
+# usage: restart [SIGNAL]
 restart() {
   local pid
   pid=$(node_pids)
-  kill -KILL "$pid"
+  kill "-${1:-KILL}" "$pid"
   while [[ -n $(ls "/proc/$pid/fd" 2>/dev/null) ]]; do sleep 0.02; done
   restart_node 1
   until curl -sf -o /dev/null "$(node_field 1 endpoint)/health/ready"; do
@@ -81,6 +82,9 @@ kill_and_time_restart
   TIDEQ_PORT=$((${TIDEQ_PORT:-19324} + 1)) start_cluster
   main_job_on empty
 )
+# Until an orderly stop, the heap may still grow to the size that it had in the fill.
+restart TERM
+echo "heap: at most $(<"$(node_field 1 dir)/heap-mb") MB"
 while ((SECONDS < settled)); do sleep 1; done
 kill_and_time_restart
 main_job_on deep
