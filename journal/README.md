@@ -147,6 +147,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 ## Records of earlier builds
 
+- [The main job in 0.1.0](main-job-in-0.1.0.md)
 - [Tideq 0.1.0 beside other queues](peers-in-0.1.0.md)
 - [What features cost in 0.1.0](feature-costs-in-0.1.0.md)
 - [0.1.0 at the limits](limits-in-0.1.0.md)

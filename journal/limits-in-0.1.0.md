@@ -3,7 +3,7 @@
 **A record of 0.1.0's data path,** which has since been [rebuilt](rebuilding-the-data-path.md). [Performance](../docs/performance.md) has today's figures, and [Benchmarking](../docs/benchmarking.md) the method.
 
 How a node behaves with a deep backlog, with nothing to do, and while a backlog drains. The main job's figures and the stalls
-in failures are in [performance.md](../docs/performance.md), and the method is in [benchmarking.md](../docs/benchmarking.md).
+in failures are in [another entry](main-job-in-0.1.0.md), and the method is in [benchmarking.md](../docs/benchmarking.md).
 
 Nodes and generator shared a 32-core AMD EPYC virtual machine with 128 GB and one disk, on a shared host. It ran nothing else,
 except where "shared cores" says that builds and tests ran beside them. Settings were the defaults, and each figure is one run.

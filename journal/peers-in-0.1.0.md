@@ -18,7 +18,7 @@ The figures come from two like 32-core virtual machines (AMD EPYC, 125 GiB, one 
 unless the second is named. The servers and the load generator share the cores and the disk, and talk over loopback. Tideq is commit `e6dd33b`.
 
 "Host wait" is the steal time of all virtual CPUs together, in seconds, over a whole run or row. Runs that waited long are mostly
-slower. [Performance](../docs/performance.md) has Tideq's figures on a faster host.
+slower. [Another entry](main-job-in-0.1.0.md) has Tideq's figures on a faster host.
 
 ## The peers
 

@@ -69,7 +69,7 @@ The ratios were 2.1 and 5.4 over flushing Kafka, and 0.56 and 1.45 over default 
 
 ## The lead over default Kafka was the disk's
 
-[The comparison of `e6dd33b`](../docs/peers.md) repeated the four rows behind the ratios three times, interleaved, and noted steal time
+[The comparison of `e6dd33b`](peers-in-0.1.0.md) repeated the four rows behind the ratios three times, interleaved, and noted steal time
 for each run. It also sampled free disk space and dirty pages every 4 s beside default Kafka.
 
 - The collapse on one queue repeated three times of three, and showed on 1,000 queues too. Taken as measured, batched Tideq would have
