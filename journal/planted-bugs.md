@@ -81,3 +81,9 @@ These explanations are reasoned, not tested.
 The simulator asks that an expired message never comes back. `expiry-not-committed` hides a message by the leader's clock before any floor has committed, and passed seeds 1 to 1,500:
 only a clock that went back could have shown it. The promise is also that a longer retention brings nothing back, and no client tried that. One in three expiries is now followed by such a change,
 and the bug fails 11 of the first 57 seeds.
+
+## A test that no longer reached its case
+
+`late-visibility-change` survived the simulator and every test on `757266d1`. Its test delays one link by 1.2 s, so that a change's first attempt is answered while its repeat is on the way.
+We infer that relaying after 0.7 s, which came with quicker failovers, now lets the repeat arrive first. The test still passed, and proved less.
+A new case delays both of the gateway's links. It passes on the product, and fails with the bug at each of three delays.

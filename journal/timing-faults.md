@@ -37,7 +37,7 @@ A power cut was not timed apart: to the others it is a pause, and then a return.
 With all nodes and the generator on one machine of 8 cores, at 11,900 of 19,834 a second, kills took 421, 300, 315, 339 and 320 ms, and pauses 411, 446, 364, 470 and 383.
 Returns took 1,779, 511, 549, 1,556 and 1,141 ms, since the new JVM takes the survivors' cores.
 
-On that machine `retry-storm` ran its 19 JVMs at full size, on `f45f34b9`. Each group had one election, but the first send was acknowledged after 10.6 s and the last after 32.7. It has not run on more cores.
+On that machine `retry-storm` ran its 19 JVMs at full size, on `f45f34b9`. Each group had one election, but the first send was acknowledged after 10.6 s and the last after 32.7. On 32 quiet cores, with the product of `757266d1`, the first took 0.51 s and the last 4.02 s, in one run. The stream had one election, and the state two.
 
 ## Timelines
 Each column is a tenth of a second, in which 810 messages are offered.
