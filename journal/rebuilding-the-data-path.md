@@ -8,6 +8,8 @@ It took two rounds: the first changed the representation and reached 1.24 times,
 Three results are not explained:
 
 - **Batches on one queue lost a third of their rate,** in all three pairs, and their send p99 went from 18 ms to 43. CPU a message did not rise, so the calls wait for something. They also write 15 to 16 KB a message, not 13.
+  The likely cause is a shard's room in Raft's buffer, which is a fixed 3 MB. The leader's backlog held 1.3 MB at 56% load, and four times the memory gave 56,800 a second against 41,200.
+  Those were single runs beside other work. A hot shard should borrow the room that the others leave, which is not built.
 - **Batches on 1,000 queues gained 3% on 32 cores,** though single pairs on 8 cores had shown over a fifth.
 - **The tail of ten minutes at 90% of the peak was worst at the start,** and fell fivefold by the end. The collector's pauses, of 42 ms at most, are too short for its p99 of 119.
 
