@@ -139,6 +139,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 
 - [Rebuilding the data path](rebuilding-the-data-path.md)
 - [Timing faults](timing-faults.md)
+- [The peak on 27 nodes](the-peak-on-27-nodes.md)
 - [The load generator](load-generator.md)
 - [Tuning the peers](tuning-the-peers.md)
 - [The baseline](baseline.md)
@@ -151,5 +152,6 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Tideq 0.1.0 beside other queues](peers-in-0.1.0.md)
 - [What features cost in 0.1.0](feature-costs-in-0.1.0.md)
 - [0.1.0 at the limits](limits-in-0.1.0.md)
+- [0.1.0 on separate machines](cluster-figures-of-0.1.0.md)
 - [What separate machines showed](separate-machines.md)
 - [Fault runs of earlier builds](fault-runs-of-earlier-builds.md)

@@ -7,7 +7,7 @@
 Everything had run on one machine or in the simulator. There a kill keeps the page cache, links are free, and nobody
 joins at the same moment as another. The full sizes of the scenarios had never been run.
 
-The figures that stand are in `docs/guarantees.md` and `docs/cluster-performance.md`. This entry has what went wrong on the way.
+The figures are in [fault runs](fault-runs-of-earlier-builds.md) and [0.1.0 on separate machines](cluster-figures-of-0.1.0.md). This entry has what went wrong on the way.
 
 ## Bugs found
 
