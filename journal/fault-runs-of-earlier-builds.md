@@ -62,4 +62,4 @@ The limits of these runs:
 The setup can fail. With the log's part of `planted-bugs/ack-before-fsync.patch` on `bfd8471`, one power cut of all fails the run: each node finds that its log ends
 before the point that it had reported as synced, and no send is acknowledged again. [The journal](separate-machines.md) has the recordings of earlier builds.
 
-[Cluster performance](../docs/cluster-performance.md) has faults and growth at 27 and 1,000 nodes.
+[Cluster performance](cluster-figures-of-0.1.0.md) has faults and growth at 27 and 1,000 nodes.
