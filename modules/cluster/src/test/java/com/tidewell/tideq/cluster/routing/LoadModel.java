@@ -2,11 +2,9 @@ package com.tidewell.tideq.cluster.routing;
 
 import com.google.common.reflect.Reflection;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Member;
-import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
@@ -369,38 +367,12 @@ final class LoadModel {
       };
     }
 
-    private final class Context implements CallContext {
+    private final class Context extends TenantCall {
       private final long startMillis;
-      private final long arrivedMillis;
 
       Context(long startMillis, long arrivedMillis) {
+        super(account, arrivedMillis, (long) PINNED_OVERHEAD_BYTES + bodyBytes);
         this.startMillis = startMillis;
-        this.arrivedMillis = arrivedMillis;
-      }
-
-      @Override
-      public Queue queue() {
-        throw new UnsupportedOperationException();
-      }
-
-      @Override
-      public String keyId() {
-        return "";
-      }
-
-      @Override
-      public long account() {
-        return account;
-      }
-
-      @Override
-      public long arrivedMillis() {
-        return arrivedMillis;
-      }
-
-      @Override
-      public long pinnedBytes() {
-        return (long) PINNED_OVERHEAD_BYTES + bodyBytes;
       }
 
       @Override

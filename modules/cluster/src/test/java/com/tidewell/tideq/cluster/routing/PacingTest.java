@@ -6,8 +6,6 @@ import static org.assertj.core.data.Percentage.withPercentage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.CallContext;
-import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Decoder;
@@ -427,32 +425,7 @@ class PacingTest {
     var host = model.host(1);
     long nowMillis = host.loop().clusterClock().nowMillis();
     var context =
-        new CallContext() {
-          @Override
-          public Queue queue() {
-            throw new UnsupportedOperationException();
-          }
-
-          @Override
-          public String keyId() {
-            return "";
-          }
-
-          @Override
-          public long account() {
-            return account;
-          }
-
-          @Override
-          public long arrivedMillis() {
-            return nowMillis;
-          }
-
-          @Override
-          public long pinnedBytes() {
-            return 0;
-          }
-
+        new TenantCall(account, nowMillis, 0) {
           @Override
           public void replied(Decoder reply) {
             answered.add(account);
