@@ -40,13 +40,16 @@ is_built() {
 # Sets classpath to that of the module named, building it first if needed. A package comes built.
 build_module() {
   if [[ ! -e $root/pom.xml ]]; then
-    classpath="$root/lib/*"
+    # By name, since a package that is unpacked over an older one leaves that one's jars beside its own.
+    local jars
+    mapfile -t jars <"$root/lib/jars.txt"
+    classpath=$(IFS=:; echo "${jars[*]/#/"$root"/lib/}")
     return
   fi
   local target=$root/modules/$1/target output
   if ! is_built "$target/built"; then
     echo "tideq: building $1 (the first build also fetches libraries)" >&2
-    rm -rf "${target:?}/lib"
+    rm -rf "${target:?}/lib" "$target"/*.jar
     output=$(maven -q -T1C -Dquick -DskipTests -pl "modules/$1" -am package 2>&1) || die "the build failed:"$'\n'"$output"
     touch "$target/built"
   fi

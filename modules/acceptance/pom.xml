@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.tidewell.tideq</groupId>
     <artifactId>tideq</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideq-acceptance</artifactId>
@@ -35,6 +35,11 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache5-client</artifactId>
       <version>2.59.7</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-simkit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.tidewell.tideq</groupId>
     <artifactId>tideq</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideq-gateway</artifactId>
@@ -56,6 +56,11 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sqs</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-simkit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.tidewell.tideq</groupId>
     <artifactId>tideq</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideq-harness</artifactId>
@@ -33,6 +33,11 @@
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-simkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

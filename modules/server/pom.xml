@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.tidewell.tideq</groupId>
     <artifactId>tideq</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tideq-server</artifactId>
@@ -41,6 +41,11 @@
     <dependency>
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tidewell.tideq</groupId>
+      <artifactId>tideq-simkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

@@ -33,7 +33,7 @@ import tools.jackson.databind.JsonNode;
     description = "A replicated, SQS-compatible message queue.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "tideq 0.1.0",
+    version = "tideq 0.2.0",
     subcommands = {
       DevCommand.class,
       InitCommand.class,
