@@ -50,7 +50,7 @@ The simulator's 100,000 clean seeds could not see this. They gave each call 128 
 | JavaScript 2, Go 1 | None | No such header in the former's `lib/`, nor in the latter's default handlers |
 
 Java 2 does not use the system's randomness. We trust it since each call's generator is seeded from the nanosecond clock, so a snapshot has no state to copy.
-Kotlin and Java 1 were not read. They need no entry: the list names whom we trust, so an SDK that nobody has checked is safe by default.
+PHP, Kotlin and Java 1 were [read later](bug-silent-resends.md). Other clients need no entry: the list names whom we trust, so an SDK that nobody has checked is safe by default.
 
 | For a doubtful ID | Outcome |
 |---|---|

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the gateway makes of the headers that each client sends with a call and with its retry. */
 class RetriesTest {
@@ -19,6 +21,10 @@ class RetriesTest {
   private static final String BOTO = "Boto3/1.43.107 md/Botocore#1.43.107 ua/2.1 lang/python";
   private static final String CPP = "aws-sdk-cpp/1.11.833 ua/2.1 api/SQS lang/c++";
   private static final String RUBY = "aws-sdk-ruby3/3.211.0 ua/2.1 api/sqs lang/ruby";
+  private static final String NEW_RUBY = "aws-sdk-ruby3/3.251.0 ua/2.1 api/sqs lang/ruby#3.4.1";
+  private static final String DOTNET = "aws-sdk-dotnet-coreclr/4.0.4 ua/2.1 api/SQS";
+  private static final String PHP = "aws-sdk-php/3.391.1 ua/2.1 lang/php#8.2.37 GuzzleHttp/7";
+  private static final String KOTLIN = "aws-sdk-kotlin/1.6.62 ua/2.1 api/sqs#1.6.62 lang/kotlin";
   private static final String[] NO_ID = {};
 
   record Client(String name, boolean uniqueIds, List<String[]> attempts) {
@@ -46,6 +52,11 @@ class RetriesTest {
         numbering("aws-sdk-dotnet-coreclr/3.7.400 ua/2.0", true),
         new Client("Ruby", true, List.of(attempt(RUBY, 0), attempt(RUBY, 1))),
         new Client("legacy Ruby", true, List.of(legacyRuby, legacyRuby)),
+        numbering(NEW_RUBY, true),
+        numbering(PHP, true),
+        numbering(PHP.replace("8.2.37", "9.0.0"), true),
+        numbering(PHP.replace("8.2.37", "8.1.13"), false),
+        numbering(KOTLIN + " exec-env/AWS_Lambda_java21", false),
         numbering(CPP, false),
         numbering("aws-sdk-rust/1.3.3 os/linux", false),
         numbering("aws-sdk-java/1.12.797 Linux", false),
@@ -88,6 +99,65 @@ class RetriesTest {
     var retry = node.catalog.stamps.getLast();
     assertThat(retry.hash()).isEqualTo(node.catalog.stamps.getFirst().hash());
     assertThat(AttemptTag.isDoubtful(retry.attempt())).isNotEqualTo(client.uniqueIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DOTNET, PHP, KOTLIN})
+  void aSendThatItsHttpClientRepeatsAsAFirstAttemptIsOneSend(String agent) {
+    for (int i = 0; i < 2; i++) node.call("SendMessage", SEND, attempt(agent, 1));
+
+    assertThat(lastSendRepeatsTheFirst()).isTrue();
+  }
+
+  @Test
+  void anUnnumberedRepeatThatIsSignedAnewIsOneSend() {
+    node.call("SendMessage", SEND, attempt(DOTNET, 1));
+    node.loop.runFor(2_000);
+    node.call("SendMessage", SEND, attempt(DOTNET, 1));
+
+    assertThat(lastSendRepeatsTheFirst()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DOTNET, PHP})
+  void aReceiveThatItsHttpClientRepeatsAsAFirstAttemptIsReplayed(String agent) {
+    for (int i = 0; i < 2; i++) node.call("ReceiveMessage", JOBS, attempt(agent, 1));
+
+    var receives = node.shards.callsOf(Call.Receive.class);
+    assertThat(receives.getLast().replay()).isTrue();
+    assertThat(receives.getLast().attempt()).isEqualTo(receives.getFirst().attempt());
+  }
+
+  @Test
+  void clonesOfAKotlinProcessShareNoReceiveAndNoSendOfAnotherSecond() {
+    for (int number = 1; number <= 2; number++) {
+      node.call("ReceiveMessage", JOBS, attempt(KOTLIN, number));
+      node.call("SendMessage", SEND, attempt(KOTLIN, 1));
+      node.loop.runFor(2_000);
+    }
+
+    assertThat(node.shards.callsOf(Call.Receive.class))
+        .extracting(Call.Receive::attempt)
+        .doesNotHaveDuplicates();
+    assertThat(lastSendRepeatsTheFirst()).isFalse();
+  }
+
+  @Test
+  @KnownBug("Clones of one Kotlin process that send equal messages in one second are merged")
+  void clonesOfAKotlinProcessEachStoreTheirEqualMessage() {
+    for (int clone = 0; clone < 2; clone++) node.call("SendMessage", SEND, attempt(KOTLIN, 1));
+
+    assertThat(lastSendRepeatsTheFirst()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({RUBY + ", 0", NEW_RUBY + ", 1"})
+  void rubysFirstAttemptGetsThePlainRefusalAndItsRetryDoesNot(String agent, int first) {
+    String toNowhere = SEND.replace("jobs", "absent");
+
+    assertThat(node.call("SendMessage", toNowhere, attempt(agent, first)).status()).isEqualTo(400);
+    assertThat(node.call("SendMessage", toNowhere, attempt(agent, first + 1)).status())
+        .isEqualTo(503);
   }
 
   /** The numbers are those of storage format 1, whose keys must match after an upgrade. */
