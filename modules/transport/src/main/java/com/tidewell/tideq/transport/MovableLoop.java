@@ -35,6 +35,9 @@ final class MovableLoop implements Loop {
   /** Only the present host changes it, between turns. */
   private volatile LoopThread host;
 
+  /** When it came to its host. Writing {@link #host} publishes it. */
+  private long movedMillis;
+
   private volatile LoopThread wantedHost;
   private final AtomicLong shardBytes = new AtomicLong();
   private int clients;
@@ -91,7 +94,10 @@ final class MovableLoop implements Loop {
   @Override
   public long nowMillis() {
     var thread = host;
-    return thread.isCurrent() ? thread.clock().uptimeMillis() : uptimeMillis();
+    // A move may come in the middle of the new host's step, whose reading is older.
+    return thread.isCurrent()
+        ? Math.max(movedMillis, thread.clock().uptimeMillis())
+        : uptimeMillis();
   }
 
   @Override
@@ -163,6 +169,7 @@ final class MovableLoop implements Loop {
   /** The caller must not touch this loop afterwards. */
   void move() {
     var target = wantedHost;
+    movedMillis = uptimeMillis();
     host = target;
     group.loopHasMoved();
     target.execute(() -> target.takeOn(this));

@@ -32,6 +32,28 @@ class LoopGroupTest {
   }
 
   @Test
+  void aLoopsClockDoesNotFallWhenItMovesToAThreadInTheMiddleOfAStep() throws Exception {
+    var group = pinned(2);
+    var mover = group.loop(1);
+    var before = new CompletableFuture<Long>();
+
+    var after =
+        CompletableFuture.supplyAsync(
+            () -> {
+              long stepMillis = group.loop(0).nowMillis();
+              TestLoops.await(() -> MovableLoop.uptimeMillis() > stepMillis);
+              mover.execute(() -> before.complete(mover.nowMillis()));
+              var _ = before.join();
+              mover.askToMove(group.loop(0).host());
+              TestLoops.await(mover::isCurrent);
+              return mover.nowMillis();
+            },
+            group.loop(0));
+
+    assertThat(after.get()).isGreaterThanOrEqualTo(before.get());
+  }
+
+  @Test
   void anIdleNodeGathersOnOneThreadAndSpreadsOutUnderLoad() {
     var group = new LoopGroup(4, failures::add);
     groups.add(group);
