@@ -112,7 +112,9 @@ class RepeatedCallTest {
 
     refuseRoute(0, true);
 
-    assertThat(socket.read().status()).isEqualTo(503);
+    var answer = socket.read();
+    assertThat(answer.status()).isEqualTo(503);
+    assertThat(answer.body()).as("the name has a queue").doesNotContain(GONE, "does not exist");
     assertThat(node.shards.callsOf(Call.Send.class)).hasSize(1);
   }
 

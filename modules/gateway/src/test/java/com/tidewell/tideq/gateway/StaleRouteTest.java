@@ -43,6 +43,22 @@ class StaleRouteTest {
   }
 
   @Test
+  void aLongPollOutlastsManyChangesOfItsQueue() {
+    node.shards.holding = true;
+    var poll =
+        node.connect()
+            .write(node.request("ReceiveMessage", "{'QueueUrl':'jobs','WaitTimeSeconds':20}"));
+
+    for (int change = 0; change < 50; change++) {
+      node.loop.runFor(100);
+      node.call("TagQueue", "{'QueueUrl':'jobs','Tags':{'team':'" + change + "'}}");
+      node.shards.held.getLast().completeExceptionally(new RefusedException(Refusal.STALE_ROUTE));
+    }
+
+    assertThat(poll.read()).isNull();
+  }
+
+  @Test
   void aRaisedSizeLimitHoldsAtOnce() {
     node.call(
         "SetQueueAttributes", "{'QueueUrl':'jobs','Attributes':{'MaximumMessageSize':'4096'}}");

@@ -64,6 +64,13 @@ public final class Refusals {
     };
   }
 
+  /** For a call that must not reach the queue that has its name now. */
+  static SqsException madeAgain() {
+    return SqsError.UNAVAILABLE.because(
+        "The queue may have been deleted and created again since the call arrived."
+            + " The call may or may not have reached the earlier queue.");
+  }
+
   /** What a future really failed with. */
   public static Throwable unwrap(Throwable failure) {
     return failure instanceof CompletionException && failure.getCause() != null

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks a queue up, checks the caller's access, and runs a step until its route was current. */
 final class Routes {
-  /** Each further try needs another change to the queue, so few calls ever need a third. */
-  private static final int MAX_TRIES = 32;
+  /**
+   * Each further try needs another change to the queue, so few calls ever need a third. A long poll
+   * meets every change, and so gets as many again for each second that it has waited.
+   */
+  private static final int TRIES_A_SECOND = 32;
 
   private Routes() {}
 
@@ -81,7 +84,8 @@ final class Routes {
   private static <T> CompletableFuture<T> retry(
       Exchange exchange, QueueName name, OnRoute<T> step, int tries, Throwable failure) {
     exchange.attempts().stepFailed(failure);
-    return Refusals.is(failure, Refusal.STALE_ROUTE) && tries < MAX_TRIES
+    long mostTries = TRIES_A_SECOND * (1 + exchange.elapsedMillis() / 1000);
+    return Refusals.is(failure, Refusal.STALE_ROUTE) && tries < mostTries
         ? run(exchange, name, step, tries + 1)
         : failedFuture(failure);
   }
@@ -94,7 +98,7 @@ final class Routes {
   }
 
   private static <T> CompletableFuture<T> runOnce(Exchange exchange, Queue queue, OnRoute<T> step) {
-    if (exchange.attempts().mayHaveReachedAnother(queue)) return failedFuture(QueueName.notFound());
+    if (exchange.attempts().mayHaveReachedAnother(queue)) return failedFuture(Refusals.madeAgain());
     try {
       return step.run(queue);
     } catch (SqsException refusal) {
