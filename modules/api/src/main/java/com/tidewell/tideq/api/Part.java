@@ -6,6 +6,9 @@ import com.tidewell.tideq.base.Encoder;
 
 /** A subject on a shard. A queue has one part unless it is wide. Subject IDs are never reused. */
 public record Part(int shard, long subject) implements Encodable {
+  /** No queue has this subject. A source that points at it keeps its messages. */
+  public static final Part NOWHERE = new Part(0, 0);
+
   @Override
   public void encode(Encoder out) {
     out.number(shard).number(subject);

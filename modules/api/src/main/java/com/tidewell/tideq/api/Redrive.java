@@ -40,6 +40,20 @@ public record Redrive(
     }
   }
 
+  /** It keeps its status if that is final or none is given. A cancelled task never completes. */
+  public Redrive changed(@Nullable Status wanted, long newlyMoved) {
+    var next = wanted == null || !status.isActive() ? status : wanted;
+    return new Redrive(
+        id,
+        status == Status.CANCELLING && next == Status.COMPLETED ? Status.CANCELLED : next,
+        destination,
+        perSecond,
+        Math.max(0, moved + newlyMoved),
+        toMove,
+        inAllParts,
+        startedWallMillis);
+  }
+
   @Override
   public void encode(Encoder out) {
     out.fixed64(id).choice(status).bool(destination != null);

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
@@ -19,14 +20,25 @@ final class Arrivals {
     this.views = views;
   }
 
-  /** It skips the route's check: only the stream can say whether a deleted queue had them. */
+  /**
+   * It skips the route's check: only the stream can say whether a deleted queue had them. A subject
+   * that is neither configured nor sealed is no queue's yet, and its sender waits.
+   */
   void admit(Exchange exchange, Call.Admit call) {
     if (!exchange.isLoaded()) return;
+
     var view = views.get(exchange.subject());
-    if (view == null || view.profile().arrivalsFrom() != 0) {
+    if (view == null) {
+      if (exchange.subject() == Part.NOWHERE.subject()) exchange.answer(new Reply.Admitted(0));
+      else if (stores.stream().isSealed(exchange.subject())) appendOnce(exchange, call);
+      else exchange.retry();
+      return;
+    }
+    if (view.profile().arrivalsFrom() != 0) {
       appendOnce(exchange, call);
       return;
     }
+
     long next = view.lastSequence() + 1;
     stores.updateProfile(
         view.subject(),

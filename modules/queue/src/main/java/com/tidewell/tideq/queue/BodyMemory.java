@@ -27,12 +27,11 @@ public final class BodyMemory {
   /** By queue. */
   final Shared largeReplies;
 
-  /** By target shard, so that one that is down holds up only the moves to it. */
-  final Shared moves;
+  final MoveMemory moves;
 
   public BodyMemory(long replyBytes, long moveBytes, int shards) {
     smallReplies = new SharedQuota(replyBytes * 2 / 3, shards);
     largeReplies = new Shared(replyBytes / 3);
-    moves = new Shared(moveBytes);
+    moves = new MoveMemory(moveBytes);
   }
 }

@@ -253,6 +253,9 @@ final class Delivery implements Encodable {
     long nowMillis = stores.stateMillis();
     long untilMillis = nowMillis + call.visibilitySeconds() * 1000L;
     long wallMillis = stores.loop().wallMillis();
+    // A claim that won behind one that lost would hide its message, and its group, for nobody.
+    boolean together = view().isFifo() && work.ahead.size() > 1;
+    if (together) stores.state().beginTogether();
     awaited = 1;
     for (var claim = first; claim != null; claim = claim.next) {
       if (!claim.included) continue;
@@ -261,6 +264,7 @@ final class Delivery implements Encodable {
       awaited++;
       stores.put(call.subject(), claim.sequence(), claim.record, call.stateDeadlineMillis(), claim);
     }
+    if (together) stores.state().endTogether();
     writeEnded();
   }
 

@@ -123,6 +123,11 @@ final class GroupOrder {
     return moreToSearch;
   }
 
+  /** Whether some group's oldest message is not in flight. */
+  boolean hasUnblocked() {
+    return !unblocked.isEmpty();
+  }
+
   boolean mayFollow(long sequence, long tag, LongList ahead) {
     var group = groups.get(Tag.group(tag));
     if (group == null) return false;

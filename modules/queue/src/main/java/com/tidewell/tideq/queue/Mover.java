@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
@@ -14,6 +15,7 @@ import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mover {
   private static final int BATCH_MESSAGES = 256;
-  private static final int BATCH_BYTES = 2 << 20;
   private static final long RETRY_MILLIS = 1000;
 
   /** A batch leaves within this of a quorum's word that its sender leads, or not at all. */
@@ -48,18 +49,22 @@ final class Mover {
   private static final class Lane {
     final long subject;
     final Part target;
+    final MoveMemory.Hold memory;
+
+    /** When an attempt last left, or may have left another leader before {@link #term}. */
     long triedMillis;
+
+    long term;
     boolean failing;
     long purgedThrough;
-    long heldBytes;
 
     /** The target's first answer since this leader last sent anything, or null. */
     @Nullable Asked asked;
 
-    Lane(Way way, long nowMillis) {
+    Lane(Way way, MoveMemory.Hold memory) {
+      this.memory = memory;
       subject = way.subject;
       target = way.target;
-      triedMillis = nowMillis;
     }
   }
 
@@ -71,43 +76,15 @@ final class Mover {
   private final Stores stores;
   private final Views views;
   private final Engine.Courier courier;
-  private final BodyMemory.Shared memory;
+  private final MoveMemory memory;
   private final Map<Way, Lane> lanes = new HashMap<>();
 
-  Mover(int shard, Stores stores, Views views, Engine.Courier courier, BodyMemory.Shared memory) {
+  Mover(int shard, Stores stores, Views views, Engine.Courier courier, MoveMemory memory) {
     this.memory = memory;
     this.shard = shard;
     this.stores = stores;
     this.views = views;
     this.courier = courier;
-  }
-
-  /** The rest follows from the commit, through {@link #notice}. */
-  void begin(
-      QueueView view,
-      Candidate candidate,
-      Part target,
-      boolean redrive,
-      Consumer<WriteOutcome> done) {
-    boolean cameBack = candidate.record.isFromAMove();
-    var moving = candidate.record.move(target, redrive);
-    Runnable swap = () -> put(view.subject(), candidate.sequence(), moving, done);
-    if (redrive || !cameBack) {
-      swap.run();
-      return;
-    }
-    // It may have come back for want of its body, and must not hold up the others again.
-    stores.stream()
-        .read(
-            view.subject(),
-            candidate.sequence(),
-            body -> {
-              if (body != null) swap.run();
-              else
-                stores
-                    .loop()
-                    .schedule(RETRY_MILLIS, () -> done.accept(WriteOutcome.Refused.CHANGED));
-            });
   }
 
   void notice(QueueView view) {
@@ -130,29 +107,37 @@ final class Mover {
     var way = new Way(view.subject(), target);
     var known = lanes.get(way);
     if (known != null) return known;
-    var lane = new Lane(way, stores.loop().nowMillis());
+    var lane = new Lane(way, memory.newHold());
     lanes.put(way, lane);
     stores.loop().execute(() -> step(lane));
     return lane;
   }
 
   private void step(Lane lane) {
-    hold(lane, 0);
-    var view = stores.isLeader() ? views.get(lane.subject) : null;
-    var departures = view == null ? null : view.departures();
-    var waiting = departures == null ? List.<Long>of() : departures.to(lane.target);
+    lane.memory.set(0);
+    var waiting = waiting(lane);
     if (waiting.isEmpty()) {
       lanes.remove(new Way(lane.subject, lane.target));
       return;
+    }
+    if (lane.term != term()) {
+      lane.term = term();
+      lane.triedMillis = stores.loop().nowMillis();
     }
     var purged =
         lane.failing && lane.purgedThrough > 0
             ? batch(lane, Iterables.filter(waiting, sequence -> sequence <= lane.purgedThrough))
             : List.<Move>of();
     long untilQuietMillis = lane.triedMillis + QUIET_MILLIS - stores.loop().nowMillis();
-    if (purged.isEmpty()) read(lane, batch(lane, waiting));
+    if (purged.isEmpty()) seekMemory(lane, batch(lane, waiting));
     else if (untilQuietMillis > 0) stores.loop().schedule(untilQuietMillis, () -> step(lane));
-    else replace(lane, purged, (record, _) -> record.finish(stores.stateMillis()));
+    else replace(lane, purged, null, (record, _) -> record.finish(stores.stateMillis()));
+  }
+
+  private Collection<Long> waiting(Lane lane) {
+    var view = stores.isLeader() ? views.get(lane.subject) : null;
+    var departures = view == null ? null : view.departures();
+    return departures == null ? List.of() : departures.to(lane.target);
   }
 
   private List<Move> batch(Lane lane, Iterable<Long> sequences) {
@@ -160,7 +145,7 @@ final class Mover {
     long bytes = 0;
     for (long sequence : sequences) {
       var entry = stores.entry(lane.subject, sequence);
-      if (entry == null || moves.size() == BATCH_MESSAGES || bytes >= BATCH_BYTES) break;
+      if (entry == null || moves.size() == BATCH_MESSAGES || bytes >= memory.batchBytes()) break;
       var record = new MessageRecord();
       stores.read(lane.subject, sequence, record);
       Invariant.check(record.isMoving(), "a departure has no move's record");
@@ -170,14 +155,58 @@ final class Mover {
     return moves;
   }
 
+  /** Bodies that waited for a target that is down would hold up the moves to all others. */
+  private void seekMemory(Lane lane, List<Move> moves) {
+    boolean doubtful = lane.failing || memory.isSilent(lane.target.shard());
+    if (!doubtful && lane.memory.takeSpare(bodyBytes(moves))) {
+      read(lane, moves);
+      return;
+    }
+    call(
+        lane,
+        new Call.FindArrivals(lane.subject),
+        reply -> {
+          if (reply instanceof Reply.Arrivals)
+            lane.memory.awaitTurn(stores.loop(), () -> takeTurn(lane));
+          else retryLater(lane);
+        });
+  }
+
+  private void takeTurn(Lane lane) {
+    if (memory.isSilent(lane.target.shard())) retryLater(lane);
+    else read(lane, batch(lane, waiting(lane)));
+  }
+
   private void read(Lane lane, List<Move> moves) {
-    if (!memory.hasRoom(lane.target.shard())) {
+    if (moves.isEmpty()) {
       retryLater(lane);
       return;
     }
+    lane.memory.set(bodyBytes(moves));
     var entries = moves.stream().map(Move::entry).toList();
-    hold(lane, entries.stream().mapToLong(Stores.Entry::bodyBytes).sum());
-    stores.readBodies(lane.subject, entries, bodies -> send(lane, moves, bodies));
+    stores.readBodies(
+        lane.subject,
+        entries,
+        bodies -> {
+          // The replica may have been dropped meanwhile, and its index with it.
+          if (stores.isLeader()) send(lane, moves, bodies);
+          else retryLater(lane);
+        });
+  }
+
+  private static long bodyBytes(List<Move> moves) {
+    return moves.stream().mapToLong(move -> move.entry.bodyBytes()).sum();
+  }
+
+  private void call(Lane lane, Call<?> call, Consumer<Reply> done) {
+    courier.call(
+        lane.target,
+        call,
+        reply -> {
+          memory.noteCall(
+              lane.target.shard(), !reply.equals(new Reply.Refused(Refusal.UNAVAILABLE)));
+          done.accept(reply);
+        });
   }
 
   /** Stops at a body that is not to be had: a later number would shut it out for good. */
@@ -197,8 +226,8 @@ final class Mover {
         lane,
         moves,
         () ->
-            courier.call(
-                lane.target,
+            call(
+                lane,
                 new Call.Admit(lane.subject, messages),
                 reply -> {
                   if (reply instanceof Reply.Admitted(int count))
@@ -213,8 +242,8 @@ final class Mover {
    */
   private void askTarget(Lane lane, List<Move> moves, List<@Nullable Bytes> bodies) {
     long term = term();
-    courier.call(
-        lane.target,
+    call(
+        lane,
         new Call.FindArrivals(lane.subject),
         reply -> {
           if (!(reply instanceof Reply.Arrivals(long lastNumber, long targetMillis))
@@ -239,7 +268,7 @@ final class Mover {
             .mapToObj(moves::get)
             .toList();
     if (unreadable.isEmpty()) retryLater(lane);
-    else replace(lane, unreadable, (record, _) -> record.undoMove(stores.stateMillis()));
+    else replace(lane, unreadable, null, (record, _) -> record.undoMove(stores.stateMillis()));
   }
 
   private long term() {
@@ -296,20 +325,29 @@ final class Mover {
   private void end(Lane lane, List<Move> moves, int admitted) {
     lane.failing = false;
     long nowMillis = stores.stateMillis();
-    long refusedRedrives =
-        moves.stream().skip(admitted).filter(move -> move.record.isRedrive()).count();
-    if (refusedRedrives > 0) failRedrive(lane, refusedRedrives);
     replace(
         lane,
         moves,
+        Redrive.Status.FAILED_DESTINATION_GONE,
         (record, i) -> {
           if (i < admitted) record.finish(nowMillis);
           else record.sendBack(nowMillis);
         });
   }
 
-  /** Changes each move's record, given its index, and goes on with the lane. */
-  private void replace(Lane lane, List<Move> moves, ObjIntConsumer<MessageRecord> change) {
+  /**
+   * Changes each move's record, given its index, and goes on with the lane. Redriven messages that
+   * come back leave their task's count in the same write, and end it with that status, if any.
+   */
+  private void replace(
+      Lane lane,
+      List<Move> moves,
+      Redrive.@Nullable Status ifReturned,
+      ObjIntConsumer<MessageRecord> change) {
+    if (!stores.isLeader()) {
+      retryLater(lane);
+      return;
+    }
     var outcomes =
         new Gather<WriteOutcome>(
             moves.size(),
@@ -317,36 +355,30 @@ final class Mover {
               if (all.stream().anyMatch(WriteOutcome.Failed.class::isInstance)) retryLater(lane);
               else step(lane);
             });
+    for (int i = 0; i < moves.size(); i++) change.accept(moves.get(i).record, i);
+    long returned =
+        moves.stream().filter(move -> move.record.isLeased() && move.record.isRedrive()).count();
+
+    stores.state().beginTogether();
+    if (returned > 0)
+      stores.putProfile(
+          lane.subject,
+          profile -> profile.withRedrivenReturned(returned, ifReturned),
+          WriteListener.of(_ -> {}));
     for (int i = 0; i < moves.size(); i++) {
       var move = moves.get(i);
-      change.accept(move.record, i);
-      put(lane.subject, move.entry.sequence(), move.record, outcomes.slot(i));
+      stores.put(
+          lane.subject,
+          move.entry.sequence(),
+          move.record,
+          Replica.NO_DEADLINE,
+          WriteListener.of(outcomes.slot(i)));
     }
-  }
-
-  private void put(long subject, long sequence, MessageRecord next, Consumer<WriteOutcome> done) {
-    stores.put(subject, sequence, next, Replica.NO_DEADLINE, WriteListener.of(done));
-  }
-
-  private void failRedrive(Lane lane, long refused) {
-    stores.updateProfile(
-        lane.subject,
-        profile -> {
-          var task = profile.activeRedrive();
-          if (task == null) return profile;
-          return profile.withRedriveChanged(
-              task.id(), Redrive.Status.FAILED_DESTINATION_GONE, -refused);
-        },
-        _ -> {});
-  }
-
-  private void hold(Lane lane, long bytes) {
-    memory.add(lane.target.shard(), bytes - lane.heldBytes);
-    lane.heldBytes = bytes;
+    stores.state().endTogether();
   }
 
   private void retryLater(Lane lane) {
-    hold(lane, 0);
+    lane.memory.set(0);
     lane.failing = true;
     stores.loop().schedule(RETRY_MILLIS, () -> step(lane));
   }

@@ -74,18 +74,24 @@ record Profile(
   Profile withRedriveChanged(long id, Redrive.@Nullable Status status, long newlyMoved) {
     var task = activeRedrive();
     if (task == null || task.id() != id) return this;
+    return withRedrive(0, task.changed(status, newlyMoved));
+  }
+
+  /**
+   * Takes messages whose moves were not made out of their task's count. A task begins no move until
+   * all earlier ones have ended, so theirs is the newest that has counted any.
+   */
+  Profile withRedrivenReturned(long count, Redrive.@Nullable Status status) {
+    for (int i = 0; i < redrives.size(); i++) {
+      if (redrives.get(i).moved() > 0)
+        return withRedrive(i, redrives.get(i).changed(status, -count));
+    }
+    return this;
+  }
+
+  private Profile withRedrive(int index, Redrive task) {
     var tasks = new ArrayList<>(redrives);
-    tasks.set(
-        0,
-        new Redrive(
-            id,
-            status == null ? task.status() : status,
-            task.destination(),
-            task.perSecond(),
-            Math.max(0, task.moved() + newlyMoved),
-            task.toMove(),
-            task.inAllParts(),
-            task.startedWallMillis()));
+    tasks.set(index, task);
     return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, tasks);
   }
 

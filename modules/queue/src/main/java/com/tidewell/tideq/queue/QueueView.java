@@ -116,6 +116,12 @@ final class QueueView extends CommittedView implements Prefetchable {
     return groups != null && groups.hasMoreToSearch();
   }
 
+  /** After an empty pick: whether it passed over a message that another call may yet give up. */
+  boolean hasReservedVisible() {
+    if (reservedCount == 0) return false;
+    return groups != null ? groups.hasUnblocked() : nextVisible(1) <= lastSequence();
+  }
+
   /** Whether the message may be delivered now, with these others ahead of it in the same reply. */
   boolean mayFollow(long sequence, long tag, LongList ahead) {
     return !fifo

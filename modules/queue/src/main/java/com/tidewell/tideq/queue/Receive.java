@@ -2,12 +2,16 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.MessagesFrame;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.ReceiveFrame;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Invariant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +24,10 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   /** How often one turn picks again because all that it picked went to the dead-letter queue. */
   private static final int PICKS_PER_TURN = 8;
 
-  /** How long past its wait a receive stays for a search or a move that it has begun. */
+  /**
+   * How long past its wait a receive stays for a search or a move that it has begun, and for
+   * messages that another call has reserved and may not take.
+   */
   private static final long OVERTIME_MILLIS = 1000;
 
   private static final long OVERTIME_STEP_MILLIS = 2;
@@ -212,17 +219,25 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     var work = shard().workspace();
     long earliestMillis = shard().stores().stateMillis() - REPLAY_WINDOW_MILLIS;
     view.heldBy(attempt, work.picked);
-    for (int i = 0; i < work.picked.size() && delivery.size() < max; i++) {
+    if (work.picked.isEmpty()) return;
+
+    var held = new ArrayList<Claim>();
+    for (int i = 0; i < work.picked.size(); i++) {
       var claim = work.claims.take();
       if (claim.load(shard().stores(), view, work.picked.getLong(i))
           && claim.record.isLeased()
           && claim.record.attempt() == attempt
-          && claim.record.claimedMillis() >= earliestMillis
-          && delivery.mayAdd(claim)) {
-        delivery.addReplay(claim);
+          && claim.record.claimedMillis() >= earliestMillis) {
+        held.add(claim);
       } else {
         work.claims.giveBack(claim);
       }
+    }
+    // In any other order than the first answer's, a limit on its size could cut it sooner.
+    held.sort(Comparator.comparingLong(claim -> claim.record.claim()));
+    for (var claim : held) {
+      if (delivery.size() < max && delivery.mayAdd(claim)) delivery.addReplay(claim);
+      else work.claims.giveBack(claim);
     }
   }
 
@@ -233,6 +248,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
       if (wanted <= 0) return;
       view.pick((int) wanted, picked);
       for (int i = 0; i < picked.size(); i++) consider(view, picked.getLong(i), delivery);
+      moveExhausted(view);
       if (picked.isEmpty() || delivery.size() > 0) {
         searching = picked.isEmpty() && view.hasMoreToSearch();
         return;
@@ -251,7 +267,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     }
     var deadLetter = view.deadLetter();
     if (deadLetter != null && isExhausted(claim.record, deadLetter)) {
-      move(view, claim, deadLetter);
+      shard().workspace().exhausted.add(claim);
     } else if (delivery.mayAdd(claim)) {
       delivery.add(claim);
     } else {
@@ -262,18 +278,18 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
 
   private static boolean isExhausted(MessageRecord record, Rules.DeadLetter deadLetter) {
     return record.receives() >= deadLetter.maxReceiveCount()
+        && !deadLetter.target().equals(Part.NOWHERE)
         && record.refusedBy() != deadLetter.target().subject();
   }
 
-  /** The move outlives this call. It keeps the candidate, which never goes back to its pool. */
-  private void move(QueueView view, Candidate candidate, Rules.DeadLetter deadLetter) {
-    long sequence = candidate.sequence();
-    lastMoved = sequence;
-    view.reserve(sequence);
-    var shard = shard();
-    shard
-        .mover()
-        .begin(view, candidate, deadLetter.target(), false, _ -> shard.unreserve(view, sequence));
+  /** The moves outlive this call. They keep the candidates, which never go back to their pool. */
+  private void moveExhausted(QueueView view) {
+    var exhausted = shard().workspace().exhausted;
+    if (exhausted.isEmpty()) return;
+
+    lastMoved = exhausted.getLast().sequence();
+    shard().deadLetters().send(view, List.copyOf(exhausted));
+    exhausted.clear();
   }
 
   private boolean tryToWait(QueueView view) {
@@ -281,7 +297,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     long leftMillis = waitUntilMillis - nowMillis;
     long dueMillis = waitUntilMillis;
     if (leftMillis <= 0) {
-      if (leftMillis < -OVERTIME_MILLIS || !(searching || isMoving(view))) return false;
+      if (leftMillis < -OVERTIME_MILLIS || !isUnsettled(view)) return false;
       dueMillis = nowMillis + OVERTIME_STEP_MILLIS;
     } else if (leftMillis >= LONG_WAIT_MILLIS) {
       long beatMillis = beatMillis(leftMillis);
@@ -289,6 +305,10 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     }
     shard().waitingRooms().enter(view, this, dueMillis);
     return true;
+  }
+
+  private boolean isUnsettled(QueueView view) {
+    return searching || isMoving(view) || (!isWatch() && view.hasReservedVisible());
   }
 
   private boolean isMoving(QueueView view) {

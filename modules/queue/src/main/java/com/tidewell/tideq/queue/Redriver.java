@@ -4,7 +4,8 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -21,8 +22,10 @@ final class Redriver {
   private static final int MAX_PER_SECOND = 500;
   private static final long SHORTEST_BATCH_MILLIS = 100;
   private static final long LONGEST_BATCH_MILLIS = 1_000;
-  private static final int BATCH_BYTES = 4 << 20;
   private static final long WAIT_MILLIS = 50;
+
+  /** How often a task looks again at messages that wait behind one that is in flight. */
+  private static final long HELD_UP_MILLIS = 500;
 
   /** How soon a cancellation is noticed during a long pause. */
   private static final long LONGEST_NAP_MILLIS = 1_000;
@@ -46,17 +49,19 @@ final class Redriver {
     }
   }
 
+  private final Shard shard;
   private final Stores stores;
   private final Views views;
-  private final Mover mover;
+  private final MoveMemory memory;
 
   /** By subject. */
   private final Long2ObjectMap<Progress> running = new Long2ObjectOpenHashMap<>();
 
-  Redriver(Stores stores, Views views, Mover mover) {
-    this.stores = stores;
-    this.views = views;
-    this.mover = mover;
+  Redriver(Shard shard, MoveMemory memory) {
+    this.shard = shard;
+    this.stores = shard.stores();
+    this.views = shard.views();
+    this.memory = memory;
   }
 
   /** Takes a queue that has an active task. */
@@ -87,15 +92,34 @@ final class Redriver {
     } else if (!current || view.departures() != null) {
       stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
     } else if (task.status() == Status.CANCELLING) {
-      save(subject, task, Status.CANCELLED, 0);
+      end(subject, task, Status.CANCELLED);
     } else if (pauseLeftMillis > 0 && task.moved() < task.toMove()) {
       stepAfter(pauseLeftMillis, subject);
     } else {
-      pickBatch(view, task);
+      takeTurn(view, task);
     }
   }
 
-  private void pickBatch(QueueView view, Redrive task) {
+  private void takeTurn(QueueView view, Redrive task) {
+    var hold = memory.newHold();
+    hold.awaitTurn(
+        stores.loop(),
+        () -> {
+          boolean reads = isUnchanged(view, task) && pickBatch(view, task, hold);
+          if (!reads) hold.set(0);
+        });
+  }
+
+  /** If not, it starts the step over. */
+  private boolean isUnchanged(QueueView view, Redrive task) {
+    if (shard.leads() && !view.isDiscarded() && task.equals(view.profile().activeRedrive()))
+      return true;
+    stepAfter(0, view.subject());
+    return false;
+  }
+
+  /** Returns whether it reads bodies, and so gives the memory back itself. */
+  private boolean pickBatch(QueueView view, Redrive task, MoveMemory.Hold hold) {
     view.catchUpWithTime();
     var progress = running.get(view.subject());
     long left = task.toMove() - task.moved() - progress.unreadable.size();
@@ -103,36 +127,45 @@ final class Redriver {
     var picked = new LongArrayList();
     if (max > 0) view.pick((int) max, picked);
     if (picked.isEmpty()) {
-      boolean more = max > 0 && view.hasMoreToSearch();
-      if (more) save(view.subject(), task, null, 0);
+      if (max > 0 && view.hasMoreToSearch()) stepAfter(WAIT_MILLIS, view.subject());
+      else if (max > 0 && progress.unreadable.isEmpty() && view.visibleCount() > 0)
+        stepAfter(HELD_UP_MILLIS, view.subject());
       else endPass(view.subject(), task, progress);
-      return;
+      return false;
     }
+
     picked.forEach(view::reserve);
     var candidates = new ArrayList<Candidate>();
     long bytes = 0;
     for (long sequence : picked) {
       var candidate = Candidate.of(stores, view, sequence);
-      if (candidate == null || bytes >= BATCH_BYTES) break;
+      if (candidate == null || bytes >= memory.batchBytes()) break;
       candidates.add(candidate);
       bytes += candidate.bodyBytes();
     }
     var entries = candidates.stream().map(Candidate::entry).toList();
+    hold.set(bytes);
+    Runnable ended = () -> picked.forEach(sequence -> shard.unreserve(view, sequence));
     stores.readBodies(
         view.subject(),
         entries,
-        bodies -> begin(view, task, candidates, bodies, () -> picked.forEach(view::unreserve)));
+        bodies -> {
+          hold.set(0);
+          if (isUnchanged(view, task)) begin(view, task, candidates, bodies, ended);
+          else ended.run();
+        });
+    return true;
   }
 
   /** A replica that is away may come back with the bodies that could not be read. */
   private void endPass(long subject, Redrive task, Progress progress) {
     if (progress.unreadable.isEmpty()) {
-      save(subject, task, Status.COMPLETED, 0);
+      end(subject, task, Status.COMPLETED);
     } else if (progress.rereads++ < REREADS) {
       progress.releaseUnreadable();
       stepAfter(REREAD_MILLIS, subject);
     } else {
-      save(subject, task, Status.FAILED_UNREADABLE, 0);
+      end(subject, task, Status.FAILED_UNREADABLE);
     }
   }
 
@@ -148,7 +181,6 @@ final class Redriver {
     return (long) Math.ceil(perSecond(task) * SHORTEST_BATCH_MILLIS / 1000);
   }
 
-  /** The count is written in the same turn as the moves, so the two share a log entry. */
   private void begin(
       QueueView view,
       Redrive task,
@@ -156,22 +188,49 @@ final class Redriver {
       List<@Nullable Bytes> bodies,
       Runnable ended) {
     var targets = new ArrayList<Part>();
-    Status status = null;
-    for (int i = 0; i < candidates.size() && status == null; i++) {
+    boolean hasNoSource = false;
+    for (int i = 0; i < candidates.size() && !hasNoSource; i++) {
       var body = bodies.get(i);
       if (body == null) {
         setAside(view, candidates.get(i).sequence());
         break;
       }
       var target = target(task, Envelope.open(candidates.get(i).tag(), body));
-      if (target == null) status = Status.FAILED_NO_SOURCE;
+      if (target == null) hasNoSource = true;
       else targets.add(target);
     }
-    var outcomes = new Gather<WriteOutcome>(targets.size(), _ -> ended.run());
-    for (int i = 0; i < targets.size(); i++) {
-      mover.begin(view, candidates.get(i), targets.get(i), true, outcomes.slot(i));
+    if (!targets.isEmpty()) {
+      move(view.subject(), task, candidates, targets, ended);
+      return;
     }
-    save(view.subject(), task, status, targets.size());
+    ended.run();
+    if (hasNoSource) end(view.subject(), task, Status.FAILED_NO_SOURCE);
+    else stepAfter(WAIT_MILLIS, view.subject());
+  }
+
+  /**
+   * The moves and their count win or lose together. So the count is exact, no message overtakes its
+   * group's first, and none moves after a cancellation.
+   */
+  private void move(
+      long subject, Redrive task, List<Candidate> candidates, List<Part> targets, Runnable ended) {
+    int count = targets.size();
+    long pauseMillis = (long) (Math.min(count, leastBatch(task)) * 1000L / perSecond(task));
+    stores.state().beginTogether();
+    var unheard = WriteListener.of(_ -> {});
+    for (int i = 0; i < count; i++) {
+      var candidate = candidates.get(i);
+      var moving = candidate.record.move(targets.get(i), /* isRedrive= */ true);
+      stores.put(subject, candidate.sequence(), moving, Replica.NO_DEADLINE, unheard);
+    }
+    stores.putProfile(
+        subject,
+        profile -> profile.withRedriveChanged(task.id(), null, count),
+        WriteListener.of(outcome -> {
+          ended.run();
+          stepAfter(outcome instanceof WriteOutcome.Written ? pauseMillis : WAIT_MILLIS, subject);
+        }));
+    stores.state().endTogether();
   }
 
   private void setAside(QueueView view, long sequence) {
@@ -179,17 +238,13 @@ final class Redriver {
     running.get(view.subject()).unreadable.add(() -> view.unreserve(sequence));
   }
 
-  private void save(long subject, Redrive task, @Nullable Status status, int moved) {
-    if (status != null) {
-      // The queue's next task may begin before this one's end is noticed.
-      running.put(subject, new Progress()).releaseUnreadable();
-    }
-    long unpaid = Math.min(moved, leastBatch(task));
-    long pauseMillis = moved == 0 ? WAIT_MILLIS : (long) (unpaid * 1000L / perSecond(task));
+  private void end(long subject, Redrive task, Status status) {
+    // The queue's next task may begin before this one's end is noticed.
+    running.put(subject, new Progress()).releaseUnreadable();
     stores.updateProfile(
         subject,
-        profile -> profile.withRedriveChanged(task.id(), status, moved),
-        _ -> stepAfter(pauseMillis, subject));
+        profile -> profile.withRedriveChanged(task.id(), status, 0),
+        _ -> stepAfter(WAIT_MILLIS, subject));
   }
 
   private static @Nullable Part target(Redrive task, Envelope envelope) {

@@ -13,6 +13,7 @@ final class Shard implements Views.Observer {
   private final WaitingRooms waitingRooms;
   private final Workspace workspace;
   private final Sweeper sweeper;
+  private final DeadLetters deadLetters;
   private final Mover mover;
   private final Redriver redriver;
   private boolean led;
@@ -30,8 +31,9 @@ final class Shard implements Views.Observer {
     retention = new Retention(stores);
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
     sweeper = new Sweeper(stores, views, retention);
+    deadLetters = new DeadLetters(this);
     mover = new Mover(id, stores, views, courier, limits.bodyBytes().moves);
-    redriver = new Redriver(stores, views, mover);
+    redriver = new Redriver(this, limits.bodyBytes().moves);
   }
 
   void start() {
@@ -89,6 +91,10 @@ final class Shard implements Views.Observer {
 
   Workspace workspace() {
     return workspace;
+  }
+
+  DeadLetters deadLetters() {
+    return deadLetters;
   }
 
   Mover mover() {

@@ -118,23 +118,32 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
       loop.execute(() -> done.accept(false));
       return;
     }
+    var before = profile(subject);
+    var after = change.apply(before);
+    if (after.equals(before)) state.replica().barrier(done);
+    else
+      putProfile(
+          subject, _ -> after, repeatIfChanged(() -> updateProfile(subject, change, done), done));
+  }
+
+  /** One try at that, on the leader. */
+  void putProfile(long subject, UnaryOperator<Profile> change, WriteListener listener) {
     long space = Spaces.profile(subject);
     var seen = state.get(space, Spaces.PROFILE_KEY);
-    var before = seen == null ? Profile.NONE : Profile.of(seen);
-    var after = change.apply(before);
-    if (after.equals(before)) {
-      state.replica().barrier(done);
-    } else {
-      state.put(
-          space,
-          Spaces.PROFILE_KEY,
-          seen == null ? 0 : seen.revision(),
-          after,
-          /* pinned= */ false,
-          position(stream.replica()),
-          Replica.NO_DEADLINE,
-          repeatIfChanged(() -> updateProfile(subject, change, done), done));
-    }
+    state.put(
+        space,
+        Spaces.PROFILE_KEY,
+        seen == null ? 0 : seen.revision(),
+        change.apply(profile(subject)),
+        /* pinned= */ false,
+        position(stream.replica()),
+        Replica.NO_DEADLINE,
+        listener);
+  }
+
+  private Profile profile(long subject) {
+    var seen = state.get(Spaces.profile(subject), Spaces.PROFILE_KEY);
+    return seen == null ? Profile.NONE : Profile.of(seen);
   }
 
   /** Closes the messages up to that one. False means "not known". */

@@ -8,6 +8,8 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Pool;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The memory that operations use again and again. All engines on a loop share one: a single shard
@@ -35,6 +37,7 @@ public final class Workspace {
   final MessageRecord record = new MessageRecord();
   final Decoder payload = new Decoder();
   final LongList picked = new LongArrayList();
+  final List<Candidate> exhausted = new ArrayList<>();
 
   /** The messages that come before the one at hand in its reply. */
   final LongList ahead = new LongArrayList();

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.simkit.Simulation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -261,5 +263,35 @@ class FifoQueueTest {
         messages.add(queue.outgoing(group + ":" + i, 0, group));
     }
     queue.sendAll(messages);
+  }
+
+  @Test
+  void replayOfALargeReplyHasAllOfItInItsOrder() {
+    var large = "x".repeat(1_000_000);
+    queue.sendToGroup(1, List.of("small"));
+    queue.sendToGroup(2, Collections.nCopies(5, large));
+    queue.sendToGroup(1, List.of("last"));
+    var call = queue.receiveCall(10, 30, 0);
+    var first = queue.call(call).messages().stream().map(TestQueue::receipt).toList();
+
+    var again = queue.call(call.again(0, true)).messages();
+
+    assertThat(again.stream().map(TestQueue::receipt)).hasSize(7).isEqualTo(first);
+  }
+
+  @Test
+  void redriveWaitsForAGroupWhoseFirstMessageIsInFlight() {
+    var destination = shards.queueOn(1, FIFO);
+    queue.sendToGroup(1, numbered("m", 5));
+    var head = queue.receiveOne(60);
+    queue.call(new Call.StartRedrive(7, destination.part, 0, 0));
+    simulation.runFor(30_000);
+    assertThat(queue.newestRedrive().status()).isEqualTo(Redrive.Status.RUNNING);
+
+    queue.delete(head);
+    simulation.runFor(2_000);
+
+    assertThat(queue.newestRedrive().status()).isEqualTo(Redrive.Status.COMPLETED);
+    assertThat(destination.drain()).containsExactly("m1", "m2", "m3", "m4");
   }
 }

@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.Replica;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Two shards on three simulated nodes, and a router that repeats a call until it is answered. */
 final class SimulatedShards {
@@ -51,6 +53,17 @@ final class SimulatedShards {
 
   /** Sequence numbers that the engines of shard 0 cannot read, from their next start on. */
   final Set<Long> unreadable = new HashSet<>();
+
+  /** How long the engines of shard 0 take to read a body, from their next start on. */
+  long coldReadMillis;
+
+  /** How many such reads are under way, and the most that ever were. */
+  int coldReads;
+
+  int mostColdReads;
+
+  /** Calls to these shards get no answer until their time is up. */
+  final Set<Integer> silentShards = new HashSet<>();
 
   /** How many pages each state store caches, from its next start on. */
   int statePages = ReplicatedStateStore.DEFAULT_CACHED_PAGES;
@@ -209,7 +222,7 @@ final class SimulatedShards {
         new QueueEngine(
             shard,
             loop,
-            shard == 0 && !unreadable.isEmpty() ? losingBodies(stream) : stream,
+            shard == 0 ? withFaults(loop, stream) : stream,
             state,
             courier,
             limits,
@@ -223,6 +236,35 @@ final class SimulatedShards {
           streamHost.storage().drop();
         };
     return new Local(loop, stream, state, engine, drop);
+  }
+
+  private Stream withFaults(Loop loop, Stream real) {
+    if (coldReadMillis > 0) return cold(loop, real);
+    return unreadable.isEmpty() ? real : losingBodies(real);
+  }
+
+  private Stream cold(Loop loop, Stream real) {
+    return Reflection.newProxy(
+        Stream.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("readCached")) return false;
+          if (!method.getName().equals("read")) return method.invoke(real, arguments);
+
+          @SuppressWarnings("unchecked")
+          var done = (Consumer<@Nullable Bytes>) arguments[2];
+          mostColdReads = Math.max(mostColdReads, ++coldReads);
+          real.read(
+              (Long) arguments[0],
+              (Long) arguments[1],
+              body ->
+                  loop.schedule(
+                      coldReadMillis,
+                      () -> {
+                        coldReads--;
+                        done.accept(body);
+                      }));
+          return null;
+        });
   }
 
   private Stream losingBodies(Stream real) {
@@ -246,6 +288,8 @@ final class SimulatedShards {
                 call,
                 reply -> done.accept(courierLosesReplies ? unavailable : reply));
     if (courierIsCut) done.accept(unavailable);
+    else if (silentShards.contains(part.shard()))
+      simulation.afterMillis(Engine.Courier.LIFE_MILLIS, () -> done.accept(unavailable));
     else if (courierDelayMillis == 0) deliver.run();
     else simulation.afterMillis(courierDelayMillis, deliver);
   }

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
@@ -154,6 +155,15 @@ final class TestQueue {
 
   void purge() {
     call(new Call.Purge(freshKey()));
+  }
+
+  void deadLetterTo(Part target, int maxReceiveCount) {
+    var deadLetter = new Rules.DeadLetter(target, maxReceiveCount);
+    configure(new Rules(rules.fifo(), rules.retentionSeconds(), rules.maxInFlight(), deadLetter));
+  }
+
+  Redrive newestRedrive() {
+    return call(new Call.ListRedrives()).tasks().getFirst();
   }
 
   Tally tally() {

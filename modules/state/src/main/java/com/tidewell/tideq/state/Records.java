@@ -117,6 +117,19 @@ final class Records {
     return store(space, page, key, value, pinned);
   }
 
+  /** Whether a swap at that revision, or a create for 0, would take effect now. */
+  boolean wouldStore(long id, long key, long expected) {
+    var space = space(id);
+    if (space == null) return expected == 0;
+
+    var page = cache.find(space, RecordPage.numberOf(key));
+    long head = page == null ? 0 : page.read(key, stored);
+    return RecordPage.revisionOf(head) == expected
+        && (expected == 0
+            ? !space.isClosedToCreate(key)
+            : !space.isUnderFloor(key) || RecordPage.isPinned(head));
+  }
+
   long retire(long id, long key, long expected) {
     var space = spaceToWrite(id);
     var page = cache.find(space, RecordPage.numberOf(key));

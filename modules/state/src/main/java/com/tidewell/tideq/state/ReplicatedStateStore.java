@@ -78,6 +78,17 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   @Override
+  public void beginTogether() {
+    batch.beginTogether();
+  }
+
+  @Override
+  public void endTogether() {
+    batch.endTogether();
+    proposeIfFull();
+  }
+
+  @Override
   public void retire(long space, long key, long revision, long reliesOn, WriteListener listener) {
     batch.retire(space, key, revision);
     await(reliesOn, listener);
@@ -167,7 +178,11 @@ public final class ReplicatedStateStore implements StateStore {
     }
     open.add(listener);
     batch.relyOn(reliesOn);
-    if (batch.sizeBytes() >= MAX_ENTRY_BYTES) propose();
+    proposeIfFull();
+  }
+
+  private void proposeIfFull() {
+    if (batch.sizeBytes() >= MAX_ENTRY_BYTES && batch.mayEnd()) propose();
   }
 
   private void propose() {

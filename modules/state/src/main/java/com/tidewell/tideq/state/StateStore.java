@@ -60,6 +60,14 @@ public interface StateStore {
       long deadlineMillis,
       WriteListener listener);
 
+  /**
+   * The puts from here to {@link #endTogether} all take effect, or none does. They name different
+   * keys, and no other kind of write comes between them.
+   */
+  void beginTogether();
+
+  void endTogether();
+
   /** Removes a record that is still at that revision. Its key can never be created again. */
   void retire(long space, long key, long revision, long reliesOn, WriteListener listener);
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.state;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.raft.Replica;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * take the others with it.
  *
  * <pre>| relies on | for each write: | deadline + 1, or 0 | kind u8 | space | fields | |</pre>
+ *
+ * <p>Puts that win or lose together follow {@code | 0 | TOGETHER | their length, 4 bytes |}.
  */
 final class WriteBatch implements Encodable {
   /** The outcome of a write that was late. {@link Records} has the others. */
@@ -23,6 +26,12 @@ final class WriteBatch implements Encodable {
   private static final int RAISE_FLOOR = 4;
   private static final int RETIRE_CLOSED = 5;
   private static final int ARCHIVE = 6;
+  private static final int TOGETHER = 7;
+
+  /** In the place of an outcome: nothing has decided it for the write. */
+  private static final long UNDECIDED = 1;
+
+  private static final int NOT_TOGETHER = -1;
 
   private final Encoder writes = new Encoder(256);
 
@@ -31,15 +40,27 @@ final class WriteBatch implements Encodable {
 
   private long reliesOn;
 
+  /** Where the puts that go together begin, while more may be added. */
+  private int togetherFrom = NOT_TOGETHER;
+
   /** Applies an entry, and notes the outcome of each write. It uses {@code value} as it goes. */
   static void apply(
       Decoder in, long timeMillis, Records records, Decoder value, @Nullable Waiters waiters) {
     records.relyOn(in.number());
+    int togetherUntil = 0;
+    long ofAll = UNDECIDED;
     while (in.remaining() > 0) {
-      long expiresMillis = in.number();
-      boolean late = expiresMillis != 0 && timeMillis >= expiresMillis;
-      long outcome = applyNext(in, late, records, value);
-      if (waiters != null) waiters.noteOutcome(outcome);
+      if (in.position() >= togetherUntil) ofAll = UNDECIDED;
+      boolean late = readIsLate(in, timeMillis);
+      int kind = in.u8();
+      if (kind == TOGETHER) {
+        int length = in.fixed32();
+        togetherUntil = in.position() + length;
+        ofAll = judge(value.borrow(in.array(), in.position(), length), timeMillis, records);
+      } else {
+        long outcome = applyNext(in, kind, late ? EXPIRED : ofAll, records, value);
+        if (waiters != null) waiters.noteOutcome(outcome);
+      }
     }
   }
 
@@ -52,6 +73,10 @@ final class WriteBatch implements Encodable {
     while (in.remaining() > 0 && count < spaces.length) {
       in.number();
       int kind = in.u8();
+      if (kind == TOGETHER) {
+        in.fixed32();
+        continue;
+      }
       if (kind != CREATE && kind != SWAP) break;
       spaces[count++] = in.number();
       in.number();
@@ -71,6 +96,21 @@ final class WriteBatch implements Encodable {
         .number(encodedValue.size())
         .raw(encodedValue.array(), 0, encodedValue.size())
         .bool(pinned);
+  }
+
+  void beginTogether() {
+    Invariant.check(mayEnd(), "puts that go together are nested");
+    togetherFrom = writes.number(0).u8(TOGETHER).fixed32(0).size();
+  }
+
+  void endTogether() {
+    writes.patch32(togetherFrom - Integer.BYTES, writes.size() - togetherFrom);
+    togetherFrom = NOT_TOGETHER;
+  }
+
+  /** Puts that go together need one entry. */
+  boolean mayEnd() {
+    return togetherFrom == NOT_TOGETHER;
   }
 
   void retire(long space, long key, long revision) {
@@ -117,8 +157,27 @@ final class WriteBatch implements Encodable {
     return writes.number(expiresMillis).u8(kind).number(space);
   }
 
-  private static long applyNext(Decoder in, boolean late, Records records, Decoder value) {
-    int kind = in.u8();
+  private static boolean readIsLate(Decoder in, long timeMillis) {
+    long expiresMillis = in.number();
+    return expiresMillis != 0 && timeMillis >= expiresMillis;
+  }
+
+  /** The outcome of all these puts if one of them would not take effect. */
+  private static long judge(Decoder puts, long timeMillis, Records records) {
+    while (puts.remaining() > 0) {
+      if (readIsLate(puts, timeMillis)) return EXPIRED;
+      int kind = puts.u8();
+      long space = puts.number();
+      long key = puts.number();
+      if (!records.wouldStore(space, key, kind == SWAP ? puts.number() : 0)) return Records.CHANGED;
+      puts.skip(puts.smallNumber() + 1);
+    }
+    return UNDECIDED;
+  }
+
+  private static long applyNext(
+      Decoder in, int kind, long decided, Records records, Decoder value) {
+    boolean skips = decided != UNDECIDED;
     long space = in.number();
     return switch (kind) {
       case CREATE, SWAP -> {
@@ -126,7 +185,7 @@ final class WriteBatch implements Encodable {
         long revision = kind == SWAP ? in.number() : 0;
         in.view(in.smallNumber(), value);
         boolean pinned = in.bool();
-        if (late) yield EXPIRED;
+        if (skips) yield decided;
         yield kind == SWAP
             ? records.swap(space, key, revision, value, pinned)
             : records.create(space, key, value, pinned);
@@ -134,18 +193,18 @@ final class WriteBatch implements Encodable {
       case RETIRE -> {
         long key = in.number();
         long revision = in.number();
-        yield late ? EXPIRED : records.retire(space, key, revision);
+        yield skips ? decided : records.retire(space, key, revision);
       }
       case RAISE_FLOOR -> {
         long revision = in.number();
         long floor = in.number();
-        yield late ? EXPIRED : records.raiseFloor(space, revision, floor);
+        yield skips ? decided : records.raiseFloor(space, revision, floor);
       }
       case RETIRE_CLOSED -> {
         long key = in.number();
-        yield late ? EXPIRED : records.retireClosed(space, key);
+        yield skips ? decided : records.retireClosed(space, key);
       }
-      case ARCHIVE -> late ? EXPIRED : records.archive(space);
+      case ARCHIVE -> skips ? decided : records.archive(space);
       default -> throw new MalformedException("unknown write " + kind);
     };
   }

@@ -220,4 +220,31 @@ class StateStoreTest {
       assertThat(found).isEqualTo(model);
     }
   }
+
+  /** So many that they would fill two log entries. */
+  @Test
+  void putsThatGoTogetherAllWinOrAllLose() {
+    long revision = create(5_000, false);
+
+    assertThat(createManyAndSwap(revision + 1)).containsOnly(Refused.CHANGED);
+    assertThat(keys(leader(), SPACE)).containsExactly(5_000L);
+    assertThat(createManyAndSwap(revision)).hasOnlyElementsOfType(Written.class);
+    assertThat(keys(leader(), SPACE)).hasSize(5_000);
+  }
+
+  private List<WriteOutcome> createManyAndSwap(long revision) {
+    var outcomes = new ArrayList<WriteOutcome>();
+    var store = leader();
+    store.beginTogether();
+    for (int key = 1; key <= 5_000; key++) {
+      var write =
+          key < 5_000
+              ? new Write.Create(SPACE, key, VALUE, false)
+              : new Write.Swap(SPACE, key, revision, VALUE, false);
+      Write.to(store, write, 0, Replica.NO_DEADLINE, outcomes::add);
+    }
+    store.endTogether();
+    nodes.simulation().runUntil(() -> outcomes.size() == 5_000);
+    return outcomes;
+  }
 }

@@ -26,9 +26,6 @@ import java.util.function.Consumer;
 final class LaneBackups implements Backups {
   private static final long SYNC_MILLIS = 3_000;
 
-  /** No queue has this subject. A source that points at it keeps its messages. */
-  private static final Part NOWHERE = new Part(0, 0);
-
   private final Loop loop;
   private final Catalog catalog;
   private final Tables tables;
@@ -179,7 +176,7 @@ final class LaneBackups implements Backups {
     return rule == null
         ? settings
         : settings.with(
-            draft -> draft.deadLetter = new Rules.DeadLetter(NOWHERE, rule.maxReceiveCount()));
+            draft -> draft.deadLetter = new Rules.DeadLetter(Part.NOWHERE, rule.maxReceiveCount()));
   }
 
   private boolean isPresent(String tenant, long account) {

@@ -1,0 +1,109 @@
+package com.tidewell.tideq.queue;
+
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static com.tidewell.tideq.queue.TestQueue.bodies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.queue.TestQueue.Tally;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Moves whose target is no queue, is not one yet, or does not answer. */
+class MoveTargetsTest {
+  private final SimulatedShards shards = new SimulatedShards(1);
+  private final TestQueue source = shards.queue(STANDARD);
+
+  private static void exhaust(TestQueue queue, List<String> bodies) {
+    queue.send(bodies);
+    queue.receive(bodies.size(), 0);
+  }
+
+  @Test
+  void messageThatOneTargetSentBackStaysWhileItsRulePointsNowhere() {
+    var deleted = shards.queueOn(1, STANDARD);
+    deleted.call(new Call.Drop());
+    source.deadLetterTo(deleted.part, 1);
+    exhaust(source, List.of("poison"));
+    source.receiveOne(0);
+
+    source.deadLetterTo(Part.NOWHERE, 1);
+
+    assertThat(source.drain()).containsExactly("poison");
+  }
+
+  @Test
+  void moveToNowhereComesBack() {
+    source.send("poison");
+
+    source.call(new Call.StartRedrive(7, Part.NOWHERE, 0, 0));
+
+    shards.simulation.runFor(2_000);
+    assertThat(source.drain()).containsExactly("poison");
+  }
+
+  @Test
+  void deadLetterWaitsForItsQueueToBeConfiguredAndIsThenFoundByItsId() {
+    var dead = new TestQueue(shards, new Part(1, shards.freshNumber()));
+    source.deadLetterTo(dead.part, 1);
+    exhaust(source, List.of("poison"));
+    source.receive(1, 30);
+
+    dead.configure(STANDARD);
+    shards.simulation.runFor(2_000);
+
+    var found = dead.call(new Call.FindDeadLetter(source.part.subject(), 1));
+    assertThat(bodies(found.messages())).containsExactly("poison");
+  }
+
+  @Test
+  void deadLettersForASilentShardTakeNoMemoryFromOthers() {
+    var away = shards.queueOn(1, STANDARD);
+    shards.silentShards.add(1);
+    var waiting = Stream.generate(() -> shards.queue(STANDARD)).limit(12).toList();
+    for (var queue : waiting) {
+      queue.deadLetterTo(away.part, 1);
+      exhaust(queue, List.of("x".repeat(1 << 20)));
+    }
+    shards.coldReadMillis = 1;
+    shards.restartAll();
+    waiting.forEach(queue -> queue.start(queue.receiveCall(10, 30, 0), _ -> {}));
+    shards.simulation.runFor(10_000);
+
+    shards.mostColdReads = 0;
+    shards.simulation.runFor(20_000);
+    assertThat(shards.mostColdReads).as("bodies read for a shard that does not answer").isZero();
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(10_000);
+    assertThat(away.tally().visible()).isEqualTo(12);
+  }
+
+  @Test
+  void redriveCountsNoMessageThatCameBack() {
+    var dead = shards.queueOn(1, STANDARD);
+    var sources = List.of(source, shards.queueOn(1, STANDARD));
+    for (var queue : sources) {
+      queue.deadLetterTo(dead.part, 1);
+      exhaust(queue, List.of("poison"));
+      queue.receive(1, 30);
+    }
+    source.call(new Call.Drop());
+    sources.getLast().call(new Call.Drop());
+    // The two answers come far apart, so the first ends the task.
+    shards.silentShards.add(1);
+    dead.call(new Call.StartRedrive(7, null, 0, 0));
+    shards.simulation.runFor(500);
+    shards.silentShards.clear();
+    shards.simulation.runFor(5_000);
+
+    assertThat(dead.newestRedrive())
+        .extracting(Redrive::status, Redrive::moved)
+        .containsExactly(Status.FAILED_DESTINATION_GONE, 0L);
+    assertThat(dead.tally()).isEqualTo(new Tally(2, 0, 0));
+  }
+}
