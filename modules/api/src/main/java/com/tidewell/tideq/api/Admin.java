@@ -94,8 +94,26 @@ public interface Admin {
   CompletableFuture<List<Comparison>> verify(int shard);
 
   /**
+   * What one running replica holds of a group that has lost its majority.
+   *
+   * @param lastTerm with {@code lastIndex}, where its log ends
+   * @param kept whether the group would go on from it
+   */
+  record Remnant(
+      String group,
+      int node,
+      long lastTerm,
+      long lastIndex,
+      boolean suspect,
+      long missingBodies,
+      boolean kept) {}
+
+  /** What {@link #acceptLoss} would choose from just now, or its refusal. It changes nothing. */
+  CompletableFuture<List<Remnant>> previewLoss(int shard, Set<Integer> goneNodes);
+
+  /**
    * The last resort for a shard, or the {@link #CATALOG}, whose majority has lost its data: goes on
-   * from the best replica that is left. Acknowledged work may be undone. Safe to repeat.
+   * from the replica that holds most. Acknowledged work may be undone. Safe to repeat.
    *
    * @param goneNodes nodes whose data will never return; every replica out of reach must be named
    * @return the nodes whose replicas were kept

@@ -16,10 +16,16 @@ public record ClusterStatus(
   /**
    * One node.
    *
+   * @param outOfReach it is up, but the node that was asked heard it only through another
    * @param vitals what its process says of its disk and its calls; empty if it is down
    */
   public record NodeStatus(
-      int id, String endpoint, boolean up, long cpuMillis, Map<String, Long> vitals) {}
+      int id,
+      String endpoint,
+      boolean up,
+      boolean outOfReach,
+      long cpuMillis,
+      Map<String, Long> vitals) {}
 
   /**
    * One shard.
@@ -39,9 +45,17 @@ public record ClusterStatus(
   /**
    * One replica.
    *
+   * @param cutOff its group has a leader, which does not hear it or can send it nothing
+   * @param overdue it still lacks an entry that was committed seconds ago
    * @param missingBodies the live bodies that it is known to lack; only a stream has any
    * @param lostBodies those of them that every other replica lacks too
    */
   public record ReplicaStatus(
-      int node, long lag, boolean suspect, long missingBodies, long lostBodies) {}
+      int node,
+      long lag,
+      boolean suspect,
+      boolean cutOff,
+      boolean overdue,
+      long missingBodies,
+      long lostBodies) {}
 }

@@ -48,6 +48,14 @@ class LossTest {
     return cluster.lookUp(2, old.name());
   }
 
+  private void deleteTen(Queue queue) {
+    var receipts =
+        cluster.finish(cluster.poll(2, queue, 0)).messages().stream()
+            .map(message -> new Receipt(message.sequence(), message.claim()))
+            .toList();
+    cluster.finish(cluster.call(2, queue, new Call.Delete(receipts)));
+  }
+
   private static List<String> jobs(int from, int to) {
     return IntStream.range(from, to).mapToObj(i -> "job " + i).toList();
   }
@@ -82,11 +90,7 @@ class LossTest {
   void survivorsMoveToAFreshSubjectAndDeletedMessagesStayBehind() {
     var old = cluster.queueOnEachShard(1).get(SHARD);
     jobs(0, 600).forEach(job -> cluster.send(2, old, job));
-    var receipts =
-        cluster.finish(cluster.poll(2, old, 0)).messages().stream()
-            .map(message -> new Receipt(message.sequence(), message.claim()))
-            .toList();
-    cluster.finish(cluster.call(2, old, new Call.Delete(receipts)));
+    deleteTen(old);
     cluster.simulation.runFor(500);
     cluster.network.isolate(1);
     cluster.send(5, old, "lost");
@@ -101,6 +105,29 @@ class LossTest {
         .isEqualTo(Refusal.STALE_ROUTE);
     cluster.send(3, fresh, "job 600");
     assertThat(cluster.drain(2, fresh)).isEqualTo(jobs(10, 601));
+  }
+
+  @Test
+  void completeReplicaThatIsSuspectIsKeptBeforeATrustedOneThatIsBehind() {
+    var old = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.kill(5);
+    jobs(0, 50).forEach(job -> cluster.send(2, old, job));
+    deleteTen(old);
+    cluster.simulation.runFor(500);
+    cluster.kill(1, 4);
+    cluster.disk(1).copyFrom(cluster.disk(1).image());
+    cluster.start(1, 5);
+    cluster.simulation.runFor(5_000);
+
+    List<Admin.Remnant> preview = cluster.on(2, node -> node.admin().previewLoss(SHARD, Set.of(4)));
+
+    assertThat(preview).hasSize(4).allMatch(replica -> replica.suspect() == (replica.node() == 1));
+    assertThat(preview)
+        .filteredOn(Admin.Remnant::kept)
+        .map(Admin.Remnant::node)
+        .containsExactly(1, 1);
+    assertThat(acceptLoss(SHARD, 4)).containsExactly(1);
+    assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(10, 50));
   }
 
   @Test

@@ -173,7 +173,7 @@ final class FakeCatalog implements Directory, Admin {
 
   @Override
   public ClusterStatus.NodeStatus self() {
-    return new ClusterStatus.NodeStatus(1, "http://node.test", true, 0, Map.of());
+    return new ClusterStatus.NodeStatus(1, "http://node.test", true, false, 0, Map.of());
   }
 
   @Override
@@ -218,6 +218,11 @@ final class FakeCatalog implements Directory, Admin {
 
   @Override
   public CompletableFuture<Long> deleteLostMessages(int shard) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
+  public CompletableFuture<List<Remnant>> previewLoss(int shard, Set<Integer> goneNodes) {
     return found(null, Refusal.UNAVAILABLE);
   }
 

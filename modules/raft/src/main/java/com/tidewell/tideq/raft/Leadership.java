@@ -136,6 +136,7 @@ final class Leadership {
   void tick() {
     for (var follower : followers.all()) {
       follower.silentTicks = Math.min(follower.silentTicks + 1, group.longestElectionTicks());
+      follower.tickOwing(log.appliedIndex());
     }
     if (!followers.hasQuorum()) {
       core.withdraw();

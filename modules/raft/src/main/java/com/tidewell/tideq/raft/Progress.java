@@ -42,6 +42,11 @@ final class Progress {
   /** For how long it has lacked committed entries for want of room. */
   int starvedTicks;
 
+  /** For how long it has lacked {@link #owedIndex}, which was committed before that. */
+  int owingTicks;
+
+  private long owedIndex;
+
   /** It has a caller waiting for this entry, and so is told of the commit without delay. */
   long awaitedIndex;
 
@@ -99,6 +104,15 @@ final class Progress {
       nextIndex = ack.agreed + 1;
     }
     return reborn;
+  }
+
+  void tickOwing(long commitIndex) {
+    if (syncedIndex < owedIndex) {
+      owingTicks++;
+    } else {
+      owedIndex = commitIndex;
+      owingTicks = 0;
+    }
   }
 
   void enter(Mode next) {

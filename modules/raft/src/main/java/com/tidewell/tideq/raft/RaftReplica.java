@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 /** Starts and stops a replica, and takes its owner's calls to the parts in {@link Core}. */
 final class RaftReplica<W extends Waiter> implements Replica<W> {
   private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
+  private static final long OVERDUE_MILLIS = 2_000;
 
   private final Group group;
   private final Core<W> core;
@@ -188,6 +189,8 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
         core.term(),
         appliedIndex(),
         appliedIndex(),
+        core.log.lastTerm(),
+        core.log.lastIndex(),
         core.suspicion.isSuspect(),
         members,
         core.log.membership().electorates());
@@ -215,13 +218,18 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   private ReplicaStatus.Member member(int node) {
     boolean voter = core.log.membership().isVoter(node);
     if (node == group.self)
-      return new ReplicaStatus.Member(node, voter, 0, true, core.suspicion.isSuspect());
+      return new ReplicaStatus.Member(node, voter, 0, true, core.suspicion.isSuspect(), false);
     var leadership = core.leadership();
     var follower = leadership == null ? null : leadership.followers.find(node);
     if (leadership == null || follower == null)
-      return new ReplicaStatus.Member(node, voter, 0, false, false);
+      return new ReplicaStatus.Member(node, voter, 0, false, false, false);
     long lag = Math.max(0, appliedIndex() - follower.syncedIndex);
     return new ReplicaStatus.Member(
-        node, voter, lag, leadership.takesPart(follower), follower.trust != Trust.TRUSTED);
+        node,
+        voter,
+        lag,
+        leadership.takesPart(follower),
+        follower.trust != Trust.TRUSTED,
+        follower.owingTicks > group.ticks(OVERDUE_MILLIS));
   }
 }

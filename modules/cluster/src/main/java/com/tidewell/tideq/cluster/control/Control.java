@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Gather;
@@ -14,6 +15,7 @@ import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -55,6 +57,17 @@ public final class Control {
 
   public void start() {
     exchange.serve(Orders.REPORT, (_, _, answer) -> report(answer));
+    exchange.serve(
+        Orders.RELAY_REPORT,
+        (_, order, answer) ->
+            exchange.ask(
+                order.node(),
+                Orders.REPORT,
+                Orders.NOTHING,
+                REPORT_MILLIS,
+                report ->
+                    answer.accept(
+                        new Orders.Relayed(report == null ? List.of() : List.of(report)))));
     exchange.serve(
         Orders.ALIGN,
         (_, order, answer) -> align(order, aligned -> answer.accept(new Orders.Flag(aligned))));
@@ -129,6 +142,26 @@ public final class Control {
                 REPORT_MILLIS,
                 report -> result.accept(Optional.ofNullable(report))),
         reports -> next.accept(new Survey(reports.stream().flatMap(Optional::stream).toList())));
+  }
+
+  /** The same, but a node that is silent here and heard elsewhere is asked by way of there. */
+  void surveyAroundCuts(Job<?> job, Collection<Integer> nodes, Consumer<Survey> next) {
+    survey(
+        job,
+        nodes,
+        direct ->
+            Gather.<Map.Entry<Integer, Integer>, List<Report>>all(
+                Maps.filterKeys(direct.witnesses(), nodes::contains).entrySet(),
+                (witness, result) ->
+                    order(
+                        job,
+                        witness.getValue(),
+                        Orders.RELAY_REPORT,
+                        new Orders.ForNode(witness.getKey()),
+                        2 * REPORT_MILLIS,
+                        relayed -> result.accept(relayed == null ? List.of() : relayed.reports())),
+                all ->
+                    next.accept(direct.withRelayed(all.stream().flatMap(List::stream).toList()))));
   }
 
   private void report(Consumer<Report> done) {

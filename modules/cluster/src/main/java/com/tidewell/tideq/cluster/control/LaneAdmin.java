@@ -27,6 +27,7 @@ public final class LaneAdmin implements Admin {
   private final Control control;
   private final Roster roster;
   private final Repairs repairs;
+  private final LastResort lastResort;
   private final BusyQueues busyQueues;
   private final Backups backups;
 
@@ -40,6 +41,7 @@ public final class LaneAdmin implements Admin {
     busyQueues = new BusyQueues(tables, index);
     roster = new Roster(catalog);
     repairs = new Repairs(loop, catalog, control);
+    lastResort = new LastResort(catalog, control);
   }
 
   @Override
@@ -66,8 +68,10 @@ public final class LaneAdmin implements Admin {
     return Job.start(
         loop,
         job ->
-            control.surveyAll(
-                job, survey -> job.succeed(survey.status(topology, busyQueues.in(survey)))));
+            control.surveyAroundCuts(
+                job,
+                topology.members().stream().map(Member::id).toList(),
+                survey -> job.succeed(survey.status(topology, busyQueues.in(survey)))));
   }
 
   @Override
@@ -77,6 +81,7 @@ public final class LaneAdmin implements Admin {
         control.self(),
         member == null ? "" : member.endpoint(),
         true,
+        false,
         control.cpuMillis(),
         control.vitals());
   }
@@ -136,7 +141,8 @@ public final class LaneAdmin implements Admin {
                   .flatMap(shard -> topology.placement(shard).hosts().stream())
                   .distinct()
                   .toList();
-          control.survey(job, peers, survey -> job.succeed(survey.obstaclesToStop(node, topology)));
+          control.surveyAroundCuts(
+              job, peers, survey -> job.succeed(survey.obstaclesToStop(node, topology)));
         });
   }
 
@@ -149,11 +155,18 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
+  public CompletableFuture<List<Remnant>> previewLoss(int shard, Set<Integer> goneNodes) {
     return Job.start(
         loop,
         job ->
-            surveyShard(job, shard, survey -> repairs.acceptLoss(job, shard, goneNodes, survey)));
+            surveyShard(job, shard, survey -> lastResort.preview(job, shard, goneNodes, survey)));
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
+    return Job.start(
+        loop,
+        job -> surveyShard(job, shard, survey -> lastResort.accept(job, shard, goneNodes, survey)));
   }
 
   @Override
@@ -167,7 +180,7 @@ public final class LaneAdmin implements Admin {
       job.reject(
           "There is no shard %d. They are numbered from 0 to %d.", shard, topology.shards() - 1);
     } else {
-      control.survey(job, topology.placement(shard).hosts(), next);
+      control.surveyAroundCuts(job, topology.placement(shard).hosts(), next);
     }
   }
 }

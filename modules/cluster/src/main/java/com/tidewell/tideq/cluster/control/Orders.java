@@ -32,7 +32,26 @@ final class Orders {
   static final Exchange.Method<ForGroup, Deleted> DELETE_LOST =
       new Exchange.Method<>(7, ForGroup::decode, in -> new Deleted(in.number(), in.bool()));
 
+  static final Exchange.Method<ForNode, Relayed> RELAY_REPORT =
+      new Exchange.Method<>(
+          8, in -> new ForNode(in.smallNumber()), in -> new Relayed(in.list(Report::decode)));
+
   private Orders() {}
+
+  record ForNode(int node) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(node);
+    }
+  }
+
+  /** The report of another node, or none if that did not answer. */
+  record Relayed(List<Report> reports) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.list(reports);
+    }
+  }
 
   /** Ignored by a node whose own copy shows another placement, so a late one does no harm. */
   record Align(int group, Placement placement) implements Encodable {

@@ -6,16 +6,13 @@ import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
-import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.Verdict;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -29,12 +26,6 @@ final class Repairs {
 
   /** A replica that is silent for this many polls in a row goes unchecked. */
   private static final int SILENT_POLLS = 3;
-
-  /** An intact replica holds all that it ever acknowledged, whatever it has applied so far. */
-  private static final Comparator<Report.Seen> BY_WORTH =
-      Comparator.<Report.Seen, Boolean>comparing(
-              seen -> !seen.status().suspect() && seen.status().term() > 0)
-          .thenComparingLong(seen -> seen.status().commitIndex());
 
   private final Loop loop;
   private final Catalog catalog;
@@ -157,79 +148,5 @@ final class Repairs {
             else job.refuse(Refusal.UNAVAILABLE);
           });
     }
-  }
-
-  void acceptLoss(Job<List<Integer>> job, int shard, Set<Integer> goneNodes, Survey survey) {
-    var name = Groups.describe(shard);
-    var hosts = catalog.topology().placement(shard).hosts();
-    var silent =
-        hosts.stream().filter(node -> !survey.isUp(node) && !goneNodes.contains(node)).toList();
-    var lost =
-        Groups.of(shard).stream()
-            .filter(group -> survey.leader(group) == null && !canElect(survey, group))
-            .toList();
-    if (!catalog.hasCopy()) {
-      job.reject(
-          "This node has lost its copy of the catalog. Ask another node, or wait until it has one.");
-    } else if (lost.isEmpty()) {
-      job.reject("There is no loss to accept: %s has a majority of sound replicas.", name);
-    } else if (!silent.isEmpty()) {
-      job.reject(
-          "Nodes %s do not answer, and may still have the data of %s. Start them, or name them as gone.",
-          silent, name);
-    } else if (lost.stream().anyMatch(group -> survey.replicas(group).isEmpty())) {
-      job.reject(
-          "No replica of %s is running. Start one of nodes %s, with an empty directory if need be.",
-          name, hosts);
-    } else if (shard == Groups.CATALOG_SHARD) {
-      crownSurvivors(job, lost, survey);
-    } else {
-      catalog.sync(job, () -> closeSubjects(job, shard, () -> crownSurvivors(job, lost, survey)));
-    }
-  }
-
-  /** A group that is merely between two leaders must not be made to lose anything. */
-  static boolean canElect(Survey survey, int group) {
-    var sound = survey.replicas(group).stream().filter(seen -> !seen.status().suspect()).toList();
-    var nodes = sound.stream().map(Report.Seen::node).toList();
-    return sound.stream().anyMatch(seen -> seen.status().hasMajority(nodes::contains));
-  }
-
-  private void closeSubjects(Job<?> job, int shard, Runnable next) {
-    catalog.write(
-        job,
-        catalog.revision(),
-        List.of(catalog.tables().losses.put(shard, QueueEntry.THIS_REVISION)),
-        revision -> {
-          if (revision == 0) {
-            closeSubjects(job, shard, next);
-          } else {
-            next.run();
-          }
-        });
-  }
-
-  private void crownSurvivors(Job<List<Integer>> job, List<Integer> groups, Survey survey) {
-    Gather.<Integer, Integer>all(
-        groups,
-        (group, done) -> {
-          int node =
-              Collections.max(survey.replicas(group), BY_WORTH.thenComparingInt(Report.Seen::node))
-                  .node();
-          control.order(
-              job,
-              node,
-              Orders.ACCEPT_LOSS,
-              new Orders.ForGroup(group),
-              ANSWER_MILLIS,
-              answer -> done.accept(answer != null && answer.set() ? node : 0));
-        },
-        nodes -> {
-          if (nodes.contains(0)) {
-            job.refuse(Refusal.UNAVAILABLE);
-          } else {
-            job.succeed(nodes.stream().distinct().sorted().toList());
-          }
-        });
   }
 }

@@ -36,7 +36,8 @@ record Report(
     @Override
     public void encode(Encoder out) {
       out.number(node).number(group).number(status.leader()).number(status.term());
-      out.number(status.commitIndex()).number(status.appliedIndex()).bool(status.suspect());
+      out.number(status.commitIndex()).number(status.appliedIndex());
+      out.number(status.lastTerm()).number(status.lastIndex()).bool(status.suspect());
       out.list(
           status.members(),
           (to, member) ->
@@ -44,7 +45,8 @@ record Report(
                   .bool(member.voter())
                   .number(member.lagEntries())
                   .bool(member.active())
-                  .bool(member.suspect()));
+                  .bool(member.suspect())
+                  .bool(member.overdue()));
       out.list(
           status.electorates(),
           (to, voters) -> to.list(voters, (each, voter) -> each.number(voter)));
@@ -59,10 +61,17 @@ record Report(
               in.number(),
               in.number(),
               in.number(),
+              in.number(),
+              in.number(),
               in.bool(),
               in.list(from ->
                   new ReplicaStatus.Member(
-                      from.smallNumber(), from.bool(), from.number(), from.bool(), from.bool())),
+                      from.smallNumber(),
+                      from.bool(),
+                      from.number(),
+                      from.bool(),
+                      from.bool(),
+                      from.bool())),
               in.list(from -> from.list(Decoder::smallNumber))));
     }
   }

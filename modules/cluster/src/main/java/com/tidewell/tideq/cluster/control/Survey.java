@@ -8,13 +8,16 @@ import com.tidewell.tideq.stream.BodyHealth;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The reports of the nodes that answered at about one moment. */
@@ -22,8 +25,13 @@ final class Survey {
   /** The most that a replica may lag and still make up a majority without a noticeable pause. */
   private static final long CLOSE_ENTRIES = 1_000;
 
+  private static final long STALL_MILLIS = 2_000;
+
   private final Map<Integer, Report> byNode = new HashMap<>();
   private final Map<Integer, List<Report.Seen>> byGroup = new HashMap<>();
+
+  /** The nodes whose reports came through another node. */
+  private final Set<Integer> outOfReach = new HashSet<>();
 
   Survey(List<Report> reports) {
     for (var report : reports) {
@@ -32,6 +40,27 @@ final class Survey {
           .groups()
           .forEach(seen -> byGroup.computeIfAbsent(seen.group(), _ -> new ArrayList<>()).add(seen));
     }
+  }
+
+  /** Adds reports that came through other nodes. */
+  Survey withRelayed(List<Report> relayed) {
+    var whole = new Survey(Stream.concat(byNode.values().stream(), relayed.stream()).toList());
+    relayed.forEach(report -> whole.outOfReach.add(report.node()));
+    return whole;
+  }
+
+  /** For each node that did not answer, one that did and hears it as its leader or follower. */
+  Map<Integer, Integer> witnesses() {
+    var witnesses = new TreeMap<Integer, Integer>();
+    for (var report : byNode.values()) {
+      for (var seen : report.groups()) {
+        for (var member : seen.status().members()) {
+          if (!isUp(member.node()) && (member.active() || member.node() == seen.status().leader()))
+            witnesses.put(member.node(), report.node());
+        }
+      }
+    }
+    return witnesses;
   }
 
   Set<Integer> up() {
@@ -78,7 +107,7 @@ final class Survey {
         var left =
             leader.status().members().stream()
                 .filter(member -> member.voter() && member.node() != node)
-                .filter(member -> isUp(member.node()) && keepsUp(member))
+                .filter(member -> canWrite(member.node()) && keepsUp(member))
                 .map(member -> member.node())
                 .filter(voter -> bodies(group, voter).isFullCopy())
                 .toList();
@@ -131,6 +160,7 @@ final class Survey {
                   member.id(),
                   member.endpoint(),
                   report != null,
+                  outOfReach.contains(member.id()),
                   report == null ? 0 : report.cpuMillis(),
                   report == null ? Map.of() : report.vitals());
             })
@@ -159,7 +189,9 @@ final class Survey {
                 group,
                 member.node(),
                 member.lagEntries(),
-                member.suspect() || (own != null && own.status().suspect())));
+                member.suspect() || (own != null && own.status().suspect()),
+                !member.active(),
+                member.overdue()));
       }
     } else {
       long newest =
@@ -171,20 +203,24 @@ final class Survey {
                 group,
                 node,
                 newest - (own == null ? 0 : own.status().commitIndex()),
-                own != null && own.status().suspect()));
+                own != null && own.status().suspect(),
+                false,
+                false));
       }
     }
     replicas.sort(Comparator.comparingInt(ClusterStatus.ReplicaStatus::node));
     return new ClusterStatus.GroupStatus(leader == null ? 0 : leader.node(), term(group), replicas);
   }
 
-  private ClusterStatus.ReplicaStatus replica(int group, int node, long lag, boolean suspect) {
+  private ClusterStatus.ReplicaStatus replica(
+      int group, int node, long lag, boolean suspect, boolean cutOff, boolean overdue) {
     var bodies = bodies(group, node);
-    return new ClusterStatus.ReplicaStatus(node, lag, suspect, bodies.missing(), bodies.lost());
+    return new ClusterStatus.ReplicaStatus(
+        node, lag, suspect, cutOff, overdue, bodies.missing(), bodies.lost());
   }
 
   /** Only a stream has bodies. */
-  private BodyHealth bodies(int group, int node) {
+  BodyHealth bodies(int group, int node) {
     var report = byNode.get(node);
     if (report == null) return BodyHealth.WHOLE;
     return report.shards().stream()
@@ -202,7 +238,16 @@ final class Survey {
     return replicas(group).stream().mapToLong(seen -> seen.status().term()).max().orElse(0);
   }
 
+  /** A stalled disk shows in no lag while its shard is idle, or while its node leads. */
+  private boolean canWrite(int node) {
+    var report = byNode.get(node);
+    return report != null && report.vitals().getOrDefault("diskStalledMillis", 0L) < STALL_MILLIS;
+  }
+
   private static boolean keepsUp(ReplicaStatus.Member member) {
-    return member.active() && !member.suspect() && member.lagEntries() <= CLOSE_ENTRIES;
+    return member.active()
+        && !member.suspect()
+        && !member.overdue()
+        && member.lagEntries() <= CLOSE_ENTRIES;
   }
 }

@@ -19,23 +19,25 @@ class JointMajorityTest {
           1,
           1,
           1,
+          1,
+          1,
           false,
           IntStream.rangeClosed(1, 4)
-              .mapToObj(node -> new ReplicaStatus.Member(node, true, 0, true, false))
+              .mapToObj(node -> new ReplicaStatus.Member(node, true, 0, true, false, false))
               .toList(),
           List.of(List.of(1, 2, 3), List.of(1, 2, 4)));
 
   @Test
   void noLossIsAcceptedWhileTheTwoVotersThatStayAreSound() {
-    assertThat(Repairs.canElect(surveyOf(1, 2), GROUP)).isTrue();
-    assertThat(Repairs.canElect(surveyOf(1, 3, 4), GROUP)).isTrue();
+    assertThat(LastResort.canElect(surveyOf(1, 2), GROUP)).isTrue();
+    assertThat(LastResort.canElect(surveyOf(1, 3, 4), GROUP)).isTrue();
   }
 
   @Test
   void majorityOfOnlyTheOldOrTheNewVotersIsALoss() {
-    assertThat(Repairs.canElect(surveyOf(1, 3), GROUP)).isFalse();
-    assertThat(Repairs.canElect(surveyOf(2, 4), GROUP)).isFalse();
-    assertThat(Repairs.canElect(surveyOf(3, 4), GROUP)).isFalse();
+    assertThat(LastResort.canElect(surveyOf(1, 3), GROUP)).isFalse();
+    assertThat(LastResort.canElect(surveyOf(2, 4), GROUP)).isFalse();
+    assertThat(LastResort.canElect(surveyOf(3, 4), GROUP)).isFalse();
   }
 
   private static Survey surveyOf(int... nodes) {

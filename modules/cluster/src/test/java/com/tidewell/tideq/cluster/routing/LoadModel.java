@@ -204,7 +204,8 @@ final class LoadModel {
             switch (method.getName()) {
               case "isLeader" -> true;
               case "leader" -> LEADER;
-              case "status" -> new ReplicaStatus(LEADER, 1, 0, 0, false, List.of(), List.of());
+              case "status" ->
+                  new ReplicaStatus(LEADER, 1, 0, 0, 0, 0, false, List.of(), List.of());
               default -> null;
             });
   }

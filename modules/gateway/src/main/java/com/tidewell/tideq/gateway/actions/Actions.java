@@ -72,6 +72,7 @@ final class Actions {
               named("BackUpCatalog", BackupActions::save),
               named("RestoreCatalog", BackupActions::restore),
               named("DeleteLostMessages", NodeActions::deleteLostMessages),
+              named("PreviewLoss", NodeActions::previewLoss),
               named("AcceptLoss", NodeActions::acceptLoss)));
 
   private Actions() {}

@@ -68,6 +68,7 @@ final class AdminActions {
       out.number("id", node.id());
       out.text("endpoint", node.endpoint());
       out.bool("up", node.up());
+      out.bool("outOfReach", node.outOfReach());
       out.number("cpuMillis", node.cpuMillis());
       out.structure("vitals", vitals -> node.vitals().forEach(vitals::number));
     };
@@ -97,6 +98,8 @@ final class AdminActions {
       out.number("node", replica.node());
       out.number("lag", replica.lag());
       out.bool("suspect", replica.suspect());
+      out.bool("cutOff", replica.cutOff());
+      out.bool("overdue", replica.overdue());
       out.number("missingBodies", replica.missingBodies());
       out.number("lostBodies", replica.lostBodies());
     };

@@ -32,6 +32,8 @@ final class Diagnosis {
   private static final long NOTABLE_STALL_MILLIS = 5_000;
   private static final long NOTABLE_ERRORS = 10;
   private static final int NAMES_SHOWN = 8;
+  private static final String CHECK_LINKS =
+      "Check the peer addresses in the nodes' settings, and the peer ports in both directions.";
   private static final String MAKE_ROOM =
       "Drain or purge the deepest queues, or add room. Never delete files under data/.";
 
@@ -69,6 +71,7 @@ final class Diagnosis {
   private final List<NodeStatus> nodes;
   private final List<Member> members;
   private final Set<Integer> down;
+  private final Set<Integer> full;
   private final Shard catalog;
   private final List<Shard> shards = new ArrayList<>();
 
@@ -77,6 +80,7 @@ final class Diagnosis {
     nodes = status.nodes();
     down =
         nodes.stream().filter(node -> !node.up()).map(NodeStatus::id).collect(Collectors.toSet());
+    full = Set.copyOf(nodesWith("diskFull", 1));
     catalog = new Shard("catalog", List.of(status.catalog()), 0, 0);
     shards.add(catalog);
     status.shards().forEach(shard -> shards.add(Shard.of(shard)));
@@ -106,6 +110,16 @@ final class Diagnosis {
                 nodesThat(node -> !node.up()),
                 (allServe ? "Every queue is still served by the others. " : "")
                     + "Read the end of the node's log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
+            problem(
+                "Up, but out of reach of the node that was asked",
+                "node",
+                nodesThat(NodeStatus::outOfReach),
+                CHECK_LINKS),
+            problem(
+                "A replica is cut off from its leader",
+                "shard",
+                shardsThat(shard -> shard.settled().anyMatch(this::isCutOff)),
+                CHECK_LINKS),
             problem(
                 "Disk full",
                 "node",
@@ -235,13 +249,21 @@ final class Diagnosis {
 
   private Condition condition(Shard shard) {
     if (shard.groups.stream().anyMatch(group -> group.leader() == 0)) return Condition.LEADERLESS;
-    if (shard.settled().anyMatch(replica -> down.contains(replica.node()))) return Condition.SHORT;
+    if (shard.settled().anyMatch(replica -> replica.cutOff() || down.contains(replica.node())))
+      return Condition.SHORT;
     if (shard.settled().anyMatch(ReplicaStatus::suspect)) return Condition.SUSPECT;
-    if (shard.settled().anyMatch(replica -> replica.lag() > NOTABLE_LAG_ENTRIES))
+    if (shard
+        .settled()
+        .anyMatch(replica -> replica.overdue() || replica.lag() > NOTABLE_LAG_ENTRIES))
       return Condition.LAGGING;
     if (shard.replicas().anyMatch(replica -> replica.missingBodies() > 0))
       return Condition.INCOMPLETE;
     return shard.joining != 0 || shard.leaving != 0 ? Condition.MOVING : Condition.SOUND;
+  }
+
+  /** A node that is down, or has no room for entries, is a problem with its own remedy. */
+  private boolean isCutOff(ReplicaStatus replica) {
+    return replica.cutOff() && !down.contains(replica.node()) && !full.contains(replica.node());
   }
 
   private List<String> shardsThatAre(Condition wanted) {

@@ -11,6 +11,7 @@ import com.tidewell.tideq.gateway.wire.Result;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The admin actions that change the set of nodes, and those that check and repair shards. */
@@ -78,17 +79,31 @@ final class NodeActions {
         .thenApply(count -> out -> out.number("deleted", count));
   }
 
+  static CompletableFuture<Result> previewLoss(Exchange exchange) {
+    return exchange
+        .admin()
+        .previewLoss(shard(exchange), goneNodes(exchange))
+        .thenApply(all ->
+            out ->
+                out.structures(
+                    "replicas", "replica", all.stream().map(NodeActions::remnant).toList()));
+  }
+
   static CompletableFuture<Result> acceptLoss(Exchange exchange) {
+    return exchange
+        .admin()
+        .acceptLoss(shard(exchange), goneNodes(exchange))
+        .thenApply(kept -> out -> out.numbers("keptNodes", "node", kept));
+  }
+
+  private static Set<Integer> goneNodes(Exchange exchange) {
     var gone = new HashSet<Integer>();
     for (String text : exchange.params().texts("goneNodes")) {
       var id = Ints.tryParse(text);
       if (id == null) throw Params.invalid("goneNodes", "It must list the IDs of nodes.");
       gone.add(id);
     }
-    return exchange
-        .admin()
-        .acceptLoss(shard(exchange), gone)
-        .thenApply(kept -> out -> out.numbers("keptNodes", "node", kept));
+    return gone;
   }
 
   private static int id(Exchange exchange) {
@@ -153,6 +168,18 @@ final class NodeActions {
       out.number("bad", check.bad());
       out.number("missing", check.missing());
       out.number("lost", check.lost());
+    };
+  }
+
+  private static Result remnant(Admin.Remnant replica) {
+    return out -> {
+      out.text("group", replica.group());
+      out.number("node", replica.node());
+      out.number("lastTerm", replica.lastTerm());
+      out.number("lastIndex", replica.lastIndex());
+      out.bool("suspect", replica.suspect());
+      out.number("missingBodies", replica.missingBodies());
+      out.bool("kept", replica.kept());
     };
   }
 }

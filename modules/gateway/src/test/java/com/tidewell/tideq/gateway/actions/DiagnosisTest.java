@@ -82,6 +82,21 @@ class DiagnosisTest {
   }
 
   @Test
+  void aReplicaThatIsCutOffOrOverdueIsAProblemHoweverSmallItsLag() {
+    status.withObject("/shards/0/stream/replicas/2").put("cutOff", true);
+    status.withObject("/shards/1/state/replicas/1").put("overdue", true);
+    status.withObject("/nodes/2").put("outOfReach", true);
+
+    assertThat(problems())
+        .map(DiagnosisTest::headline)
+        .containsExactly(
+            "Up, but out of reach of the node that was asked: node 3",
+            "A replica is cut off from its leader: shard 0",
+            "One more failure would stop: shard 0",
+            "A replica lags: shard 1");
+  }
+
+  @Test
   void aFullDiskNamesItsNode() {
     status.withObject("/nodes/1/vitals").put("diskFull", 1).put("diskShort", 1);
 

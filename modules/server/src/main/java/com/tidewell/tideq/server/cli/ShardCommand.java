@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "shard", description = "Check and repair a shard, or the catalog.")
 final class ShardCommand extends Subcommand {
@@ -69,7 +70,7 @@ final class ShardCommand extends Subcommand {
   @Command(
       name = "accept-loss",
       description =
-          "Last resort when a majority has lost its data: go on from the best replica left.")
+          "Last resort when a majority has lost its data: go on from the replica that holds most.")
   void acceptLoss(
       @Parameters(paramLabel = "SHARD", description = SHARD) String shard,
       @Option(
@@ -81,11 +82,25 @@ final class ShardCommand extends Subcommand {
           @Nullable List<Integer> gone,
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
-    confirmation.require("may lose acknowledged messages, and bring deleted ones back", shard);
     var request = Map.of("shard", shard, "goneNodes", Objects.requireNonNullElse(gone, List.of()));
+    remnants(tideq().admin("PreviewLoss", request)).toString().lines().forEach(output::note);
+    confirmation.require("may lose acknowledged messages, and bring deleted ones back", shard);
     output.print(
         tideq().admin("AcceptLoss", request),
         answer ->
             "Going on from the replicas on nodes " + Table.joined(answer.path("keptNodes")) + ".");
+  }
+
+  private static Table remnants(JsonNode preview) {
+    var table = new Table("GROUP", "NODE", "LAST TERM", "LAST ENTRY", "BODIES MISSING", "FATE");
+    for (var replica : preview.path("replicas"))
+      table.row(
+          replica.path("group").asString(),
+          replica.path("node"),
+          replica.path("lastTerm"),
+          replica.path("lastIndex"),
+          replica.path("missingBodies"),
+          replica.path("kept").asBoolean() ? "kept" : "overwritten");
+    return table;
   }
 }

@@ -153,6 +153,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
         + (node == leader ? "*" : "")
         + (lag > 0 ? "(lag " + lag + ")" : "")
         + (replica.path("suspect").asBoolean() ? "(suspect)" : "")
+        + (replica.path("cutOff").asBoolean(false) ? "(cut off)" : "")
         + (missing > 0 ? "(lacks " + missing + ")" : "");
   }
 }

@@ -1,0 +1,156 @@
+package com.tidewell.tideq.cluster.control;
+
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Reopens a shard, or the catalog, whose majority has lost its data, from the best that is left.
+ */
+final class LastResort {
+  private static final long ANSWER_MILLIS = 5_000;
+
+  private final Catalog catalog;
+  private final Control control;
+
+  LastResort(Catalog catalog, Control control) {
+    this.catalog = catalog;
+    this.control = control;
+  }
+
+  void preview(Job<List<Admin.Remnant>> job, int shard, Set<Integer> goneNodes, Survey survey) {
+    withLostGroups(
+        job,
+        shard,
+        goneNodes,
+        survey,
+        lost -> {
+          var remnants = new ArrayList<Admin.Remnant>();
+          for (int group : lost) {
+            int kept = survivor(survey, group);
+            survey.replicas(group).stream()
+                .sorted(Comparator.comparingInt(Report.Seen::node))
+                .forEach(seen ->
+                    remnants.add(
+                        new Admin.Remnant(
+                            Groups.kind(group),
+                            seen.node(),
+                            seen.status().lastTerm(),
+                            seen.status().lastIndex(),
+                            seen.status().suspect(),
+                            survey.bodies(group, seen.node()).missing(),
+                            seen.node() == kept)));
+          }
+          job.succeed(remnants);
+        });
+  }
+
+  void accept(Job<List<Integer>> job, int shard, Set<Integer> goneNodes, Survey survey) {
+    withLostGroups(
+        job,
+        shard,
+        goneNodes,
+        survey,
+        lost -> {
+          Runnable crown = () -> crownSurvivors(job, lost, survey);
+          if (shard == Groups.CATALOG_SHARD) crown.run();
+          else catalog.sync(job, () -> closeSubjects(job, shard, crown));
+        });
+  }
+
+  /** Rejects the job unless there is a loss, and all that can be left of it is in sight. */
+  private void withLostGroups(
+      Job<?> job, int shard, Set<Integer> goneNodes, Survey survey, Consumer<List<Integer>> next) {
+    var name = Groups.describe(shard);
+    var hosts = catalog.topology().placement(shard).hosts();
+    var silent =
+        hosts.stream().filter(node -> !survey.isUp(node) && !goneNodes.contains(node)).toList();
+    var lost =
+        Groups.of(shard).stream()
+            .filter(group -> survey.leader(group) == null && !canElect(survey, group))
+            .toList();
+    if (!catalog.hasCopy()) {
+      job.reject(
+          "This node has lost its copy of the catalog. Ask another node, or wait until it has one.");
+    } else if (lost.isEmpty()) {
+      job.reject("There is no loss to accept: %s has a majority of sound replicas.", name);
+    } else if (!silent.isEmpty()) {
+      job.reject(
+          "Nodes %s do not answer, and may still have the data of %s. Start them, or name them as gone.",
+          silent, name);
+    } else if (lost.stream().anyMatch(group -> survey.replicas(group).isEmpty())) {
+      job.reject(
+          "No replica of %s is running. Start one of nodes %s, with an empty directory if need be.",
+          name, hosts);
+    } else {
+      next.accept(lost);
+    }
+  }
+
+  /**
+   * The node whose log is the most recent, as an election would judge it. A suspect replica may
+   * have forgotten entries, but those that it has are as good as any other's.
+   */
+  private static int survivor(Survey survey, int group) {
+    var byWorth =
+        Comparator.<Report.Seen>comparingLong(seen -> seen.status().lastTerm())
+            .thenComparingLong(seen -> seen.status().lastIndex())
+            .thenComparingLong(seen -> -survey.bodies(group, seen.node()).missing())
+            .thenComparing(seen -> !seen.status().suspect())
+            .thenComparingInt(Report.Seen::node);
+    return Collections.max(survey.replicas(group), byWorth).node();
+  }
+
+  /** A group that is merely between two leaders must not be made to lose anything. */
+  static boolean canElect(Survey survey, int group) {
+    var sound = survey.replicas(group).stream().filter(seen -> !seen.status().suspect()).toList();
+    var nodes = sound.stream().map(Report.Seen::node).toList();
+    return sound.stream().anyMatch(seen -> seen.status().hasMajority(nodes::contains));
+  }
+
+  private void closeSubjects(Job<?> job, int shard, Runnable next) {
+    catalog.write(
+        job,
+        catalog.revision(),
+        List.of(catalog.tables().losses.put(shard, QueueEntry.THIS_REVISION)),
+        revision -> {
+          if (revision == 0) {
+            closeSubjects(job, shard, next);
+          } else {
+            next.run();
+          }
+        });
+  }
+
+  private void crownSurvivors(Job<List<Integer>> job, List<Integer> groups, Survey survey) {
+    Gather.<Integer, Integer>all(
+        groups,
+        (group, done) -> {
+          int node = survivor(survey, group);
+          control.order(
+              job,
+              node,
+              Orders.ACCEPT_LOSS,
+              new Orders.ForGroup(group),
+              ANSWER_MILLIS,
+              answer -> done.accept(answer != null && answer.set() ? node : 0));
+        },
+        nodes -> {
+          if (nodes.contains(0)) {
+            job.refuse(Refusal.UNAVAILABLE);
+          } else {
+            job.succeed(nodes.stream().distinct().sorted().toList());
+          }
+        });
+  }
+}
