@@ -67,7 +67,7 @@ the first one's own retry. A first attempt that arrives after its retry is store
 
 That is not rare under faults. With pauses and a 2 s client timeout, 22 of 509 retried messages of doubtful senders were stored twice in one 150 s recording, while the manual still
 called their retries safe. Matching a late first attempt with a lone stored retry would end most of those, but it could be a fork's message, and a merge loses what a duplicate does not.
-We kept the rule, and the manual now tells these SDKs' users to set a dedup ID.
+We kept the rule at first. [A third answer](bug-overtaken-first-attempt.md) ended it.
 
 ## A change of `DeduplicationScope`
 The scope is part of a named key, so a change forgot the last five minutes. For 35 minutes after a change, a send now first looks for its key of the other scope,

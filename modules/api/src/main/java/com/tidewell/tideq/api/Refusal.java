@@ -23,5 +23,7 @@ public enum Refusal {
   /** The shard or the catalog is silent, and too much waits for it. It may have taken effect. */
   NO_ROOM_TO_WAIT,
   /** It would destroy something, and cannot be told from the retry of a recent call. */
-  MAY_BE_RETRY
+  MAY_BE_RETRY,
+  /** It cannot be told from a late attempt, whose call has been answered through another. */
+  OVERTAKEN
 }

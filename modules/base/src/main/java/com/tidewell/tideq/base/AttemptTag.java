@@ -57,6 +57,11 @@ public final class AttemptTag {
     return tag == stored || tag == ANY || stored == ANY;
   }
 
+  /** Whether an attempt with this tag can be one that the stored attempt was made to replace. */
+  public static boolean mayPrecede(long tag, long stored) {
+    return isDoubtful(tag) && number(tag) < number(stored);
+  }
+
   /**
    * For how long after a destructive call another with its hash and this doubtful tag is refused.
    */

@@ -162,6 +162,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
   private static Refusal refusalFor(StreamOutcome.Refused why) {
     return switch (why) {
       case LOCKED_OUT -> Refusal.MAY_BE_RETRY;
+      case OVERTAKEN -> Refusal.OVERTAKEN;
       case WINDOW_FULL -> Refusal.DEDUP_WINDOW_FULL;
       case DISK_FULL -> Refusal.DISK_FULL;
       default -> Refusal.STALE_ROUTE;

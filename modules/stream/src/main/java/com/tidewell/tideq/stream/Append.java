@@ -20,6 +20,10 @@ final class Append implements Command {
   long keyLow;
   long attempt;
   boolean isProbe;
+
+  /** Whether it is an entry of format 1 or 2, and must apply as it did then. */
+  boolean isFormer;
+
   long tag;
   int checksum;
 
@@ -30,7 +34,8 @@ final class Append implements Command {
     subject = in.number();
     version = in.number();
     readKey(in);
-    isProbe = kind == Kind.PROBE;
+    isProbe = kind == Kind.PROBE || kind == Kind.FORMER_PROBE;
+    isFormer = kind == Kind.FORMER_APPEND || kind == Kind.FORMER_PROBE;
     if (!isProbe) {
       readTagAndChecksum(in);
       in.view(in.remaining(), body);

@@ -17,16 +17,18 @@ sealed interface Command extends Encodable
         Command.Seal,
         Command.Release,
         Command.Tick {
-  /** The first byte of a command. */
+  /** The first byte of a command. The former kinds are those of formats 1 and 2. */
   enum Kind {
-    APPEND,
+    FORMER_APPEND,
     APPEND_ONCE,
-    PROBE,
+    FORMER_PROBE,
     MARK,
     FENCE,
     SEAL,
     RELEASE,
-    TICK;
+    TICK,
+    APPEND,
+    PROBE;
 
     private static final Kind[] ALL = values();
   }
@@ -98,7 +100,7 @@ sealed interface Command extends Encodable
   static Command decode(Decoder in, Append reused) {
     var kind = in.choice(Kind.ALL);
     return switch (kind) {
-      case APPEND, PROBE -> reused.readCommand(kind, in);
+      case APPEND, PROBE, FORMER_APPEND, FORMER_PROBE -> reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
       case MARK -> new Mark(in.number(), in.number(), Stream.Key.decode(in));
       case FENCE -> new Fence(in.number(), in.number());

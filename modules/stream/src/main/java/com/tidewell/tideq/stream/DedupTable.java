@@ -37,7 +37,7 @@ final class DedupTable {
           scopedHigh(subject, key.high()), scopedLow(use, subject, key.low()), key.attempt());
     }
 
-    /** A key that only this one request has, for a doubtful tag. */
+    /** A key that only this one request has, for any tag but {@code ANY}. */
     Scoped ofRequest() {
       return new Scoped(high, lowOfRequest(low, attempt), AttemptTag.ANY);
     }
@@ -45,6 +45,7 @@ final class DedupTable {
 
   private static final int MIN_SLICE_ENTRIES = 512;
   private static final int SLICES_A_WINDOW = 3;
+  private static final int MOST_WITH_ONE_HASH = 4;
 
   /** How far a burst is trusted to go on, as a multiple of the keys held. */
   private static final int MAX_GROWTH = 16;
@@ -113,7 +114,7 @@ final class DedupTable {
     long high = scopedHigh(append.subject, append.keyHigh);
     long low = scopedLow(Use.APPEND, append.subject, append.keyLow);
     if (findSuspectRows(hash(high, low))) return false;
-    if (AttemptTag.isDoubtful(append.attempt)
+    if (append.attempt != AttemptTag.ANY
         && findSuspectRows(hash(high, lowOfRequest(low, append.attempt)))) return false;
     add(high, low, append.attempt, sequence, timeMillis);
     return true;
@@ -126,7 +127,7 @@ final class DedupTable {
    */
   OptionalLong find(Scoped key, long nowMillis) {
     boolean doubtful = AttemptTag.isDoubtful(key.attempt);
-    if (doubtful) {
+    if (key.attempt != AttemptTag.ANY) {
       var apart = find(key.ofRequest(), nowMillis);
       if (apart.isPresent()) return apart;
     }
@@ -159,9 +160,26 @@ final class DedupTable {
 
   /**
    * Where to add a write that was not {@linkplain #find found}. Two entries prove a hash shared,
-   * and more would only make each search for it longer.
+   * and more would only make each search for it longer. But a few are kept for retries, so that the
+   * attempts which they have {@linkplain #isOvertaken overtaken} meet them.
    */
   Scoped placeFor(Scoped key, long nowMillis) {
+    if (key.attempt == AttemptTag.ANY) return key;
+    var entries = withHash(key, nowMillis);
+    boolean isLatest =
+        entries.stream().allMatch(entry -> AttemptTag.mayPrecede(entry.key().attempt, key.attempt));
+    return entries.size() < (isLatest ? MOST_WITH_ONE_HASH : 2) ? key : key.ofRequest();
+  }
+
+  /** Whether a write that was not {@linkplain #find found} may be older than a stored retry. */
+  boolean isOvertaken(Scoped key, long nowMillis) {
+    return AttemptTag.isDoubtful(key.attempt)
+        && withHash(key, nowMillis).stream()
+            .anyMatch(entry -> AttemptTag.mayPrecede(key.attempt, entry.key().attempt));
+  }
+
+  /** {@link #placeFor}, as formats 1 and 2 had it. */
+  Scoped formerPlaceFor(Scoped key, long nowMillis) {
     return AttemptTag.isDoubtful(key.attempt) && withHash(key, nowMillis).size() > 1
         ? key.ofRequest()
         : key;

@@ -20,7 +20,9 @@ public sealed interface StreamOutcome {
     /** A replica has no memory for more dedup keys, until some expire. */
     WINDOW_FULL,
     /** A mark that cannot be told from a retry of a recent one. */
-    LOCKED_OUT
+    LOCKED_OUT,
+    /** An append that cannot be told from a late attempt at a call whose retry has been stored. */
+    OVERTAKEN
   }
 
   record Failed(Proposal.Failure failure) implements StreamOutcome {}

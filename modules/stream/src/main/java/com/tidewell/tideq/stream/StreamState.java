@@ -117,9 +117,13 @@ final class StreamState {
     if (!mayStore || !dedup.addIfSurelyNew(append, subject.last + 1, timeMillis)) {
       var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, append.subject, append.key());
       var settled = settledOutcome(subject, append.version, key, timeMillis);
+      if (settled instanceof Done) return settled;
+      if (!append.isFormer && dedup.isOvertaken(key, timeMillis)) return Refused.OVERTAKEN;
       if (settled != null) return settled;
       if (append.isProbe) return Refused.DISK_FULL;
-      dedup.add(dedup.placeFor(key, timeMillis), subject.last + 1, timeMillis);
+      var place =
+          append.isFormer ? dedup.formerPlaceFor(key, timeMillis) : dedup.placeFor(key, timeMillis);
+      dedup.add(place, subject.last + 1, timeMillis);
     }
     store(subject, append.tag, append.bodyBytes(), append.checksum, timeMillis, address, length);
     return null;

@@ -2,7 +2,9 @@ package com.tidewell.tideq.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.raft.MemoryPages;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.StreamOutcome.Done;
@@ -47,15 +49,54 @@ class SharedKeyTest {
     assertThat(append(attempt(2))).isNotIn(firsts);
   }
 
-  @Test
-  void aStoredRetrySwallowsNeitherAFirstAttemptNorItsEqual() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void anOvertakenAttemptIsNeitherStoredNorMergedAndItsOwnRetryIsStored(int forks) {
+    for (int i = 0; i < forks; i++) append(attempt(1));
     long retry = append(attempt(2));
-    assertThat(append(attempt(2))).isNotEqualTo(retry);
 
-    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 1_000);
+    assertThat(outcome(attempt(1))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+    assertThat(append(attempt(2))).isEqualTo(retry + 1);
+  }
 
-    retry = append(attempt(2));
-    assertThat(append(attempt(1))).isNotEqualTo(retry);
+  @Test
+  void firstAttemptsThatReuseATrustedIdAreKeptApartAndEachKnowsItsOwnCopy() {
+    var keys =
+        IntStream.range(1, 50).mapToObj(i -> new Stream.Key(1, 2, AttemptTag.first(i))).toList();
+    var sequences = keys.stream().map(this::append).toList();
+
+    assertThat(sequences).doesNotHaveDuplicates();
+    assertThat(keys.stream().map(this::append)).containsExactlyElementsOf(sequences);
+  }
+
+  @Test
+  void aHashHasFewEntriesWhateverItsTags() {
+    var table = new DedupTable(new MemoryPages(), new DedupBudget(1 << 20).newShare());
+    for (int i = 1; i < 1_000; i++) {
+      table.add(table.placeFor(new DedupTable.Scoped(1, 2, AttemptTag.first(i)), 0), i, 0);
+      table.add(table.placeFor(new DedupTable.Scoped(3, 4, AttemptTag.doubtful(i, i)), 0), i, 0);
+    }
+
+    assertThat(table.withHash(new DedupTable.Scoped(1, 2, AttemptTag.ANY), 0)).hasSize(2);
+    assertThat(table.withHash(new DedupTable.Scoped(3, 4, AttemptTag.ANY), 0)).hasSize(4);
+  }
+
+  @Test
+  void anEntryOfFormatTwoStillStoresAnOvertakenAttempt() {
+    long retry = append(attempt(2));
+    var entry = new Encoder(64).u8(0).number(ORDERS).number(1).value(attempt(1));
+    entry.value(Command.Content.of(SimulatedStream.message(1).draft()));
+
+    var leader = cluster.on(cluster.leader());
+    cluster
+        .nodes
+        .get(cluster.leader())
+        .loop()
+        .execute(() ->
+            leader.replica().propose(out -> out.raw(entry.toBytes()), Replica.NO_DEADLINE, null));
+    cluster.simulation.runFor(1_000);
+
+    assertThat(leader.last(ORDERS)).isEqualTo(retry + 1);
   }
 
   @ParameterizedTest
@@ -96,10 +137,14 @@ class SharedKeyTest {
     return new Stream.Key(1, 2, AttemptTag.doubtful(number, ++requests));
   }
 
+  @CanIgnoreReturnValue
   private long append(Stream.Key key) {
+    return ((Done) outcome(key)).sequence();
+  }
+
+  private StreamOutcome outcome(Stream.Key key) {
     var message = new Stream.Keyed(key, SimulatedStream.message(1).draft());
-    return ((Done) cluster.append(cluster.leader(), ORDERS, List.of(message)).getFirst())
-        .sequence();
+    return cluster.append(cluster.leader(), ORDERS, List.of(message)).getFirst();
   }
 
   private StreamOutcome mark(Stream.Key key) {

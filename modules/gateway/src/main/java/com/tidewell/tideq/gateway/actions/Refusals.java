@@ -56,6 +56,9 @@ public final class Refusals {
           SqsError.UNAVAILABLE.because(
               "The queue's shard or the catalog does not answer, and too many calls wait for it."
                   + " The call may or may not have taken effect.");
+      case OVERTAKEN ->
+          SqsError.UNAVAILABLE.because(
+              "The request cannot be told from a late attempt that a newer one has overtaken. Try again.");
       case STALE_ROUTE ->
           SqsError.UNAVAILABLE.because("The queue is being changed. Try again shortly.");
       case UNAVAILABLE ->

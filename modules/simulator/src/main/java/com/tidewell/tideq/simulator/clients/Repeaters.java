@@ -38,7 +38,8 @@ final class Repeaters {
   void act() {
     if (dice.oneIn(3)) purgeAndRepeat();
     else if (dice.oneIn(2)) sendFromForks();
-    else sendAndRepeat();
+    else if (dice.oneIn(2)) sendAndRepeat();
+    else sendOutOfOrder();
   }
 
   /** A retry that follows two stored sends cannot be matched with either. */
@@ -71,6 +72,14 @@ final class Repeaters {
                 FORKS,
                 attempt(id, 2),
                 retried -> require(retried == original, "a lone sender's retry is stored once")));
+  }
+
+  private void sendOutOfOrder() {
+    var id = Letter.newDedupKey(dice);
+    send(
+        FORKS,
+        attempt(id, 2),
+        _ -> send(FORKS, attempt(id, 1), _ -> require(false, "an overtaken attempt is refused")));
   }
 
   private void purgeAndRepeat() {
