@@ -2,6 +2,7 @@ package com.tidewell.tideq.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog's admin keys, from one loop. It holds none until the first is added. Until then the
@@ -26,9 +27,18 @@ public interface AdminKeys {
   /** For a caller that holds memory meanwhile: see {@link Directory#pinning}. */
   CompletableFuture<List<TenantKey>> list(long pinnedBytes);
 
+  default CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking) {
+    return add(key, asking, null);
+  }
+
   /** Stores the founding key too, if that is the one that asks. Gives all the keys. */
-  CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking);
+  CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking, @Nullable CallStamp call);
+
+  default CompletableFuture<List<TenantKey>> expireOthers(TenantKey asking, long expiresSeconds) {
+    return expireOthers(asking, expiresSeconds, null);
+  }
 
   /** Gives all the keys. */
-  CompletableFuture<List<TenantKey>> expireOthers(TenantKey asking, long expiresSeconds);
+  CompletableFuture<List<TenantKey>> expireOthers(
+      TenantKey asking, long expiresSeconds, @Nullable CallStamp call);
 }

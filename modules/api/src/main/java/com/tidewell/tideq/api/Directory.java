@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +47,26 @@ public interface Directory {
   /** Whether the queue with this subject is another's dead-letter queue, by this node's copy. */
   boolean takesDeadLetters(long subject);
 
-  /** Gives the new queue, or the one that has the name already. */
   CompletableFuture<Queue> create(long account, String name, QueueSettings settings);
+
+  /**
+   * Gives the new queue, or the one that has the name already. A retry brings back no queue that
+   * has been deleted since: it gives one with no parts.
+   *
+   * @param checkExisting may throw, to refuse a queue that this call has not made
+   */
+  default CompletableFuture<Queue> create(
+      long account,
+      String name,
+      QueueSettings settings,
+      Consumer<QueueSettings> checkExisting,
+      @Nullable CallStamp call) {
+    return create(account, name, settings)
+        .thenApply(queue -> {
+          checkExisting.accept(queue.settings());
+          return queue;
+        });
+  }
 
   default CompletableFuture<Queue> update(
       long account, String name, UnaryOperator<QueueSettings> change) {

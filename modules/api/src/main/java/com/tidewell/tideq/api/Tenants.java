@@ -38,15 +38,24 @@ public interface Tenants {
   /** Completes once this node's copy shows every change that was acknowledged before this call. */
   CompletableFuture<?> awaitCurrent(long pinnedBytes);
 
-  CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey);
+  default CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey) {
+    return create(tenant, firstKey, null);
+  }
+
+  CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey, @Nullable CallStamp call);
 
   /** Those whose names sort after {@code afterName}. */
   CompletableFuture<List<Tenant>> list(String afterName, int max);
 
   CompletableFuture<Details> describe(String name);
 
-  /** Applies the change to the current entry, until that leaves it as it is. */
-  CompletableFuture<Tenant> update(String name, UnaryOperator<Tenant> change);
+  default CompletableFuture<Tenant> update(String name, UnaryOperator<Tenant> change) {
+    return update(name, change, null);
+  }
+
+  /** Applies the change to the current entry, again if it loses a race. */
+  CompletableFuture<Tenant> update(
+      String name, UnaryOperator<Tenant> change, @Nullable CallStamp call);
 
   default CompletableFuture<Tenant> remove(String name) {
     return remove(name, null);
@@ -58,10 +67,20 @@ public interface Tenants {
    */
   CompletableFuture<Tenant> remove(String name, @Nullable CallStamp call);
 
-  CompletableFuture<TenantKey> addKey(TenantKey key);
+  default CompletableFuture<TenantKey> addKey(TenantKey key) {
+    return addKey(key, null);
+  }
+
+  CompletableFuture<TenantKey> addKey(TenantKey key, @Nullable CallStamp call);
+
+  default CompletableFuture<TenantKey> rotateKey(
+      TenantKey key, String oldId, long oldExpiresSeconds) {
+    return rotateKey(key, oldId, oldExpiresSeconds, null);
+  }
 
   /** Adds a key, and in the same step sets when another of that tenant's expires. */
-  CompletableFuture<TenantKey> rotateKey(TenantKey key, String oldId, long oldExpiresSeconds);
+  CompletableFuture<TenantKey> rotateKey(
+      TenantKey key, String oldId, long oldExpiresSeconds, @Nullable CallStamp call);
 
   default CompletableFuture<Optional<TenantKey>> revokeKey(String keyId) {
     return revokeKey(keyId, null);

@@ -52,6 +52,19 @@ class RetriedChangeTest {
   }
 
   @Test
+  void aNoteIsKeptWhateverItsClientsClockSays() {
+    var slow = new CallStamp(1, AttemptTag.ANY, 0);
+    cluster.create(1, "jobs");
+    cluster.finish(delete(1, slow));
+    var recreated = cluster.create(2, "jobs");
+    cluster.finish(retain(2, 600, unique(1 + (1 << 20))));
+
+    cluster.finish(delete(3, slow));
+
+    assertThat(cluster.lookUp(3, "jobs").parts()).isEqualTo(recreated.parts());
+  }
+
+  @Test
   void aDeleteThatFoundNoQueueNeverFindsOne() {
     assertThat(cluster.refusal(delete(1, unique(1)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
     var queue = cluster.create(2, "jobs");

@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.AdminKeys;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.TenantKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A copy of the admin keys that a test fills. Changes are tested against the real catalog. */
 final class FakeAdminKeys implements AdminKeys {
@@ -36,12 +38,14 @@ final class FakeAdminKeys implements AdminKeys {
   }
 
   @Override
-  public CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking) {
+  public CompletableFuture<List<TenantKey>> add(
+      TenantKey key, TenantKey asking, @Nullable CallStamp call) {
     return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
   }
 
   @Override
-  public CompletableFuture<List<TenantKey>> expireOthers(TenantKey asking, long expiresSeconds) {
+  public CompletableFuture<List<TenantKey>> expireOthers(
+      TenantKey asking, long expiresSeconds, @Nullable CallStamp call) {
     return failedFuture(new RefusedException(Refusal.UNAVAILABLE));
   }
 }

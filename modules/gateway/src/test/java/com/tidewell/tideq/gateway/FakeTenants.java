@@ -90,7 +90,8 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey) {
+  public CompletableFuture<Tenant> create(
+      Tenant tenant, TenantKey firstKey, @Nullable CallStamp call) {
     tenants.put(tenant.account(), tenant);
     keys.put(firstKey.id(), firstKey);
     version++;
@@ -108,7 +109,8 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<Tenant> update(String name, UnaryOperator<Tenant> change) {
+  public CompletableFuture<Tenant> update(
+      String name, UnaryOperator<Tenant> change, @Nullable CallStamp call) {
     return refused(Refusal.UNAVAILABLE);
   }
 
@@ -118,13 +120,13 @@ final class FakeTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<TenantKey> addKey(TenantKey key) {
+  public CompletableFuture<TenantKey> addKey(TenantKey key, @Nullable CallStamp call) {
     return refused(Refusal.UNAVAILABLE);
   }
 
   @Override
   public CompletableFuture<TenantKey> rotateKey(
-      TenantKey key, String oldId, long oldExpiresSeconds) {
+      TenantKey key, String oldId, long oldExpiresSeconds, @Nullable CallStamp call) {
     return refused(Refusal.UNAVAILABLE);
   }
 

@@ -62,7 +62,7 @@ class StoredFormsTest {
     call("PurgeQueue", "{'QueueUrl':'jobs'}");
     call("DeleteQueue", "{'QueueUrl':'jobs'}");
     node.shards.calls.forEach(this::describe);
-    lines.add(node.catalog.stamps.toString());
+    lines.add(node.catalog.stamps.toString().replaceAll(", arrivedMillis=-?\\d+", ""));
 
     assertThat(lines)
         .containsExactlyElementsOf(

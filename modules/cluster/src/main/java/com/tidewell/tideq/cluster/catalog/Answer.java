@@ -21,7 +21,7 @@ sealed interface Answer extends Encodable {
   }
 
   /** A quorum has confirmed the revision, which is that of the asker's write if it was written. */
-  record Confirmed(long revision, Outcome outcome) implements Answer {
+  record Confirmed(long revision, Outcome outcome) {
     Confirmed(long revision, boolean written) {
       this(revision, written ? Outcome.WRITTEN : Outcome.NOT_WRITTEN);
     }
@@ -38,6 +38,12 @@ sealed interface Answer extends Encodable {
       return outcome == Outcome.FENCED || overBudget();
     }
   }
+
+  /** The answer to a barrier or a change, with a time that the catalog had reached by then. */
+  record Timed(Confirmed confirmed, LogTime time) implements Answer {}
+
+  /** This copy of the change does nothing, since its deadline is of another term. */
+  record Outdated() implements Answer {}
 
   /**
    * The keys whose latest change lies after {@code since} and not after {@code through}.
@@ -60,7 +66,9 @@ sealed interface Answer extends Encodable {
   @Override
   default void encode(Encoder out) {
     switch (this) {
-      case Confirmed confirmed -> out.u8(1).number(confirmed.revision).choice(confirmed.outcome);
+      case Timed(var confirmed, var time) ->
+          out.u8(1).number(confirmed.revision).choice(confirmed.outcome).value(time);
+      case Outdated _ -> out.u8(4);
       case Changes changes -> {
         out.u8(2).number(changes.since).number(changes.reloadAt).number(changes.through);
         out.bool(changes.complete).list(changes.entries);
@@ -71,10 +79,12 @@ sealed interface Answer extends Encodable {
 
   static Answer decode(Decoder in) {
     return switch (in.u8()) {
-      case 1 -> new Confirmed(in.number(), in.choice(Outcome.values()));
+      case 1 ->
+          new Timed(new Confirmed(in.number(), in.choice(Outcome.values())), LogTime.decode(in));
       case 2 ->
           new Changes(in.number(), in.number(), in.number(), in.bool(), in.list(Entry::decode));
       case 3 -> new Elsewhere(in.list(Member::decode), in.number());
+      case 4 -> new Outdated();
       default -> throw new MalformedException("unknown catalog answer");
     };
   }

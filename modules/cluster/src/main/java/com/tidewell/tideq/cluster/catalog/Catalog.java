@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class Catalog {
   private final Exchange exchange;
   private final Contact contact;
   private final List<Waiter> waiters = new ArrayList<>();
+  private final Deadlines deadlines;
   private final Lobby lobby;
   private final CatalogSizes sizes;
   private final CatalogBudget budget;
@@ -70,6 +72,7 @@ public final class Catalog {
     this.sizes = sizes;
     usage = new Usage(0, sizes.budgetBytes());
     this.home = home;
+    deadlines = new Deadlines(home);
     lobby = new Lobby(home, sizes.stalledBytes());
     topology = new Topology(founders, shards, cellSize, tables);
     self = peers.self();
@@ -188,8 +191,7 @@ public final class Catalog {
         return;
       }
       if (!lobby.admit(job)) return;
-      waiters.add(new Waiter(job, enough, next));
-      if (!barrierOpen) barrier();
+      afterBarrier(new Waiter(job, enough, next));
     });
   }
 
@@ -197,12 +199,14 @@ public final class Catalog {
    * Makes the edits atomically, if none of their keys has changed since {@code asOf}, and goes on
    * once the tables show the outcome. It gives the write's revision, or 0 if a key had changed,
    * which an earlier attempt at this very write may have done. It refuses the job as CATALOG_FULL
-   * if the edits would take their owner beyond its share of the budget.
+   * if the edits would take their owner beyond its share of the budget. No copy of the write enters
+   * the log once the job's time is up.
    */
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
     home.execute(() -> {
-      if (lobby.admit(job))
-        submit(job, new Question.Write(new Command.Write(asOf, edits, budget.allowance())), next);
+      if (!lobby.admit(job)) return;
+      var command = new Command.Write(asOf, edits, budget.allowance());
+      new Submission(job, deadline -> new Question.Write(command, deadline), next).begin();
     });
   }
 
@@ -211,8 +215,10 @@ public final class Catalog {
    * backup can have given out, and the tables are current.
    */
   public void leapBeyond(Job<?> job, long backupRevision, Runnable next) {
-    home.execute(
-        () -> submit(job, new Question.Leap(new Command.Leap(backupRevision)), _ -> next.run()));
+    var command = new Command.Leap(backupRevision);
+    var submission =
+        new Submission(job, deadline -> new Question.Leap(command, deadline), _ -> next.run());
+    home.execute(submission::begin);
   }
 
   /** That of the copy, even if no replica has answered since this node started. */
@@ -304,6 +310,11 @@ public final class Catalog {
     return new Answer.Elsewhere(replicas, restorableRevision());
   }
 
+  private void afterBarrier(Waiter waiter) {
+    waiters.add(waiter);
+    if (!barrierOpen) barrier();
+  }
+
   /** One barrier at a time serves all who were waiting when it was sent. */
   private void barrier() {
     waiters.removeIf(waiter -> waiter.job.isOver());
@@ -314,37 +325,69 @@ public final class Catalog {
         new Question.Barrier(),
         ANSWER_MILLIS,
         answer -> {
-          awaitRevision(batch, ((Answer.Confirmed) answer).revision());
+          var timed = (Answer.Timed) answer;
+          deadlines.hear(timed.time());
+          awaitRevision(batch, timed.confirmed().revision());
           barrier();
         },
         this::barrier);
   }
 
-  private void submit(Job<?> job, Question.Change write, LongConsumer next) {
-    submit(job, write, next, /* repeated= */ false);
-  }
+  /** Sends copies of one change until one is answered. It belongs to the home loop. */
+  private final class Submission {
+    private final Job<?> job;
+    private final Function<LogTime, Question.Change> change;
+    private final LongConsumer next;
 
-  private void submit(Job<?> job, Question.Change write, LongConsumer next, boolean repeated) {
-    // Whatever the write is based on came with the time, so it is checked only now.
-    if (!job.checkInTime()) return;
-    contact.ask(
-        write,
-        ANSWER_MILLIS,
-        answer -> {
-          var outcome = (Answer.Confirmed) answer;
-          if (repeated && !outcome.neverTakesEffect()) job.markInDoubt();
-          var waiter =
-              new Waiter(
-                  job,
-                  () -> false,
-                  _ -> {
-                    if (outcome.overBudget()) job.refuse(Refusal.CATALOG_FULL);
-                    else next.accept(outcome.written() ? outcome.revision() : 0);
-                  });
-          waiters.add(waiter);
-          awaitRevision(List.of(waiter), outcome.revision());
-        },
-        () -> submit(job, write, next, /* repeated= */ true));
+    /** Whether a copy has gone unanswered. */
+    private boolean repeated;
+
+    Submission(Job<?> job, Function<LogTime, Question.Change> change, LongConsumer next) {
+      this.job = job;
+      this.change = change;
+      this.next = next;
+    }
+
+    void begin() {
+      if (deadlines.areCurrent()) send();
+      else afterBarrier(new Waiter(job, () -> false, _ -> home.execute(this::send)));
+    }
+
+    private void send() {
+      // Whatever the write is based on came with the time, so it is checked only now.
+      if (!job.checkInTime() || !lobby.admit(job)) return;
+      contact.ask(
+          change.apply(deadlines.of(job)),
+          ANSWER_MILLIS,
+          answer -> {
+            if (answer instanceof Answer.Timed(var outcome, var time)) take(outcome, time);
+            else beginAgain();
+          },
+          () -> {
+            repeated = true;
+            beginAgain();
+          });
+    }
+
+    private void beginAgain() {
+      deadlines.doubt();
+      begin();
+    }
+
+    private void take(Answer.Confirmed outcome, LogTime time) {
+      deadlines.hear(time);
+      if (repeated && !outcome.neverTakesEffect()) job.markInDoubt();
+      var waiter =
+          new Waiter(
+              job,
+              () -> false,
+              _ -> {
+                if (outcome.overBudget()) job.refuse(Refusal.CATALOG_FULL);
+                else next.accept(outcome.written() ? outcome.revision() : 0);
+              });
+      waiters.add(waiter);
+      awaitRevision(List.of(waiter), outcome.revision());
+    }
   }
 
   private void awaitRevision(List<Waiter> batch, long revision) {

@@ -75,20 +75,31 @@ final class CatalogServer {
           replica.barrier(passed ->
               answer.accept(
                   passed && !awaitsRestoration()
-                      ? new Answer.Confirmed(machine.revision(), false)
+                      ? new Answer.Timed(new Answer.Confirmed(machine.revision(), false), now())
                       : elsewhere.get()));
-      case Question.Change change ->
-          replica.submit(
-              change.command(),
-              Replica.NO_DEADLINE,
-              Outcomes.ofOne(outcome ->
-                  answer.accept(
-                      outcome instanceof Proposal.Applied<Answer.Confirmed>(var confirmed)
-                          ? confirmed
-                          : elsewhere.get())));
+      case Question.Change change -> submit(change, answer);
       case Question.Poll poll -> poll(from, new Parked(poll, answer));
       case Question.Dump _ -> throw Invariant.broken("a dump is the copy's to answer");
     }
+  }
+
+  private void submit(Question.Change change, Consumer<Answer> answer) {
+    if (change.deadline().term() != now().term()) {
+      answer.accept(new Answer.Outdated());
+      return;
+    }
+    replica.submit(
+        change.command(),
+        change.deadline().millis(),
+        Outcomes.ofOne(outcome ->
+            answer.accept(
+                outcome instanceof Proposal.Applied<Answer.Confirmed>(var confirmed)
+                    ? new Answer.Timed(confirmed, now())
+                    : elsewhere.get())));
+  }
+
+  private LogTime now() {
+    return new LogTime(replica.status().term(), replica.timeMillis());
   }
 
   /**

@@ -11,14 +11,16 @@ sealed interface Question extends Encodable {
   /** Asks for a revision that covers every write acknowledged so far. */
   record Barrier() implements Question {}
 
-  /** Asks for an entry in the catalog's log. */
+  /** Asks for an entry in the catalog's log, which its leader makes by the deadline or never. */
   sealed interface Change extends Question {
     Command command();
+
+    LogTime deadline();
   }
 
-  record Write(Command.Write command) implements Change {}
+  record Write(Command.Write command, LogTime deadline) implements Change {}
 
-  record Leap(Command.Leap command) implements Change {}
+  record Leap(Command.Leap command, LogTime deadline) implements Change {}
 
   /**
    * Asks for what has changed after revision {@code since}.
@@ -35,9 +37,9 @@ sealed interface Question extends Encodable {
   default void encode(Encoder out) {
     switch (this) {
       case Barrier _ -> out.u8(1);
-      case Write write -> write.command.encodeFields(out.u8(2));
+      case Write write -> write.command.encodeFields(out.u8(2).value(write.deadline));
       case Poll poll -> out.u8(3).number(poll.since).number(poll.reloadAt).bool(poll.park);
-      case Leap leap -> out.u8(5).number(leap.command.backupRevision());
+      case Leap leap -> out.u8(5).number(leap.command.backupRevision()).value(leap.deadline);
       case Dump dump -> out.u8(4).bytes(dump.afterKey);
     }
   }
@@ -45,8 +47,11 @@ sealed interface Question extends Encodable {
   static Question decode(Decoder in) {
     return switch (in.u8()) {
       case 1 -> new Barrier();
-      case 2 -> new Write(Command.Write.decode(in));
-      case 5 -> new Leap(new Command.Leap(in.number()));
+      case 2 -> {
+        var deadline = LogTime.decode(in);
+        yield new Write(Command.Write.decode(in), deadline);
+      }
+      case 5 -> new Leap(new Command.Leap(in.number()), LogTime.decode(in));
       case 3 -> new Poll(in.number(), in.number(), in.bool());
       case 4 -> new Dump(in.bytes());
       default -> throw new MalformedException("unknown catalog question");

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
@@ -39,6 +40,11 @@ final class DeadLetterLinks {
         .toList();
   }
 
+  /** Judged afresh, since another thread may see a new target before {@link #changed} has. */
+  List<QueueName> misdirectedTo(QueueName target) {
+    return sourcesOf(target).stream().filter(source -> redirected(source) != null).toList();
+  }
+
   /** The source as it should be, or null if it is right, or if it or its target is gone. */
   @Nullable Queue redirected(QueueName name) {
     var source = live(name);
@@ -58,7 +64,13 @@ final class DeadLetterLinks {
     if (newLink != null) links.add(newLink);
     if (oldLink != null && !oldLink.equals(newLink)) links.remove(oldLink);
     judge(name);
-    sourcesOf(name).forEach(this::judge);
+    if (!liveParts(before).equals(liveParts(after))) sourcesOf(name).forEach(this::judge);
+  }
+
+  private static List<Part> liveParts(@Nullable QueueEntry entry) {
+    return entry == null || entry.phase() == QueueEntry.Phase.DELETING
+        ? List.of()
+        : entry.queue().parts();
   }
 
   private void judge(QueueName source) {

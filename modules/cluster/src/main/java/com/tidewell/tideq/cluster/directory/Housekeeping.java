@@ -58,7 +58,7 @@ final class Housekeeping {
         .flatMap(account -> catalog.tables().queuesOf(account, "").values().stream())
         .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
         .map(entry -> QueueName.of(entry.queue()))
-        .map(name -> new Chore.Task<>(name, true, job -> changes.delete(job, name, null)));
+        .map(name -> new Chore.Task<>(name, true, job -> changes.delete(job, name)));
   }
 
   /**

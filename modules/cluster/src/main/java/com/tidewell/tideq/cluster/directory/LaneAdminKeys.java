@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.AdminKeys;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog's admin keys, for one loop. Every change rewrites the key that asks for it, so it
@@ -19,11 +21,13 @@ import java.util.function.Function;
 final class LaneAdminKeys implements AdminKeys {
   private final Loop loop;
   private final Catalog catalog;
+  private final RecentCalls recent;
   private final Table<String, TenantKey> table;
 
   LaneAdminKeys(Loop loop, Catalog catalog) {
     this.loop = loop;
     this.catalog = catalog;
+    recent = new RecentCalls(loop, catalog);
     table = catalog.tables().adminKeys;
   }
 
@@ -45,9 +49,11 @@ final class LaneAdminKeys implements AdminKeys {
   }
 
   @Override
-  public CompletableFuture<List<TenantKey>> add(TenantKey key, TenantKey asking) {
+  public CompletableFuture<List<TenantKey>> add(
+      TenantKey key, TenantKey asking, @Nullable CallStamp call) {
     return change(
         asking,
+        call,
         keys -> {
           if (keys.contains(key)) return List.of();
           var edits = new ArrayList<>(List.of(table.put(key.id(), key)));
@@ -59,9 +65,11 @@ final class LaneAdminKeys implements AdminKeys {
   }
 
   @Override
-  public CompletableFuture<List<TenantKey>> expireOthers(TenantKey asking, long expiresSeconds) {
+  public CompletableFuture<List<TenantKey>> expireOthers(
+      TenantKey asking, long expiresSeconds, @Nullable CallStamp call) {
     return change(
         asking,
+        call,
         keys ->
             keys.stream()
                 .filter(key -> !key.id().equals(asking.id()))
@@ -71,24 +79,31 @@ final class LaneAdminKeys implements AdminKeys {
   }
 
   private CompletableFuture<List<TenantKey>> change(
-      TenantKey asking, Function<List<TenantKey>, List<Edit>> editsLeft) {
-    return Job.start(loop, job -> catalog.sync(job, () -> change(job, asking, editsLeft)));
+      TenantKey asking, @Nullable CallStamp call, Function<List<TenantKey>, List<Edit>> editsLeft) {
+    return Job.start(
+        loop,
+        job ->
+            recent.attempt(
+                job, ACCOUNT, call, (part, attempt) -> change(part, asking, attempt, editsLeft)));
   }
 
   /** Writes until the table shows the change, so a write whose answer was lost is made once. */
   private void change(
-      Job<List<TenantKey>> job, TenantKey asking, Function<List<TenantKey>, List<Edit>> editsLeft) {
+      Job<List<TenantKey>> job,
+      TenantKey asking,
+      Attempt attempt,
+      Function<List<TenantKey>, List<Edit>> editsLeft) {
     long asOf = catalog.revision();
     var keys = known();
     var stored = keys.isEmpty() ? asking : table.get(asking.id());
     var edits = new ArrayList<>(editsLeft.apply(keys));
     if (stored == null || stored.expiresSeconds() != TenantKey.NEVER) {
       job.reject("The admin key %s has been replaced. Use the new one.", asking.id());
-    } else if (edits.isEmpty()) {
+    } else if (edits.isEmpty() || attempt.hasSucceeded()) {
       job.succeed(keys);
     } else {
       edits.addFirst(table.put(stored.id(), stored));
-      catalog.write(job, asOf, edits, _ -> change(job, asking, editsLeft));
+      attempt.write(job, asOf, edits, _ -> change(job, asking, attempt, editsLeft));
     }
   }
 }

@@ -150,8 +150,7 @@ final class LaneBackups implements Backups {
     } else {
       var _ =
           Job.<Queue>start(
-                  loop,
-                  creation -> changes.create(creation, name, detached(queue.settings()), true))
+                  loop, creation -> changes.create(creation, name, detached(queue.settings())))
               .whenComplete((_, failure) -> {
                 if (failure instanceof RuntimeException refused) job.fail(refused);
                 else

@@ -26,6 +26,7 @@ public final class LaneDirectory {
   private final LaneTenants tenants;
   private final Routes routes;
   private final QueueChanges changes;
+  private final QueueCalls calls;
   private final Queues queues;
 
   public LaneDirectory(
@@ -51,13 +52,15 @@ public final class LaneDirectory {
             index.deadLetterLinks(),
             routes,
             new ShardPicker(loop, router, index, catalog.topology()),
-            disks);
+            disks,
+            lobby);
+    calls = new QueueCalls(loop, catalog, changes, lobby);
     queues = new RoutedQueues(loop, router, "");
     router.refreshWith(this::refresh);
   }
 
   public Directory directory() {
-    return new QueueDirectory(loop, catalog, index, routes, changes, 0);
+    return new QueueDirectory(loop, catalog, index, routes, calls, 0);
   }
 
   public Queues queues() {

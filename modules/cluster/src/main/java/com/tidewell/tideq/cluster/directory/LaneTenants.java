@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,11 +96,12 @@ public final class LaneTenants implements Tenants {
   }
 
   @Override
-  public CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey) {
-    return synced(job -> create(job, tenant, firstKey));
+  public CompletableFuture<Tenant> create(
+      Tenant tenant, TenantKey firstKey, @Nullable CallStamp call) {
+    return attempt(call, (job, attempt) -> create(job, tenant, firstKey, attempt));
   }
 
-  private void create(Job<Tenant> job, Tenant tenant, TenantKey key) {
+  private void create(Job<Tenant> job, Tenant tenant, TenantKey key, Attempt attempt) {
     long asOf = catalog.revision();
     if (key.equals(tables.keys.get(key.id()))) {
       job.succeed(tenant);
@@ -112,7 +114,7 @@ public final class LaneTenants implements Tenants {
       var edits =
           List.of(
               tables.tenants.put(tenant.name(), tenant.account()), tables.keys.put(key.id(), key));
-      write(job, asOf, tenant, edits, () -> create(job, tenant, key));
+      write(job, asOf, tenant, edits, attempt, _ -> create(job, tenant, key, attempt));
     }
   }
 
@@ -128,74 +130,109 @@ public final class LaneTenants implements Tenants {
 
   @Override
   public CompletableFuture<Details> describe(String name) {
-    return named(
-        name,
-        (job, tenant) ->
-            job.succeed(
-                new Details(tenant, index.queuesOf(tenant.account()), keysOf(tenant.account()))));
+    return synced(job ->
+        named(
+            job,
+            name,
+            tenant ->
+                job.succeed(
+                    new Details(
+                        tenant, index.queuesOf(tenant.account()), keysOf(tenant.account())))));
   }
 
   @Override
-  public CompletableFuture<Tenant> update(String name, UnaryOperator<Tenant> change) {
-    return named(name, (job, tenant) -> update(job, tenant.account(), change));
+  public CompletableFuture<Tenant> update(
+      String name, UnaryOperator<Tenant> change, @Nullable CallStamp call) {
+    return attempt(
+        call,
+        (job, attempt) ->
+            named(job, name, tenant -> update(job, tenant.account(), change, attempt)));
   }
 
+  /** For the cluster's own changes, which mostly find nothing to do. */
   void update(Job<Tenant> job, long account, UnaryOperator<Tenant> change) {
+    var tenant = withAccount(account);
+    if (tenant != null && change.apply(tenant).equals(tenant)) job.succeed(tenant);
+    else update(job, account, change, recent.unnoted());
+  }
+
+  /** It writes even what is so already, to stop the write of an older call that was given up. */
+  private void update(
+      Job<Tenant> job, long account, UnaryOperator<Tenant> change, Attempt attempt) {
     long asOf = catalog.revision();
     var tenant = withAccount(account);
     if (tenant == null) {
       job.refuse(Refusal.NO_SUCH_TENANT);
-    } else if (change.apply(tenant).equals(tenant)) {
-      job.succeed(tenant);
-    } else {
-      write(job, asOf, change.apply(tenant), List.of(), () -> update(job, account, change));
+      return;
     }
+    var changed = change.apply(tenant);
+    if (attempt.hasSucceeded() || (attempt.isLate() && changed.equals(tenant))) {
+      job.succeed(tenant);
+      return;
+    }
+    write(
+        job,
+        asOf,
+        changed,
+        List.of(),
+        attempt,
+        revision -> {
+          if (revision == 0) update(job, account, change, attempt);
+          else job.succeed(changed);
+        });
   }
 
   @Override
   public CompletableFuture<Tenant> remove(String name, @Nullable CallStamp call) {
-    return synced(job -> {
-      var tenant = withName(name);
-      var earlier = tenant == null ? earlierRemoval(call) : recent.find(call);
-      if (earlier != null) {
-        job.succeed(new Tenant(name, earlier.account()).with(Tenant.State.REMOVED));
-      } else if (tenant == null) {
-        job.refuse(Refusal.NO_SUCH_TENANT);
-      } else if (recent.mayBeRetry(call)) {
-        job.refuse(Refusal.MAY_BE_RETRY);
-      } else {
-        remove(job, tenant, call);
-      }
-    });
+    return attempt(
+        call,
+        (job, attempt) -> {
+          var tenant = withName(name);
+          var earlier = recent.findSuccess(call);
+          if (earlier != null && (tenant == null || attempt.hasSucceeded())) {
+            attempt.needsNoNote();
+            job.succeed(new Tenant(name, earlier.account()).with(Tenant.State.REMOVED));
+          } else if (tenant == null) {
+            job.refuse(Refusal.NO_SUCH_TENANT);
+          } else if (recent.mayBeRetry(call)) {
+            job.refuse(Refusal.MAY_BE_RETRY);
+          } else {
+            remove(job, tenant, attempt);
+          }
+        });
   }
 
-  private void remove(Job<Tenant> job, Tenant tenant, @Nullable CallStamp call) {
+  private void remove(Job<Tenant> job, Tenant tenant, Attempt attempt) {
+    attempt.concerns(tenant.account());
     long asOf = catalog.revision();
     var removed = tenant.with(Tenant.State.REMOVED);
     var current = withAccount(tenant.account());
-    if (current == null || recent.find(call) != null || !current.name().equals(tenant.name())) {
+    if (current == null || attempt.hasSucceeded() || !current.name().equals(tenant.name())) {
       job.succeed(removed);
       return;
     }
     var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
     keysOf(tenant.account()).forEach(key -> edits.add(tables.keys.remove(key.id())));
-    edits.addAll(recent.note(tenant.account(), call, true));
-    write(job, asOf, removed, edits, () -> remove(job, tenant, call));
+    write(job, asOf, removed, edits, attempt, _ -> remove(job, tenant, attempt));
   }
 
   @Override
-  public CompletableFuture<TenantKey> addKey(TenantKey key) {
-    return synced(job -> addKey(job, key, null, TenantKey.NEVER));
+  public CompletableFuture<TenantKey> addKey(TenantKey key, @Nullable CallStamp call) {
+    return attempt(call, (job, attempt) -> addKey(job, key, null, TenantKey.NEVER, attempt));
   }
 
   @Override
   public CompletableFuture<TenantKey> rotateKey(
-      TenantKey key, String oldId, long oldExpiresSeconds) {
-    return synced(job -> addKey(job, key, oldId, oldExpiresSeconds));
+      TenantKey key, String oldId, long oldExpiresSeconds, @Nullable CallStamp call) {
+    return attempt(call, (job, attempt) -> addKey(job, key, oldId, oldExpiresSeconds, attempt));
   }
 
   private void addKey(
-      Job<TenantKey> job, TenantKey key, @Nullable String oldId, long oldExpiresSeconds) {
+      Job<TenantKey> job,
+      TenantKey key,
+      @Nullable String oldId,
+      long oldExpiresSeconds,
+      Attempt attempt) {
     long asOf = catalog.revision();
     var tenant = withAccount(key.account());
     var old = oldId == null ? null : tables.keys.get(oldId);
@@ -214,39 +251,43 @@ public final class LaneTenants implements Tenants {
       var edits = new ArrayList<>(List.of(tables.keys.put(key.id(), key)));
       if (old != null) edits.add(tables.keys.put(old.id(), old.expiringBy(oldExpiresSeconds)));
       expired.forEach(each -> edits.add(tables.keys.remove(each.id())));
-      write(job, asOf, tenant, edits, () -> addKey(job, key, oldId, oldExpiresSeconds));
+      write(
+          job,
+          asOf,
+          tenant,
+          edits,
+          attempt,
+          _ -> addKey(job, key, oldId, oldExpiresSeconds, attempt));
     }
   }
 
   @Override
   public CompletableFuture<Optional<TenantKey>> revokeKey(String keyId, @Nullable CallStamp call) {
-    return synced(job -> {
-      var key = tables.keys.get(keyId);
-      if (key != null) {
-        revokeKey(job, key, call);
-      } else if (earlierRemoval(call) != null) {
-        job.succeed(Optional.empty());
-      } else {
-        job.reject("There is no key %s.", keyId);
-      }
-    });
+    return attempt(
+        call,
+        (job, attempt) -> {
+          var key = tables.keys.get(keyId);
+          if (key != null) {
+            revokeKey(job, key, attempt);
+          } else if (recent.findSuccess(call) != null) {
+            // Success is true of it even if it is no retry.
+            attempt.needsNoNote();
+            job.succeed(Optional.empty());
+          } else {
+            job.reject("There is no key %s.", keyId);
+          }
+        });
   }
 
-  private void revokeKey(Job<Optional<TenantKey>> job, TenantKey key, @Nullable CallStamp call) {
+  private void revokeKey(Job<Optional<TenantKey>> job, TenantKey key, Attempt attempt) {
+    attempt.concerns(key.account());
     long asOf = catalog.revision();
     if (tables.keys.get(key.id()) == null) {
       job.succeed(Optional.of(key));
       return;
     }
-    var edits = new ArrayList<>(List.of(tables.keys.remove(key.id())));
-    edits.addAll(recent.note(key.account(), call, true));
-    catalog.write(job, asOf, edits, _ -> revokeKey(job, key, call));
-  }
-
-  /** For a call that finds nothing to remove. Success is then true of it even if it is no retry. */
-  private RecentCalls.@Nullable Note earlierRemoval(@Nullable CallStamp call) {
-    var sure = recent.find(call);
-    return sure != null ? sure : recent.findPossible(call);
+    attempt.write(
+        job, asOf, List.of(tables.keys.remove(key.id())), _ -> revokeKey(job, key, attempt));
   }
 
   private @Nullable Tenant withName(String name) {
@@ -258,24 +299,26 @@ public final class LaneTenants implements Tenants {
     return tables.keys.sorted().values().stream().filter(key -> key.account() == account).toList();
   }
 
-  private void write(Job<?> job, long asOf, Tenant tenant, List<Edit> others, Runnable lookAgain) {
+  private void write(
+      Job<?> job, long asOf, Tenant tenant, List<Edit> others, Attempt attempt, LongConsumer next) {
+    attempt.concerns(tenant.account());
     var edits = new ArrayList<>(others);
     edits.addFirst(tables.accounts.put(tenant.account(), tenant));
-    catalog.write(job, asOf, edits, _ -> lookAgain.run());
+    attempt.write(job, asOf, edits, next);
   }
 
   private <T> CompletableFuture<T> synced(Consumer<Job<T>> step) {
     return Job.start(loop, job -> catalog.sync(job, () -> step.accept(job)));
   }
 
-  private <T> CompletableFuture<T> named(String name, BiConsumer<Job<T>, Tenant> step) {
-    return synced(job -> {
-      var tenant = withName(name);
-      if (tenant == null) {
-        job.refuse(Refusal.NO_SUCH_TENANT);
-      } else {
-        step.accept(job, tenant);
-      }
-    });
+  private <T> CompletableFuture<T> attempt(
+      @Nullable CallStamp call, BiConsumer<Job<T>, Attempt> change) {
+    return Job.start(loop, job -> recent.attempt(job, AdminKeys.ACCOUNT, call, change));
+  }
+
+  private void named(Job<?> job, String name, Consumer<Tenant> step) {
+    var tenant = withName(name);
+    if (tenant == null) job.refuse(Refusal.NO_SUCH_TENANT);
+    else step.accept(tenant);
   }
 }

@@ -1,22 +1,20 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
-import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
-import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.rpc.Job;
-import java.util.ArrayList;
+import com.tidewell.tideq.cluster.rpc.Lobby;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -43,6 +41,9 @@ final class QueueChanges {
   /** A tenant that has left fewer can make queues whatever the disks hold. */
   private static final long FREE_MARKERS = 1_000;
 
+  /** How many sources of its dead letters one creation mends at a time. */
+  private static final int LINKS_AT_ONCE = 128;
+
   private final Loop loop;
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
@@ -52,6 +53,7 @@ final class QueueChanges {
   private final ShardPicker picker;
   private final DiskRoom disks;
   private final RecentCalls recent;
+  private final Turns redirections;
 
   QueueChanges(
       Loop loop,
@@ -60,7 +62,8 @@ final class QueueChanges {
       DeadLetterLinks links,
       Routes routes,
       ShardPicker picker,
-      DiskRoom disks) {
+      DiskRoom disks,
+      Lobby lobby) {
     this.disks = disks;
     this.links = links;
     this.tenants = tenants;
@@ -70,41 +73,53 @@ final class QueueChanges {
     this.routes = routes;
     this.picker = picker;
     recent = new RecentCalls(loop, catalog);
+    redirections = new Turns(lobby);
+  }
+
+  /** What the queue's tags and policies weigh. */
+  long textBytesOf(QueueName name) {
+    var entry = queues.get(name);
+    return entry == null ? 0 : entry.queue().settings().textBytes();
+  }
+
+  void create(Job<Queue> job, QueueName name, QueueSettings settings) {
+    create(job, name, settings, _ -> {}, recent.unnoted());
   }
 
   /**
-   * Creates the queue unless its name is taken.
-   *
-   * @param current whether the copy has been brought up to date since the call began
+   * Creates the queue unless its name is taken. The copy must have been brought up to date since
+   * the call began, as for {@link #update} and {@link #delete}.
    */
-  void create(Job<Queue> job, QueueName name, QueueSettings settings, boolean current) {
+  void create(
+      Job<Queue> job,
+      QueueName name,
+      QueueSettings settings,
+      Consumer<QueueSettings> checkExisting,
+      Attempt attempt) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
-    Runnable again = () -> create(job, name, settings, true);
-    if (entry == null && hasRoomForQueue(name.account())) {
+    Runnable again = () -> create(job, name, settings, checkExisting, attempt);
+    if (entry != null && entry.phase() != QueueEntry.Phase.SETTLED) {
+      finish(job, entry, again);
+    } else if (attempt.hasSucceeded()) {
+      link(job, entry == null ? newQueue(name, List.of(), settings) : entry.queue());
+    } else if (entry != null) {
+      adopt(job, entry.queue(), checkExisting);
+    } else if (!hasRoomForQueue(name.account())) {
+      job.refuse(Refusal.TOO_MANY_QUEUES);
+    } else {
       place(
           job,
           name.account(),
           settings.width(),
           parts -> {
-            long now = loop.wallMillis() / 1000;
-
-            var queue =
-                new Queue(
-                    name.account(),
-                    name.name(),
-                    QueueEntry.THIS_REVISION,
-                    parts,
-                    List.of(),
-                    settings,
-                    now,
-                    now);
+            var queue = newQueue(name, parts, settings);
             begin(
                 job,
                 asOf,
                 QueueEntry.Phase.CONFIGURING,
                 queue,
-                List.of(),
+                attempt,
                 revision -> {
                   // The caller gets the queue that it made, whatever has become of it since.
                   if (revision == 0) again.run();
@@ -112,15 +127,30 @@ final class QueueChanges {
                     finish(job, queues.get(name), () -> link(job, QueueEntry.at(revision, queue)));
                 });
           });
-    } else if (!current) {
-      catalog.sync(job, again);
-    } else if (entry == null) {
-      job.refuse(Refusal.TOO_MANY_QUEUES);
-    } else if (entry.phase() == QueueEntry.Phase.SETTLED) {
-      link(job, entry.queue());
-    } else {
-      finish(job, entry, again);
     }
+  }
+
+  private Queue newQueue(QueueName name, List<Part> parts, QueueSettings settings) {
+    long now = loop.wallMillis() / 1000;
+    return new Queue(
+        name.account(),
+        name.name(),
+        QueueEntry.THIS_REVISION,
+        parts,
+        List.of(),
+        settings,
+        now,
+        now);
+  }
+
+  private void adopt(Job<Queue> job, Queue existing, Consumer<QueueSettings> check) {
+    try {
+      check.accept(existing.settings());
+    } catch (RuntimeException refused) {
+      job.fail(refused);
+      return;
+    }
+    link(job, existing);
   }
 
   /** Chooses a new queue's parts. Each will leave a marker on disk for good. */
@@ -143,10 +173,16 @@ final class QueueChanges {
 
   /** Ends a creation, once the queues that name this one for their dead letters point at it. */
   private void link(Job<Queue> job, Queue queue) {
-    Gather.<QueueName, Boolean>all(
-        links.sourcesOf(QueueName.of(queue)),
-        (source, done) -> redirect(job, source, () -> done.accept(true)),
-        _ -> job.succeed(queue));
+    var sources = new ArrayDeque<>(links.misdirectedTo(QueueName.of(queue)));
+    int hands = Math.min(LINKS_AT_ONCE, sources.size());
+    var done = new Gather<Boolean>(hands, _ -> job.succeed(queue));
+    for (int hand = 0; hand < hands; hand++) redirectEach(job, sources, done.slot(hand));
+  }
+
+  private void redirectEach(Job<?> job, ArrayDeque<QueueName> sources, Consumer<Boolean> done) {
+    var source = sources.poll();
+    if (source == null) done.accept(true);
+    else redirect(job, source, () -> job.resume(() -> redirectEach(job, sources, done)));
   }
 
   /** Creations that race each other can pass the quota, since no counter is contended for. */
@@ -157,12 +193,8 @@ final class QueueChanges {
             && tenants.queuesOf(account) < tenant.quotas().queues());
   }
 
-  /** The copy must have been brought up to date since the call began, as for {@link #delete}. */
   void update(
-      Job<Queue> job,
-      QueueName name,
-      UnaryOperator<QueueSettings> change,
-      @Nullable CallStamp call) {
+      Job<Queue> job, QueueName name, UnaryOperator<QueueSettings> change, Attempt attempt) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
     if (entry == null || entry.phase() == QueueEntry.Phase.DELETING) {
@@ -170,7 +202,7 @@ final class QueueChanges {
       return;
     }
     var old = entry.queue();
-    if (recent.find(call) != null) {
+    if (attempt.hasSucceeded()) {
       finish(job, entry, () -> job.succeed(old));
       return;
     }
@@ -181,13 +213,16 @@ final class QueueChanges {
       job.fail(refused);
       return;
     }
+    if (attempt.isLate() && settings.equals(old.settings())) {
+      finish(job, entry, () -> job.succeed(old));
+      return;
+    }
     // No other change destroys messages, so in doubt the others are made again.
     if (settings.rules().retentionSeconds() < old.settings().rules().retentionSeconds()
-        && recent.mayBeRetry(call)) {
+        && recent.mayBeRetry(attempt.call())) {
       job.refuse(Refusal.MAY_BE_RETRY);
       return;
     }
-    var notes = recent.note(name.account(), call, true);
     Invariant.check(settings.width() >= old.settings().width(), "queue %s would lose parts", name);
     var changed = old.withSettings(settings, loop.wallMillis() / 1000);
     picker.extend(
@@ -196,7 +231,11 @@ final class QueueChanges {
         settings.width(),
         parts ->
             replace(
-                job, asOf, changed.widenedTo(parts), notes, () -> update(job, name, change, call)));
+                job,
+                asOf,
+                changed.widenedTo(parts),
+                attempt,
+                () -> update(job, name, change, attempt)));
   }
 
   /** Adds parts unasked, so the queue's settings and its time of change stay as they are. */
@@ -213,7 +252,8 @@ final class QueueChanges {
         job,
         queue.parts(),
         width,
-        parts -> replace(job, asOf, queue.widenedTo(parts), List.of(), () -> job.succeed(queue)));
+        parts ->
+            replace(job, asOf, queue.widenedTo(parts), recent.unnoted(), () -> job.succeed(queue)));
   }
 
   /** Spares sends their look-ups. Call it only a dedup window after the entry was seen settled. */
@@ -229,25 +269,25 @@ final class QueueChanges {
           job,
           asOf,
           entry.queue().withParts(widened.parts(), List.of()),
-          List.of(),
+          recent.unnoted(),
           () -> job.succeed(widened));
     }
   }
 
   /** The queue still has the version that it was made from. */
-  private void replace(Job<Queue> job, long asOf, Queue queue, List<Edit> notes, Runnable ifRaced) {
+  private void replace(Job<Queue> job, long asOf, Queue queue, Attempt attempt, Runnable ifRaced) {
     var name = QueueName.of(queue);
     begin(
         job,
         asOf,
         QueueEntry.Phase.CONFIGURING,
         queue,
-        notes,
+        attempt,
         revision -> {
           var now = queues.get(name);
           if (revision != 0) {
             finish(job, now, () -> job.succeed(QueueEntry.at(revision, queue)));
-          } else if (notes.isEmpty()
+          } else if (attempt.call() == null
               && now != null
               && now.phase() != QueueEntry.Phase.DELETING
               && now.queue().version() != queue.version()
@@ -263,55 +303,66 @@ final class QueueChanges {
 
   /** Points the source at the queue that has its dead-letter queue's name now, if need be. */
   void redirect(Job<?> job, QueueName source, Runnable next) {
-    long asOf = catalog.revision();
-    var queue = links.redirected(source);
-    if (queue == null) {
+    if (links.redirected(source) == null) {
       next.run();
       return;
     }
-    begin(
+    redirections.<Boolean>take(
         job,
-        asOf,
-        QueueEntry.Phase.CONFIGURING,
-        queue,
-        List.of(),
+        source,
+        textBytesOf(source),
+        turn -> beginRedirection(turn, source),
         _ -> finish(job, queues.get(source), () -> redirect(job, source, next)));
   }
 
-  void delete(Job<Boolean> job, QueueName name, @Nullable CallStamp call) {
+  /** Its turn ends with the write, so that a source whose shard is down holds up no other. */
+  private void beginRedirection(Job<Boolean> turn, QueueName source) {
+    long asOf = catalog.revision();
+    var queue = links.redirected(source);
+    if (queue == null) turn.succeed(true);
+    else
+      begin(
+          turn,
+          asOf,
+          QueueEntry.Phase.CONFIGURING,
+          queue,
+          recent.unnoted(),
+          _ -> turn.succeed(true));
+  }
+
+  void delete(Job<Boolean> job, QueueName name) {
+    delete(job, name, recent.unnoted());
+  }
+
+  void delete(Job<Boolean> job, QueueName name, Attempt attempt) {
     var entry = queues.get(name);
-    delete(job, name, entry == null ? null : entry.queue(), call);
+    delete(job, name, entry == null ? null : entry.queue(), attempt);
   }
 
   /** Leaves alone any queue that has taken the name since the target was seen. */
-  private void delete(
-      Job<Boolean> job, QueueName name, @Nullable Queue target, @Nullable CallStamp call) {
+  private void delete(Job<Boolean> job, QueueName name, @Nullable Queue target, Attempt attempt) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
+    var call = attempt.call();
     var earlier = recent.find(call);
-    LongConsumer again = _ -> delete(job, name, target, call);
     if (earlier != null) {
       endDeletion(job, name, earlier.found());
-    } else if (target != null
-        && entry != null
-        && entry.phase() != QueueEntry.Phase.DELETING
-        && isSameQueue(target, entry.queue())) {
-      if (recent.mayBeRetry(call)) job.refuse(Refusal.MAY_BE_RETRY);
-      else
-        begin(
-            job,
-            asOf,
-            QueueEntry.Phase.DELETING,
-            entry.queue(),
-            recent.noteDeletion(name, call),
-            again);
-    } else if (call == null || (target == null && AttemptTag.isAnonymous(call.attempt()))) {
-      // A note with no ID would lock out the common "delete if it exists, create, delete".
-      endDeletion(job, name, target != null);
-    } else {
+    } else if (target == null
+        || entry == null
+        || entry.phase() == QueueEntry.Phase.DELETING
+        || !isSameQueue(target, entry.queue())) {
       // The queue is gone either way, so a retry in doubt succeeds. A refusal would become a 503.
-      boolean found = target != null || recent.mayHaveFound(call);
-      catalog.write(job, asOf, recent.note(name.account(), call, found), again);
+      endDeletion(job, name, target != null || (call != null && recent.mayHaveFound(call)));
+    } else if (recent.mayBeRetry(call)) {
+      job.refuse(Refusal.MAY_BE_RETRY);
+    } else {
+      begin(
+          job,
+          asOf,
+          QueueEntry.Phase.DELETING,
+          entry.queue(),
+          attempt,
+          _ -> delete(job, name, target, attempt));
     }
   }
 
@@ -320,10 +371,6 @@ final class QueueChanges {
     if (!found) job.refuse(Refusal.NO_SUCH_QUEUE);
     else if (entry == null || entry.phase() != QueueEntry.Phase.DELETING) job.succeed(true);
     else finish(job, entry, () -> endDeletion(job, name, true));
-  }
-
-  long deletedSeconds(QueueName name) {
-    return recent.deletedSeconds(name);
   }
 
   /** A queue keeps its subjects for life, unless a loss has closed them. */
@@ -341,14 +388,16 @@ final class QueueChanges {
     }
     var queue = entry.queue();
     var name = QueueName.of(queue);
-    var edit =
-        entry.phase() == QueueEntry.Phase.DELETING
-            ? queues.remove(name)
-            : queues.put(name, new QueueEntry(QueueEntry.Phase.SETTLED, queue));
     routes.enact(
         job,
         entry,
-        () -> catalog.write(job, queue.version(), List.of(edit), _ -> next.run()),
+        () -> {
+          var edit =
+              entry.phase() == QueueEntry.Phase.DELETING
+                  ? queues.remove(name)
+                  : queues.put(name, new QueueEntry(QueueEntry.Phase.SETTLED, queue));
+          catalog.write(job, queue.version(), List.of(edit), _ -> next.run());
+        },
         () -> finish(job, queues.get(name), next));
   }
 
@@ -357,10 +406,10 @@ final class QueueChanges {
       long asOf,
       QueueEntry.Phase phase,
       Queue queue,
-      List<Edit> notes,
+      Attempt attempt,
       LongConsumer next) {
-    var edits = new ArrayList<>(notes);
-    edits.add(queues.put(QueueName.of(queue), QueueEntry.begin(phase, queue)));
-    catalog.write(job, asOf, edits, next);
+    var name = QueueName.of(queue);
+    var edits = List.of(queues.put(name, QueueEntry.begin(phase, queue)));
+    attempt.write(job, asOf, edits, phase == QueueEntry.Phase.DELETING ? name : null, next);
   }
 }

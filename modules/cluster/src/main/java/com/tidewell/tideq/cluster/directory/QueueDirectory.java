@@ -18,16 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog's queues, for a caller on that loop that pins so much memory while it waits. */
 record QueueDirectory(
-    Loop loop,
-    Catalog catalog,
-    QueueIndex index,
-    Routes routes,
-    QueueChanges changes,
-    long pinnedBytes)
+    Loop loop, Catalog catalog, QueueIndex index, Routes routes, QueueCalls calls, long pinnedBytes)
     implements Directory {
   @Override
   public Directory pinning(long bytes) {
-    return new QueueDirectory(loop, catalog, index, routes, changes, bytes);
+    return new QueueDirectory(loop, catalog, index, routes, calls, bytes);
   }
 
   @Override
@@ -70,25 +65,34 @@ record QueueDirectory(
 
   @Override
   public CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
-    return start(job -> changes.create(job, new QueueName(account, name), settings, false));
+    return create(account, name, settings, _ -> {}, null);
+  }
+
+  @Override
+  public CompletableFuture<Queue> create(
+      long account,
+      String name,
+      QueueSettings settings,
+      Consumer<QueueSettings> checkExisting,
+      @Nullable CallStamp call) {
+    return start(
+        job -> calls.create(job, new QueueName(account, name), settings, checkExisting, call));
   }
 
   @Override
   public CompletableFuture<Queue> update(
       long account, String name, UnaryOperator<QueueSettings> change, @Nullable CallStamp call) {
-    return start(job ->
-        catalog.sync(job, () -> changes.update(job, new QueueName(account, name), change, call)));
+    return start(job -> calls.update(job, new QueueName(account, name), change, call));
   }
 
   @Override
   public CompletableFuture<Boolean> delete(long account, String name, @Nullable CallStamp call) {
-    return start(
-        job -> catalog.sync(job, () -> changes.delete(job, new QueueName(account, name), call)));
+    return start(job -> calls.delete(job, new QueueName(account, name), call));
   }
 
   @Override
   public long deletedSeconds(long account, String name) {
-    return changes.deletedSeconds(new QueueName(account, name));
+    return calls.deletedSeconds(new QueueName(account, name));
   }
 
   @Override

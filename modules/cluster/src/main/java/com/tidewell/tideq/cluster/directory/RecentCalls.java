@@ -15,34 +15,46 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that have changed the catalog lately, so that a retry does not change it again. A note
- * is written in one step with its change. Any thread may read the notes.
+ * The calls that have asked for changes of the catalog lately, so that no other {@link Attempt} at
+ * one changes it again. Any thread may read the notes.
  *
  * <p>They lie in a fixed number of short rows, so they need no budget and no cleaning. A full row
  * drops the oldest note of the account that has the most there.
  */
-final class RecentCalls {
-  static final int ROWS = 1024;
-  static final int NOTES_PER_ROW = 64;
+public final class RecentCalls {
+  /** The rows that one kind of call has to itself. */
+  private record Shelf(int firstRow, int rows, int notesPerRow) {}
 
-  /** A client's clock may be 15 minutes behind, and this leaves its retries as long again. */
+  private static final Shelf CHANGES = new Shelf(0, 1024, 64);
+
+  /** Some programs create their queue before every send, which must push out no deletion. */
+  private static final Shelf CREATIONS = new Shelf(1024, 2048, 16);
+
+  /** A client's clock may be 15 minutes ahead, and its signature lasts as long again. */
   private static final long KEPT_SECONDS = 1_800;
 
   /**
-   * One attempt that has had its effect.
+   * One attempt that has had its effect, or its answer.
    *
-   * @param found whether what the call names was there
+   * @param found false if it was refused, as when what it names was not there
+   * @param notedSeconds by a node's clock. A row ends with these, unless an older build wrote it.
    */
-  record Note(long account, CallStamp call, boolean found) implements Encodable {
+  record Note(long account, CallStamp call, boolean found, long notedSeconds) implements Encodable {
+    Note notedAt(long seconds) {
+      return new Note(account, call, found, seconds);
+    }
+
     @Override
     public void encode(Encoder out) {
       out.number(account).fixed64(call.hash()).number(call.signedSeconds()).bool(found);
@@ -54,16 +66,41 @@ final class RecentCalls {
       long hash = in.fixed64();
       long seconds = in.number();
       boolean found = in.bool();
-      return new Note(account, new CallStamp(hash, AttemptTag.decode(in), seconds), found);
+      return new Note(account, new CallStamp(hash, AttemptTag.decode(in), seconds), found, seconds);
     }
   }
 
   private final Loop loop;
   private final Table<Integer, Bytes> rows;
 
-  RecentCalls(Loop loop, Catalog catalog) {
+  private final Catalog catalog;
+  private final Shelf shelf;
+
+  public RecentCalls(Loop loop, Catalog catalog) {
+    this(loop, catalog, CHANGES);
+  }
+
+  private RecentCalls(Loop loop, Catalog catalog, Shelf shelf) {
     this.loop = loop;
+    this.catalog = catalog;
+    this.shelf = shelf;
     rows = catalog.tables().recentCalls;
+  }
+
+  static RecentCalls ofCreations(Loop loop, Catalog catalog) {
+    return new RecentCalls(loop, catalog, CREATIONS);
+  }
+
+  /** Runs a client's change, on tables that are current. Its note counts as that account's. */
+  public <T> void attempt(
+      Job<T> job, long account, @Nullable CallStamp call, BiConsumer<Job<T>, Attempt> change) {
+    if (call != null) job.limitToLifeFrom(call.arrivedMillis());
+    catalog.sync(job, () -> new Attempt(catalog, this, account, call).run(job, change));
+  }
+
+  /** For a change that no client repeats. */
+  Attempt unnoted() {
+    return new Attempt(catalog, this, 0, null);
   }
 
   /** The note of an earlier attempt that is surely of this call. */
@@ -76,14 +113,32 @@ final class RecentCalls {
         .orElse(null);
   }
 
-  /** Whether a call that was not {@linkplain #find found} may yet be the retry of a noted one. */
+  /**
+   * Whether a call that was not {@linkplain #find found} may yet be the retry of a noted one. With
+   * no ID a refusal does not count, or it would lock out "delete if it exists, create, delete".
+   */
   boolean mayBeRetry(@Nullable CallStamp call) {
-    return findPossible(call) != null;
+    return call != null
+        && possible(call).anyMatch(note -> note.found || !AttemptTag.isAnonymous(call.attempt()));
   }
 
-  /** The newest note that may be of this call. */
-  @Nullable Note findPossible(@Nullable CallStamp call) {
-    return call == null ? null : possible(call).reduce((_, newer) -> newer).orElse(null);
+  /** Whether a later attempt at what may be this call has been noted. */
+  boolean isOvertaken(CallStamp call) {
+    return possible(call).anyMatch(note -> follows(note.call, call));
+  }
+
+  private static boolean follows(CallStamp later, CallStamp earlier) {
+    return AttemptTag.mayRepeat(later.attempt(), earlier.attempt())
+        || (!AttemptTag.mayRepeat(earlier.attempt(), later.attempt())
+            && later.signedSeconds() > earlier.signedSeconds());
+  }
+
+  /** Whether a note for a call with no ID would stop no attempt that an older one lets pass. */
+  boolean hasEqual(CallStamp call, boolean found) {
+    return AttemptTag.isAnonymous(call.attempt())
+        && possible(call)
+            .anyMatch(note ->
+                (note.found || !found) && note.call.signedSeconds() == call.signedSeconds());
   }
 
   /** Whether it may be a later attempt at a call that found what it names. */
@@ -99,21 +154,26 @@ final class RecentCalls {
                 <= AttemptTag.lockOutSeconds(call.attempt()));
   }
 
+  /** The note of an attempt that has succeeded, and is or may be of this call. */
+  @Nullable Note findSuccess(@Nullable CallStamp call) {
+    if (call == null) return null;
+    var sure = find(call);
+    if (sure != null) return sure.found ? sure : null;
+    return possible(call).filter(Note::found).reduce((_, newer) -> newer).orElse(null);
+  }
+
   /** By a node's clock, or 0. */
   long deletedSeconds(QueueName name) {
     return withHash(hashOf(name)).mapToLong(note -> note.call.signedSeconds()).max().orElse(0);
   }
 
-  /** The edits that note the call, if there is one. */
-  List<Edit> note(long account, @Nullable CallStamp call, boolean found) {
-    return call == null ? List.of() : add(new Note(account, call, found));
-  }
-
-  /** Likewise, for a call that deletes this queue. */
-  List<Edit> noteDeletion(QueueName name, @Nullable CallStamp call) {
-    if (call == null) return List.of();
-    var byName = new CallStamp(hashOf(name), AttemptTag.ANY, loop.wallMillis() / 1000);
-    return add(new Note(name.account(), call, true), new Note(name.account(), byName, true));
+  /** The edits that note the call, and that it deletes that queue, if it does. */
+  List<Edit> note(long account, CallStamp call, boolean found, @Nullable QueueName deleted) {
+    long nowSeconds = loop.wallMillis() / 1000;
+    var note = new Note(account, call, found, nowSeconds);
+    if (deleted == null) return add(note);
+    var byName = new CallStamp(hashOf(deleted), AttemptTag.ANY, nowSeconds);
+    return add(note, new Note(account, byName, true, nowSeconds));
   }
 
   private List<Edit> add(Note... notes) {
@@ -121,11 +181,17 @@ final class RecentCalls {
     var changed = new TreeMap<Integer, List<Note>>();
     for (var note : notes) {
       var row = changed.computeIfAbsent(rowOf(note.call.hash()), this::read);
-      row.removeIf(old -> old.call.signedSeconds() < oldestSeconds);
+      row.removeIf(old -> old.notedSeconds < oldestSeconds);
       row.add(note);
-      if (row.size() > NOTES_PER_ROW) dropOne(row);
+      if (row.size() > shelf.notesPerRow) dropOne(row);
     }
-    return rows.putAll(Maps.transformValues(changed, row -> new Encoder(256).list(row).toBytes()));
+    return rows.putAll(Maps.transformValues(changed, RecentCalls::encode));
+  }
+
+  private static Bytes encode(List<Note> row) {
+    var out = new Encoder(256).list(row);
+    row.forEach(note -> out.number(note.notedSeconds));
+    return out.toBytes();
   }
 
   private static void dropOne(List<Note> row) {
@@ -140,11 +206,15 @@ final class RecentCalls {
   /** The oldest first. */
   private List<Note> read(int number) {
     var row = rows.get(number);
-    return new ArrayList<>(row == null ? List.of() : new Decoder(row).list(Note::decode));
+    if (row == null) return new ArrayList<>();
+    var in = new Decoder(row);
+    var notes = new ArrayList<>(in.list(Note::decode));
+    if (in.remaining() > 0) notes.replaceAll(note -> note.notedAt(in.number()));
+    return notes;
   }
 
-  private static int rowOf(long hash) {
-    return Math.floorMod(hash, ROWS);
+  private int rowOf(long hash) {
+    return shelf.firstRow + Math.floorMod(hash, shelf.rows);
   }
 
   private static long hashOf(QueueName name) {

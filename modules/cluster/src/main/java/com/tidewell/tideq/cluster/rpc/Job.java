@@ -21,7 +21,10 @@ public final class Job<T> {
   private final CompletableFuture<T> future;
   private final Loop.Timer timer;
   private final long startMillis;
-  private final long patienceMillis;
+
+  /** For how long after its start it may write. */
+  private volatile long patienceMillis;
+
   private Runnable epilogue = () -> {};
   private volatile boolean inDoubt;
 
@@ -29,14 +32,23 @@ public final class Job<T> {
   final long pinnedBytes;
 
   private Job(Loop loop, CompletableFuture<T> future, long patienceMillis, long pinnedBytes) {
+    this(loop, future, loop.clusterClock().nowMillis(), patienceMillis, pinnedBytes);
+  }
+
+  private Job(
+      Loop loop,
+      CompletableFuture<T> future,
+      long startMillis,
+      long patienceMillis,
+      long pinnedBytes) {
     this.pinnedBytes = pinnedBytes;
     this.future = future;
     this.loop = loop;
+    this.startMillis = startMillis;
     this.patienceMillis = patienceMillis;
-    startMillis = loop.clusterClock().nowMillis();
     timer =
         loop.schedule(
-            patienceMillis,
+            Math.max(0, millisLeft()),
             () -> {
               future.completeExceptionally(new RefusedException(Refusal.UNAVAILABLE));
               epilogue.run();
@@ -67,6 +79,34 @@ public final class Job<T> {
   /** For a caller that holds its future already. */
   public static <T> Job<T> completing(Loop loop, CompletableFuture<T> future, long pinnedBytes) {
     return new Job<>(loop, future, PATIENCE_MILLIS, pinnedBytes);
+  }
+
+  /** Some of this job's steps, which share its time. It goes on with their outcome. */
+  public <P> Job<P> part(Consumer<P> succeeded, Consumer<RuntimeException> failed) {
+    var outcome = new CompletableFuture<P>();
+    var _ =
+        outcome.whenComplete((result, failure) ->
+            resume(() -> {
+              if (failure instanceof RuntimeException cause) failed.accept(cause);
+              else succeeded.accept(result);
+            }));
+    return new Job<>(loop, outcome, startMillis, patienceMillis, pinnedBytes);
+  }
+
+  /** For a call that arrived at that moment of the cluster clock: it must not outlive its life. */
+  public void limitToLifeFrom(long arrivedMillis) {
+    if (arrivedMillis < startMillis)
+      patienceMillis =
+          Math.min(patienceMillis, CallLimits.LIFE_MILLIS - (startMillis - arrivedMillis));
+  }
+
+  public long millisLeft() {
+    return millisLeftAt(loop.clusterClock().nowMillis());
+  }
+
+  /** At a moment of the cluster clock, or at its start if that is later. Safe for any thread. */
+  public long millisLeftAt(long momentMillis) {
+    return patienceMillis - Math.max(0, momentMillis - startMillis);
   }
 
   private CompletableFuture<T> begin(Consumer<Job<T>> firstStep) {

@@ -19,7 +19,7 @@ final class AdminKeyActions {
     var clear = Credentials.forAdmin();
     var key = exchange.context().vault().seal(clear, Scope.ALL, exchange.wallSeconds());
     return keys(exchange)
-        .add(key, exchange.caller().key())
+        .add(key, exchange.caller().key(), TenantActions.issuing(exchange, ""))
         .thenApply(_ -> {
           Audit.keyIssued(key);
           return out -> {
@@ -32,7 +32,10 @@ final class AdminKeyActions {
   static CompletableFuture<Result> expireOthers(Exchange exchange) {
     long expiresSeconds = exchange.wallSeconds() + TenantActions.graceSeconds(exchange);
     return keys(exchange)
-        .expireOthers(exchange.caller().key(), expiresSeconds)
+        .expireOthers(
+            exchange.caller().key(),
+            expiresSeconds,
+            exchange.stamp(exchange.caller().key().id(), ""))
         .thenApply(keys -> show(exchange, keys));
   }
 

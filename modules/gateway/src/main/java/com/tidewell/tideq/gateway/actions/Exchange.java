@@ -367,7 +367,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   /** For a change of the catalog, with what it names. */
   CallStamp stamp(String name, String details) {
-    return context.keys().change(invocation(), action(), name, details);
+    return context.keys().change(invocation(), action(), name, details).arrivedAt(arrivedMillis());
   }
 
   QueueName queueName() {

@@ -12,6 +12,7 @@ import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Creating, finding, purging and deleting a queue. */
@@ -39,15 +40,21 @@ final class QueueActions {
             exchange
                 .directory()
                 .create(
-                    name.account(), name.name(), editor.deadLetter(rule.orElse(null)).settings()))
-        .thenApply(queue -> {
-          String differing = new SettingsEditor(name, queue.settings()).firstToDiffer(attributes);
-          if (differing == null) return result;
-          throw SqsError.QUEUE_NAME_EXISTS.because(
-              "A queue already exists with the same name and a different value for attribute "
-                  + differing
-                  + ".");
-        });
+                    name.account(),
+                    name.name(),
+                    editor.deadLetter(rule.orElse(null)).settings(),
+                    existing -> checkSame(new SettingsEditor(name, existing), attributes),
+                    exchange.stamp(name.name(), "")))
+        .thenApply(_ -> result);
+  }
+
+  private static void checkSame(SettingsEditor existing, Map<String, String> attributes) {
+    String differing = existing.firstToDiffer(attributes);
+    if (differing == null) return;
+    throw SqsError.QUEUE_NAME_EXISTS.because(
+        "A queue already exists with the same name and a different value for attribute "
+            + differing
+            + ".");
   }
 
   static CompletableFuture<Result> getUrl(Exchange exchange) {

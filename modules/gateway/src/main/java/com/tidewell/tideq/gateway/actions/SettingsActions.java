@@ -55,13 +55,13 @@ final class SettingsActions {
   static CompletableFuture<Result> tag(Exchange exchange) {
     var tags = exchange.params().textMap("Tags");
     if (tags.isEmpty()) throw Params.missing("Tags");
-    return edit(exchange, "", (editor, _) -> editor.tag(tags));
+    return edit(exchange, ifUnnumbered(exchange, tags), (editor, _) -> editor.tag(tags));
   }
 
   static CompletableFuture<Result> untag(Exchange exchange) {
     var keys = exchange.params().texts("TagKeys");
     if (keys.isEmpty()) throw Params.missing("TagKeys");
-    return edit(exchange, "", (editor, _) -> editor.untag(keys));
+    return edit(exchange, ifUnnumbered(exchange, keys), (editor, _) -> editor.untag(keys));
   }
 
   static CompletableFuture<Result> listTags(Exchange exchange) {
@@ -87,13 +87,16 @@ final class SettingsActions {
     String arn = exchange.queueName().arn(exchange.region());
     return edit(
         exchange,
-        "",
+        ifUnnumbered(exchange, label),
         (editor, current) -> editor.set(Policy.adding(current, arn, label, accountIds, actions)));
   }
 
   static CompletableFuture<Result> removePermission(Exchange exchange) {
     String label = label(exchange);
-    return edit(exchange, "", (editor, current) -> editor.set(Policy.removing(current, label)));
+    return edit(
+        exchange,
+        ifUnnumbered(exchange, label),
+        (editor, current) -> editor.set(Policy.removing(current, label)));
   }
 
   /** Looks up the target of the RedrivePolicy that these attributes set, if they set one. */
@@ -119,6 +122,11 @@ final class SettingsActions {
             current -> change.apply(new SettingsEditor(name, current), current).settings(),
             exchange.stamp(name.name(), details))
         .thenApply(_ -> Result.NONE);
+  }
+
+  /** For the changes that an ID alone tells apart, where there is one. */
+  private static String ifUnnumbered(Exchange exchange, Object details) {
+    return exchange.invocation().attempt() == 0 ? details.toString() : "";
   }
 
   private static String label(Exchange exchange) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Quotas;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RejectedException;
@@ -11,6 +12,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What operators can do to tenants, their keys and their quotas. */
 final class TenantActions {
@@ -40,7 +43,7 @@ final class TenantActions {
         exchange,
         account,
         Scope.ALL,
-        key -> tenants(exchange).create(new Tenant(name, account), key));
+        key -> tenants(exchange).create(new Tenant(name, account), key, issuing(exchange, name)));
   }
 
   static CompletableFuture<Result> list(Exchange exchange) {
@@ -66,11 +69,11 @@ final class TenantActions {
   }
 
   static CompletableFuture<Result> suspend(Exchange exchange) {
-    return update(exchange, tenant -> tenant.with(Tenant.State.SUSPENDED));
+    return update(exchange, "", tenant -> tenant.with(Tenant.State.SUSPENDED));
   }
 
   static CompletableFuture<Result> resume(Exchange exchange) {
-    return update(exchange, tenant -> tenant.with(Tenant.State.ACTIVE));
+    return update(exchange, "", tenant -> tenant.with(Tenant.State.ACTIVE));
   }
 
   static CompletableFuture<Result> remove(Exchange exchange) {
@@ -89,8 +92,8 @@ final class TenantActions {
                 params.integer("queues", 0, Integer.MAX_VALUE, old.queues()),
                 params.integer("storedMb", 0, Integer.MAX_VALUE, old.storedMb()));
     // A bad value is refused here, since the change itself must not throw.
-    var _ = change.apply(Quotas.DEFAULT);
-    return update(exchange, tenant -> tenant.with(change.apply(tenant.quotas())));
+    String details = change.apply(Quotas.DEFAULT).toString();
+    return update(exchange, details, tenant -> tenant.with(change.apply(tenant.quotas())));
   }
 
   static CompletableFuture<Result> createKey(Exchange exchange) {
@@ -98,7 +101,11 @@ final class TenantActions {
     return tenants(exchange)
         .describe(exchange.params().text("tenant"))
         .thenCompose(details ->
-            issue(exchange, details.tenant().account(), scope, tenants(exchange)::addKey));
+            issue(
+                exchange,
+                details.tenant().account(),
+                scope,
+                key -> tenants(exchange).addKey(key, issuing(exchange, details.tenant().name()))));
   }
 
   static CompletableFuture<Result> rotateKey(Exchange exchange) {
@@ -116,7 +123,10 @@ final class TenantActions {
                 exchange,
                 old.key().account(),
                 old.key().scope(),
-                key -> tenants(exchange).rotateKey(key, oldId, key.createdSeconds() + grace)));
+                key ->
+                    tenants(exchange)
+                        .rotateKey(
+                            key, oldId, key.createdSeconds() + grace, issuing(exchange, oldId))));
   }
 
   static CompletableFuture<Result> revokeKey(Exchange exchange) {
@@ -128,6 +138,18 @@ final class TenantActions {
 
   static int graceSeconds(Exchange exchange) {
     return exchange.params().integer("graceSeconds", 0, Integer.MAX_VALUE, DEFAULT_GRACE_SECONDS);
+  }
+
+  /**
+   * The stamp of a call that makes a key. Its retry must make another, as no secret is given twice,
+   * so its attempts are told apart by their numbers. With no ID there are none.
+   */
+  static @Nullable CallStamp issuing(Exchange exchange, String name) {
+    var call = exchange.invocation();
+    if (call.attempt() == 0) return null;
+    return exchange
+        .stamp(name, "")
+        .withAttempt(AttemptTag.doubtful(call.attempt(), call.request()));
   }
 
   /** The one answer that holds a tenant's secret. */
@@ -162,9 +184,11 @@ final class TenantActions {
     return new Scope(rights, prefix);
   }
 
-  private static CompletableFuture<Result> update(Exchange exchange, UnaryOperator<Tenant> change) {
+  private static CompletableFuture<Result> update(
+      Exchange exchange, String details, UnaryOperator<Tenant> change) {
+    String name = exchange.params().text("name");
     return tenants(exchange)
-        .update(exchange.params().text("name"), change)
+        .update(name, change, exchange.stamp(name, details))
         .thenApply(TenantActions::show);
   }
 

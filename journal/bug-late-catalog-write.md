@@ -1,0 +1,15 @@
+# A deletion that was given up ran 40 s later
+
+**Fixed.**
+
+**Found by** an independent tester of the catalog. A machine was suspended with a `DeleteQueue` in its sockets. The client gave up, ten more sends were acknowledged, and on waking the queue went with them.
+
+**Cause.** Only the sender judged a catalog write's age, before it sent it. Every write was like that: a shorter retention, a grant, `ResumeTenant`.
+
+**Fix.** Each barrier and each write is answered with the catalog's term and log time. A write carries a deadline counted from the last such answer, and the leader judges it as it stamps the entry.
+Log time stands still between two leaders, so a deadline holds only in its own term. The log's entries are unchanged.
+A change of a tenant that finds nothing to do now writes all the same, or an abandoned `ResumeTenant` that is still in time could undo an acknowledged suspension.
+
+**Test.** `LateCatalogWriteTest`. Four of its five cases failed with the checks taken out; the fifth is the control. Planted as `catalog-write-without-deadline`.
+
+**Cost.** A write needs a barrier first if its node has heard none for 3 s, and after a change of leader. The peer protocol changed.

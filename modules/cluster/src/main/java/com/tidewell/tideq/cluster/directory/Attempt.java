@@ -1,0 +1,133 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a client's call that changes the catalog. Once it has been answered, no other
+ * attempt at that call has an effect.
+ *
+ * <p>Its change is written in one step with a note of the call, and an answer that changes nothing
+ * waits for a note too. Another attempt either sees that note, and does not write, or writes the
+ * same row, and conflicts.
+ */
+public final class Attempt {
+  private final Catalog catalog;
+  private final RecentCalls recent;
+  private final @Nullable CallStamp call;
+  private long account;
+
+  /** Whether a note is known to stop the other attempts. */
+  private boolean noted;
+
+  Attempt(Catalog catalog, RecentCalls recent, long account, @Nullable CallStamp call) {
+    this.catalog = catalog;
+    this.recent = recent;
+    this.account = account;
+    this.call = call;
+  }
+
+  <T> void run(Job<T> job, BiConsumer<Job<T>, Attempt> change) {
+    change.accept(
+        job.part(
+            result -> answer(job, true, () -> job.succeed(result)),
+            failure -> {
+              if (isFinal(failure)) answer(job, false, () -> job.fail(failure));
+              else job.fail(failure);
+            }),
+        this);
+  }
+
+  /** Whether this attempt, or one that is surely of the same call, has succeeded. */
+  public boolean hasSucceeded() {
+    var note = recent.find(call);
+    return note != null && note.found();
+  }
+
+  /**
+   * As {@link Catalog#write}, with the note. If the call has had its answer, or may have, this
+   * leaves the job unanswered instead: a live caller tries again, and a gone one hears nothing.
+   */
+  public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
+    write(job, asOf, edits, null, next);
+  }
+
+  void write(
+      Job<?> job, long asOf, List<Edit> edits, @Nullable QueueName deleted, LongConsumer next) {
+    if (isLate()) {
+      job.refuse(Refusal.UNAVAILABLE);
+      return;
+    }
+    var all = new ArrayList<>(edits);
+    if (call != null) all.addAll(recent.note(account, call, true, deleted));
+    catalog.write(
+        job,
+        asOf,
+        all,
+        revision -> {
+          noted |= revision != 0;
+          next.accept(revision);
+        });
+  }
+
+  /** Whether it may no longer change anything. */
+  public boolean isLate() {
+    return call != null && (recent.find(call) != null || recent.isOvertaken(call));
+  }
+
+  @Nullable CallStamp call() {
+    return call;
+  }
+
+  /** For an operator's call, once its tenant is known. */
+  void concerns(long tenantAccount) {
+    account = tenantAccount;
+  }
+
+  /** For an answer that rests on a note which locks the call out. Another would prolong that. */
+  void needsNoNote() {
+    noted = true;
+  }
+
+  private void answer(Job<?> job, boolean succeeds, Runnable answer) {
+    long asOf = catalog.revision();
+    if (!succeeds && hasSucceeded()) {
+      // A refusal would say that the call has done nothing.
+      job.refuse(Refusal.UNAVAILABLE);
+    } else if (call == null
+        || noted
+        || recent.find(call) != null
+        || recent.hasEqual(call, succeeds)) {
+      answer.run();
+    } else {
+      Job<Boolean> noting = job.part(_ -> answer(job, succeeds, answer), job::fail);
+      catalog.write(
+          noting,
+          asOf,
+          recent.note(account, call, succeeds, null),
+          revision -> {
+            noted = revision != 0;
+            noting.succeed(true);
+          });
+    }
+  }
+
+  /** The other refusals invite a retry, or rest on a note. */
+  private static boolean isFinal(RuntimeException failure) {
+    if (!(failure instanceof RefusedException refused)) return true;
+    return switch (refused.refusal()) {
+      case NO_SUCH_QUEUE, NO_SUCH_TENANT, TENANT_EXISTS, TOO_MANY_QUEUES, CATALOG_FULL -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,78 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.cluster.rpc.Lobby;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Takes clients' changes of queues on one loop: each is an {@link Attempt}, and waits its turn. */
+final class QueueCalls {
+  private final QueueChanges changes;
+  private final RecentCalls recent;
+  private final RecentCalls creations;
+  private final Turns turns;
+
+  QueueCalls(Loop loop, Catalog catalog, QueueChanges changes, Lobby lobby) {
+    this.changes = changes;
+    recent = new RecentCalls(loop, catalog);
+    creations = RecentCalls.ofCreations(loop, catalog);
+    turns = new Turns(lobby);
+  }
+
+  void create(
+      Job<Queue> job,
+      QueueName name,
+      QueueSettings settings,
+      Consumer<QueueSettings> checkExisting,
+      @Nullable CallStamp call) {
+    run(
+        job,
+        creations,
+        name,
+        call,
+        (turn, attempt) -> changes.create(turn, name, settings, checkExisting, attempt));
+  }
+
+  void update(
+      Job<Queue> job,
+      QueueName name,
+      UnaryOperator<QueueSettings> change,
+      @Nullable CallStamp call) {
+    run(job, recent, name, call, (turn, attempt) -> changes.update(turn, name, change, attempt));
+  }
+
+  void delete(Job<Boolean> job, QueueName name, @Nullable CallStamp call) {
+    run(job, recent, name, call, (turn, attempt) -> changes.delete(turn, name, attempt));
+  }
+
+  long deletedSeconds(QueueName name) {
+    return recent.deletedSeconds(name);
+  }
+
+  private <T> void run(
+      Job<T> job,
+      RecentCalls notes,
+      QueueName name,
+      @Nullable CallStamp call,
+      BiConsumer<Job<T>, Attempt> change) {
+    notes.attempt(
+        job,
+        name.account(),
+        call,
+        (part, attempt) ->
+            turns.<T>take(
+                part,
+                name,
+                changes.textBytesOf(name),
+                turn -> change.accept(turn, attempt),
+                part::succeed));
+  }
+}
