@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -254,8 +255,14 @@ class ConnectionTest {
             .limit(40)
             .toList();
 
-    assertThat(sockets.getFirst().read()).isNull();
-    assertThat(sockets.getLast().read().status()).isEqualTo(503);
+    node.loop.runFor(1);
+
+    var answers = sockets.stream().map(TestNode.Socket::read).toList();
+    assertThat(answers).filteredOn(Objects::isNull).hasSizeBetween(1, (1 << 20) / 30_000);
+    assertThat(answers)
+        .filteredOn(Objects::nonNull)
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == 503);
     sockets.forEach(TestNode.Socket::close);
     assertThat(node.call("SendMessage", SEND.replace("hello", "x".repeat(400_000))).status())
         .isEqualTo(200);
@@ -288,5 +295,29 @@ class ConnectionTest {
 
     assertThat(send.channel().isOpen()).isFalse();
     assertThat(verify.read().status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestsThatStopHalfwayGiveWayToOthers(boolean behindAProxy) {
+    for (int length = 256 << 10; length >= 4 << 10; length /= 2) {
+      for (int i = 0; i < 8; i++) {
+        var socket = node.connect();
+        if (behindAProxy) socket.write(node.request("SendMessage", SEND)).read();
+        socket.write(
+            "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: "
+                + length
+                + "\r\n\r\n"
+                + " ".repeat(length / 2 + 1));
+        node.loop.runFor(100);
+      }
+    }
+    String send = node.request("SendMessage", SEND.replace("hello", "x".repeat(50_000)));
+
+    var inPieces = node.connect().write(send.substring(0, 40_000));
+    node.loop.runFor(1);
+
+    assertThat(inPieces.write(send.substring(40_000)).read().status()).isEqualTo(200);
+    assertThat(node.exchange(send).status()).isEqualTo(200);
   }
 }

@@ -39,6 +39,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   /** Past this, pipelined requests would have too little of their life left. */
   private static final long MAX_BACKLOG_MILLIS = CallLimits.PATIENCE_MILLIS / 2;
 
+  /** A smaller unfinished request is tracked only while memory is scarce. */
+  private static final int LARGE_UPLOAD_BYTES = 32 << 10;
+
   private static final long NO_BACKLOG = Long.MAX_VALUE;
 
   /** Goes with a connection that moves to another loop. */
@@ -96,10 +99,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
 
   private @Nullable HttpCall call;
 
+  /** The request that is being read, if it is among the node's {@link Uploads}. */
+  private Uploads.@Nullable Upload upload;
+
   /** Since when pipelined requests may have waited, here or in the socket, by the cluster clock. */
   private long backlogMillis = NO_BACKLOG;
 
   private long resumedMillis;
+
+  /** How many uploads have ended. */
+  private int uploadsEnded;
 
   private int maxBodyBytes;
   private boolean keepAlive;
@@ -146,6 +155,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   public void read(ByteBuf bytes) {
     if (unread == null) takeAll(bytes);
     if (bytes.isReadable() && phase != Phase.CLOSED) keep(bytes);
+    if (phase == Phase.READING) trackUpload();
   }
 
   @Override
@@ -342,9 +352,37 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
       unreadBytes += moreBytes;
       return;
     }
+    giveWay();
+  }
+
+  private void giveWay() {
     dropUnread();
     if (phase == Phase.READING) refuse(Trouble.OVERLOADED, Phase.CLOSED);
     close();
+  }
+
+  private void trackUpload() {
+    var memory = connections.budget().calls();
+    long bytes = unreadBytes + (call == null ? 0 : call.heldBytes());
+    if (upload == null) {
+      if (bytes < LARGE_UPLOAD_BYTES && !memory.isScarce()) return;
+      int number = uploadsEnded;
+      Runnable end =
+          () -> {
+            if (number == uploadsEnded) giveWay();
+          };
+      upload = new Uploads.Upload(connections.turnMillis(), signed, () -> connections.execute(end));
+      memory.uploads().add(upload);
+    }
+    memory.uploads().resize(upload, bytes);
+    if (memory.isHalfSpent()) memory.uploads().shed(connections.turnMillis(), 1);
+  }
+
+  private void endUpload() {
+    if (upload == null) return;
+    connections.budget().calls().uploads().remove(upload);
+    upload = null;
+    uploadsEnded++;
   }
 
   /** Returns false if more bytes must come first. */
@@ -394,6 +432,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
     } else if (count > maxBodyBytes - current.bodyLength()) {
       refuse(Trouble.TOO_LARGE, afterRefusal);
     } else if (!current.append(in, start, count, maxBodyBytes)) {
+      endUpload();
+      connections.budget().calls().uploads().shed(connections.turnMillis(), 0);
       refuse(Trouble.OVERLOADED, afterRefusal);
     } else if (last) {
       date(current);
@@ -450,6 +490,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
 
   private void letGo() {
     phase = Phase.CLOSED;
+    endUpload();
     connections.forget(this);
     uncount();
   }
@@ -474,6 +515,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   private void enter(Phase next) {
     long now = connections.turnMillis();
     if (phase == Phase.CLOSED) return;
+    endUpload();
     phase = next;
     deadlineMillis = now + next.limitMillis;
   }

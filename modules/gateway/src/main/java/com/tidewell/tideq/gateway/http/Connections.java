@@ -133,6 +133,11 @@ public final class Connections {
     return drainedMillis;
   }
 
+  /** Safe for any thread. */
+  void execute(Runnable task) {
+    loop.execute(task);
+  }
+
   HttpService service() {
     return service;
   }

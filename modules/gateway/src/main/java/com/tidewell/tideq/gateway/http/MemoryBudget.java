@@ -14,7 +14,10 @@ public final class MemoryBudget {
   /** What long polls hold, and calls that wait for room for their answers. */
   private final Shares parked;
 
+  private final Uploads uploads;
+
   public MemoryBudget(long maxBytes) {
+    uploads = new Uploads(maxBytes / 4);
     this.maxBytes = maxBytes;
     parked = new Shares(maxBytes / 2);
   }
@@ -40,6 +43,15 @@ public final class MemoryBudget {
   /** Until then calls park uncounted, so parked calls never hold over three quarters. */
   boolean isScarce() {
     return heldBytes.get() > maxBytes / 4;
+  }
+
+  /** From then on unfinished requests are held to their share. */
+  boolean isHalfSpent() {
+    return heldBytes.get() > maxBytes / 2;
+  }
+
+  Uploads uploads() {
+    return uploads;
   }
 
   synchronized boolean tryPark(long account, long bytes) {
