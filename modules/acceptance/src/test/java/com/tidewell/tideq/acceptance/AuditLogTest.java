@@ -71,4 +71,22 @@ class AuditLogTest {
       throw new UncheckedIOException(e);
     }
   }
+
+  @Test
+  void paddingHidesNeitherTheQueueNorTheAddressThatAProxyAdded(DevCluster cluster, Tenant tenant)
+      throws Exception {
+    String url = tenant.createQueue("payroll").replace("127.0.0.1", "a".repeat(400));
+
+    tenant
+        .sqs(1)
+        .purgeQueue(r ->
+            r.queueUrl(url)
+                .overrideConfiguration(
+                    c -> c.putHeader("X-Forwarded-For", "a".repeat(400) + ", 192.0.2.7")));
+
+    DevCluster.await("the line is written", () -> !done(cluster, tenant).isEmpty());
+    var line = done(cluster, tenant).getFirst();
+    assertThat(line.path("QueueUrl").asString()).matches(".*/\\d{12}/payroll").hasSize(300);
+    assertThat(line.path("forwardedFor").asString()).endsWith("192.0.2.7");
+  }
 }

@@ -8,6 +8,8 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -200,12 +202,56 @@ class CommandLineTest {
   }
 
   private Program run(String input, String... arguments) throws Exception {
-    var environment =
-        Map.of(
-            "TIDEQ_ENDPOINT", tenant.endpoints().getFirst().toString(),
-            "TIDEQ_ACCESS_KEY", tenant.credentials().accessKey(),
-            "TIDEQ_SECRET_KEY", tenant.credentials().secretKey());
     var launcher = Stream.of(DevCluster.LAUNCHER.toString());
-    return Program.run(environment, input, Stream.concat(launcher, Stream.of(arguments)).toList());
+    return Program.run(
+        environment(), input, Stream.concat(launcher, Stream.of(arguments)).toList());
+  }
+
+  @Test
+  void aSendThatWouldNotStoreWhatItWasGivenFails() throws Exception {
+    String url = tenant.createQueue("jobs");
+
+    assertThat(tideq("send", "jobs", "-hold load 7").fails()).contains("-hold load 7");
+    assertThat(tideq("send", "jobs", "-Vq3x").fails()).contains("-Vq3x");
+    // The shell makes the bytes, whatever the locale of this test.
+    String send = "LC_ALL=C $0 send jobs 'load 7' --attribute $'depot=Z\\xc3\\xbcrich'";
+    assertThat(
+            Program.run(
+                    environment(), "", List.of("bash", "-c", send, DevCluster.LAUNCHER.toString()))
+                .fails())
+        .contains("LC_ALL=C.UTF-8");
+    assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void aQueueThatWorkersDrainIsNotCalledEmpty() throws Exception {
+    String url = tenant.createQueue("jobs");
+    for (int i = 0; i < 200; i++) tenant.send(url, "job");
+    var peeked = new AtomicBoolean();
+    Runnable work =
+        () -> {
+          while (!peeked.get()) {
+            tenant.send(url, "job");
+            for (var job :
+                tenant.sqs(1).receiveMessage(r -> r.queueUrl(url).waitTimeSeconds(5)).messages())
+              tenant.sqs(1).deleteMessage(r -> r.queueUrl(url).receiptHandle(job.receiptHandle()));
+          }
+        };
+    try (var workers = Executors.newFixedThreadPool(8)) {
+      for (int i = 0; i < 8; i++) workers.execute(work);
+      try {
+        for (int i = 0; i < 3; i++)
+          assertThat(tideq("peek", "jobs", "--json").json().path("Messages")).hasSize(20);
+      } finally {
+        peeked.set(true);
+      }
+    }
+  }
+
+  private Map<String, String> environment() {
+    return Map.of(
+        "TIDEQ_ENDPOINT", tenant.endpoints().getFirst().toString(),
+        "TIDEQ_ACCESS_KEY", tenant.credentials().accessKey(),
+        "TIDEQ_SECRET_KEY", tenant.credentials().secretKey());
   }
 }

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.RejectedException;
@@ -155,8 +156,8 @@ final class Audit {
 
   private static String quote(String text, int maxCharacters) {
     var quoted = new StringBuilder("\"");
-    text.chars()
-        .limit(maxCharacters)
+    shorten(text, maxCharacters)
+        .chars()
         .forEach(c -> {
           if (c < ' ' || c > '~' || c == '"' || c == '\\') {
             quoted.append("\\u").append(HexFormat.of().toHexDigits((char) c));
@@ -165,6 +166,13 @@ final class Audit {
           }
         });
     return quoted.append('"').toString();
+  }
+
+  /** The end is kept, since a URL or an ARN names its queue there, and a proxy its client. */
+  private static String shorten(String text, int maxCharacters) {
+    if (text.length() <= maxCharacters) return text;
+    int half = maxCharacters / 2;
+    return Ascii.truncate(text, half, "...") + text.substring(text.length() - half);
   }
 
   private static void write(String facts, String outcome) {

@@ -65,9 +65,10 @@ public final class Policy {
     var policy =
         current == null
             ? Documents.object()
-                .put("Version", "2012-10-17")
+                .put("Version", "2008-10-17")
                 .put("Id", queueArn + "/SQSDefaultPolicy")
             : Documents.parse(ATTRIBUTE, current);
+    checkLabels(policy);
     var statements = statements(policy);
     if (statements.stream().anyMatch(statement -> hasLabel(statement, label)))
       throw Params.invalid("Label", "It already exists.");
@@ -100,6 +101,7 @@ public final class Policy {
   static void check(String text, QueueName queue) {
     var policy = Documents.parse(ATTRIBUTE, text);
     Documents.allowOnly(ATTRIBUTE, policy, "Version", "Id", "Statement");
+    checkLabels(policy);
     var statements = statements(policy);
     if (statements.size() > MAX_STATEMENTS)
       throw SqsError.OVER_LIMIT.because(
@@ -108,6 +110,14 @@ public final class Policy {
       var _ = grant(statement);
       if (statement.has("Resource") && !namesOnly(statement.path("Resource"), queue))
         throw invalid("A Resource must be this queue's ARN, or *.");
+    }
+  }
+
+  /** Nothing else reads them, so they could hold what cannot be written out again. */
+  private static void checkLabels(JsonNode policy) {
+    for (String label : List.of("Version", "Id", "Sid")) {
+      if (policy.findValues(label).stream().anyMatch(JsonNode::isContainer))
+        throw invalid(label + " must be a string.");
     }
   }
 

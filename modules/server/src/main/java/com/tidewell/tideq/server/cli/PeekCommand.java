@@ -61,7 +61,10 @@ final class PeekCommand extends Subcommand implements Runnable {
     var messages = answer.putArray("Messages");
     for (var listed : session.list("ListMessages", request, "Messages", limit)) {
       var message = get(session, onQueue, listed.path("MessageId").asString());
-      if (message.isObject()) messages.add(listed.asObject().setAll(message.asObject()));
+      messages.add(
+          message.isObject()
+              ? listed.asObject().setAll(message.asObject())
+              : listed.asObject().put("State", "Gone"));
     }
     if (request.get("NextToken") != null)
       output.note("There may be more. Raise --limit to see them.");
@@ -78,18 +81,24 @@ final class PeekCommand extends Subcommand implements Runnable {
     return seconds == 0 ? "-" : Terminal.age(seconds);
   }
 
+  private static String age(JsonNode sentMillis) {
+    if (sentMillis.isMissingNode()) return "-";
+    return Terminal.age(
+        Math.max(0, Instant.ofEpochMilli(sentMillis.asLong()).until(Instant.now()).toSeconds()));
+  }
+
   private static Table table(JsonNode answer) {
     var table = new Table("ID", "STATE", "VISIBLE IN", "RECEIVES", "AGE", "GROUP", "BODY");
     for (var message : answer.path("Messages")) {
-      var sent = Instant.ofEpochMilli(message.at("/Attributes/SentTimestamp").asLong());
+
       table.row(
           message.path("MessageId").asString(),
           message.path("State").asString(),
           visibleIn(message.path("VisibleInSeconds").asLong()),
           message.path("ReceiveCount"),
-          Terminal.age(Math.max(0, sent.until(Instant.now()).toSeconds())),
+          age(message.at("/Attributes/SentTimestamp")),
           message.at("/Attributes/MessageGroupId").asString("-"),
-          Ascii.truncate(message.path("Body").asString(), PREVIEW_CHARACTERS, "..."));
+          Ascii.truncate(message.path("Body").asString("-"), PREVIEW_CHARACTERS, "..."));
     }
     return table;
   }

@@ -18,7 +18,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "send", description = "Send a message, and print its ID.")
 final class SendCommand extends Subcommand implements Callable<Integer> {
   private static final int MAX_BODY_BYTES = 1 << 20;
-  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   @Parameters(index = "0", paramLabel = "QUEUE")
   private String queue = "";
@@ -69,13 +68,7 @@ final class SendCommand extends Subcommand implements Callable<Integer> {
   }
 
   private String body() throws IOException {
-    if (body != null) {
-      // The JVM decodes arguments by the locale, and silently replaces what it cannot.
-      UserException.require(
-          body.indexOf(REPLACEMENT_CHARACTER) < 0,
-          "the locale cannot decode this body. Set LC_ALL=C.UTF-8, or give it on standard input.");
-      return body;
-    }
+    if (body != null) return body;
     if (Terminal.isInteractive()) output.note("Type the body, and end it with Ctrl-D.");
     byte[] bytes = System.in.readNBytes(MAX_BODY_BYTES + 1);
     UserException.require(

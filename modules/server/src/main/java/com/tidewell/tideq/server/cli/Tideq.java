@@ -63,6 +63,7 @@ import tools.jackson.databind.JsonNode;
     })
 public final class Tideq implements ClusterSource {
   static final String DEFAULT_DIR = ".tideq";
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   /** What Netty puts before the system's own words for a socket's error. */
   private static final Pattern SYSTEM_CALL =
@@ -97,6 +98,9 @@ public final class Tideq implements ClusterSource {
     return new CommandLine(command)
         // A message's body may start with @, and must not be taken for a file of arguments.
         .setExpandAtFiles(false)
+        // Nor may one that starts with -h be taken for a call for help, which succeeds.
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExecutionStrategy(Tideq::runIfDecoded)
         .setOut(new PrintWriter(System.out, true, UTF_8))
         .setParameterExceptionHandler(Tideq::reportMisuse)
         .setExecutionExceptionHandler(Tideq::report);
@@ -132,6 +136,17 @@ public final class Tideq implements ClusterSource {
     try (var client = new BlockingClient(cluster.endpoints(), cluster.trust(), timeout)) {
       return client.call(cluster.admin(), Actions.admin(action), request);
     }
+  }
+
+  /** The JVM decodes arguments by the locale, and silently replaces what it cannot. */
+  private static int runIfDecoded(CommandLine.ParseResult parsed) {
+    if (parsed.originalArgs().stream().anyMatch(word -> word.indexOf(REPLACEMENT_CHARACTER) >= 0))
+      throw new CommandLine.ExecutionException(
+          parsed.commandSpec().commandLine(),
+          "undecodable",
+          new UserException(
+              "the locale cannot decode an argument. Set LC_ALL=C.UTF-8. A body can also come on standard input."));
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static int reportMisuse(CommandLine.ParameterException misuse, String[] arguments) {
