@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  * width is final by the time that it is looked for.
  */
 public final class WideCalls {
-  private record Place(Part part, long sequence) {}
+  /** Where a message is stored. */
+  public record Place(Part part, long sequence) {}
 
   private record Scattered(Map<Integer, Place> byIndex) implements Places {
     @Override
@@ -51,14 +52,20 @@ public final class WideCalls {
   public static CompletableFuture<? extends Places> send(
       Queues via, Queue queue, Part part, List<Call.Outgoing> messages) {
     if (queue.formerWidths().isEmpty()) return via.call(queue, part, new Call.Send(messages));
-    var places = new HashMap<Integer, Place>();
-    var lookUps =
-        partsToAsk(queue, part, messages).entrySet().stream()
-            .map(former ->
-                findOriginals(
-                    via, queue, former.getKey(), messages, List.copyOf(former.getValue()), places))
-            .toList();
-    return all(lookUps).thenCompose(_ -> sendTheRest(via, queue, part, messages, places));
+    var keys = messages.stream().map(Call.Outgoing::key).toList();
+    var asked = formerParts(queue, part, keys);
+    // The present part's keys could expire while a slow look-up held the send back.
+    if (!asked.isEmpty()) asked.put(part, ContiguousSet.closedOpen(0, keys.size()));
+    return find(via, queue, asked, keys)
+        .thenCompose(places -> sendTheRest(via, queue, part, messages, places));
+  }
+
+  /** The earlier sends of keys that all pick this part, by the keys' indexes. It stores nothing. */
+  public static CompletableFuture<Map<Integer, Place>> findSends(
+      Queues via, Queue queue, Part part, List<DedupKey> keys) {
+    var asked = formerParts(queue, part, keys);
+    asked.put(part, ContiguousSet.closedOpen(0, keys.size()));
+    return find(via, queue, asked, keys);
   }
 
   /**
@@ -179,39 +186,35 @@ public final class WideCalls {
         queue.parts().stream().limit(width).map(part -> via.call(queue, part, call)).toList());
   }
 
-  /**
-   * For each other part, the indexes of the messages whose keys picked it at some former width. If
-   * there are any, the present part is asked too: its keys could expire while a slow look-up held
-   * the send back.
-   */
-  private static Map<Part, Set<Integer>> partsToAsk(
-      Queue queue, Part part, List<Call.Outgoing> messages) {
+  /** For each other part, the indexes of the keys that picked it at some former width. */
+  private static Map<Part, Set<Integer>> formerParts(Queue queue, Part part, List<DedupKey> keys) {
     var indexes = new LinkedHashMap<Part, Set<Integer>>();
     for (int width : queue.formerWidths()) {
-      for (int i = 0; i < messages.size(); i++) {
-        var former = queue.partFor(messages.get(i).key(), width);
+      for (int i = 0; i < keys.size(); i++) {
+        var former = queue.partFor(keys.get(i), width);
         if (!former.equals(part)) indexes.computeIfAbsent(former, _ -> new TreeSet<>()).add(i);
       }
     }
-    if (!indexes.isEmpty()) indexes.put(part, ContiguousSet.closedOpen(0, messages.size()));
     return indexes;
   }
 
-  private static CompletableFuture<Void> findOriginals(
-      Queues via,
-      Queue queue,
-      Part former,
-      List<Call.Outgoing> messages,
-      List<Integer> indexes,
-      Map<Integer, Place> places) {
-    var keys = indexes.stream().map(index -> messages.get(index).key()).toList();
-    return via.call(queue, former, new Call.FindSends(keys))
-        .thenAccept(found -> {
-          for (int i = 0; i < indexes.size(); i++) {
-            if (found.has(i))
-              places.put(indexes.get(i), new Place(former, found.sequences().get(i)));
-          }
-        });
+  private static CompletableFuture<Map<Integer, Place>> find(
+      Queues via, Queue queue, Map<Part, Set<Integer>> asked, List<DedupKey> keys) {
+    var places = new HashMap<Integer, Place>();
+    return forEach(
+            asked.keySet(),
+            part -> {
+              var indexes = List.copyOf(Invariant.present(asked.get(part), "a part's keys"));
+              return via.call(
+                      queue, part, new Call.FindSends(indexes.stream().map(keys::get).toList()))
+                  .thenAccept(found -> {
+                    for (int i = 0; i < indexes.size(); i++) {
+                      if (found.has(i))
+                        places.put(indexes.get(i), new Place(part, found.sequences().get(i)));
+                    }
+                  });
+            })
+        .thenApply(_ -> places);
   }
 
   private static CompletableFuture<Places> sendTheRest(

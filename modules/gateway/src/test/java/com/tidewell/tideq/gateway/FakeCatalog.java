@@ -133,6 +133,12 @@ final class FakeCatalog implements Directory, Admin {
     return found(updated, Refusal.NO_SUCH_QUEUE);
   }
 
+  void setFormerWidths(String name, List<Integer> widths) {
+    current.computeIfPresent(
+        new QueueName(TENANT.account(), name),
+        (_, old) -> old.withVersion(old.version() + 1).withParts(old.parts(), widths));
+  }
+
   @Override
   public CompletableFuture<Boolean> delete(long account, String name, @Nullable CallStamp call) {
     stamps.add(call);

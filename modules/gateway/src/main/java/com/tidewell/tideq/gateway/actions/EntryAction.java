@@ -58,6 +58,9 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
   /** Takes entries to their part on futures, and gives each its outcome. */
   abstract CompletableFuture<Void> carry(Part part, List<E> some);
 
+  /** Throws if the outcomes that {@link #carry} gave are a failure of the whole batch. */
+  void checkCarried() {}
+
   /** Moves to the reply's first outcome, and returns how many it has. */
   abstract int openReply(Decoder reply);
 
@@ -100,7 +103,8 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
       }
     }
     if (part < 0) await(exchange().confirmed(route.queue(), this));
-    else if (scattered || !needsOneCall(route)) await(carryAll(route.queue().parts()));
+    else if (scattered || !needsOneCall(route))
+      await(carryAll(route.queue().parts()).thenRun(this::checkCarried));
     else call(part);
   }
 
@@ -200,7 +204,7 @@ abstract sealed class EntryAction<E extends Entry> extends MessageAction permits
         byPart.keySet(), part -> carry(part, Invariant.present(byPart.get(part), "its entries")));
   }
 
-  private void failAlone(E entry, SqsException failure) {
+  final void failAlone(E entry, SqsException failure) {
     if (!type().isBatch) throw failure;
     entry.failure = exchange().mayHaveActed() ? failure.afterUnansweredAttempt() : failure;
   }

@@ -12,13 +12,17 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.message.SendKey;
+import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueAttributes;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Slice;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** SendMessage and SendMessageBatch. */
 final class Send extends EntryAction<SendEntry> {
@@ -61,16 +65,15 @@ final class Send extends EntryAction<SendEntry> {
 
   @Override
   int place(SendEntry entry, QueueRoute route) {
-    if (entry.sizeBytes > route.maxMessageBytes()) {
-      throw Params.invalid(
-          "MessageBody",
-          "Message must be shorter than %d bytes, or just as long, with its attributes."
-              .formatted(route.maxMessageBytes()));
-    }
     var exchange = exchange();
     var keys = exchange.context().keys();
     var draft = draft(entry);
     var payload = draft.payload;
+    entry.mayBeResent =
+        draft.hasGivenDedupId || dedupsByContent(route) || exchange.invocation().mayBeRepeat();
+    entry.obstacle = entry.sizeBytes > route.maxMessageBytes() ? tooLong(route) : null;
+    if (entry.obstacle != null
+        && (!entry.mayBeResent || entry.sizeBytes > Limits.MAX_MESSAGE_BYTES)) throw entry.obstacle;
     long group = route.isFifo() ? keys.group(payload.groupId) : 0;
     draft.tag = SentTag.of(group, delaySeconds(draft, route));
     payload.sentWallMillis = exchange.wallMillis();
@@ -91,9 +94,15 @@ final class Send extends EntryAction<SendEntry> {
     return route.partFor(draft.key.low());
   }
 
-  /** Otherwise an original may lie in another part, or under another key. */
+  /** Otherwise an original may lie in another part or under another key, or is only looked for. */
   @Override
   boolean needsOneCall(QueueRoute route) {
+    for (int i = 0; i < count(); i++) {
+      var entry = entry(i);
+      if (entry.failure == null
+          && entry.mayBeResent
+          && (entry.obstacle != null || overQuota() != null)) return false;
+    }
     return !route.wasWidened() && !mayHoldKeysOfOtherScope(route);
   }
 
@@ -138,6 +147,56 @@ final class Send extends EntryAction<SendEntry> {
 
   @Override
   CompletableFuture<Void> carry(Part part, List<SendEntry> some) {
+    var overQuota = overQuota();
+    var barred = new ArrayList<SendEntry>();
+    var admitted = new ArrayList<SendEntry>();
+    for (var entry : some) {
+      if (entry.obstacle == null) entry.obstacle = overQuota;
+      (entry.obstacle == null ? admitted : barred).add(entry);
+    }
+    var lookedUp = barred.isEmpty() ? CompletableFuture.allOf() : findOrRefuse(part, barred);
+    return admitted.isEmpty() ? lookedUp : lookedUp.thenCompose(_ -> store(part, admitted));
+  }
+
+  @Override
+  void checkCarried() {
+    SqsException overQuota = null;
+    for (int i = 0; i < count(); i++) {
+      var entry = entry(i);
+      if (entry.failure == null) return;
+      if (entry.obstacle != null && entry.obstacle.error() == SqsError.OVER_LIMIT)
+        overQuota = entry.obstacle;
+    }
+    if (overQuota != null) throw overQuota;
+  }
+
+  /** To refuse the resend of a stored message would tell its sender that it was never stored. */
+  private CompletableFuture<Void> findOrRefuse(Part part, List<SendEntry> some) {
+    var queue = route().queue();
+    var keys = new ArrayList<DedupKey>();
+    var owners = new ArrayList<SendEntry>();
+    for (var entry : some) {
+      var carried = Invariant.present(entry.carried, "a message");
+      keys.add(carried.message().key());
+      if (carried.otherKey() != null) keys.add(carried.otherKey());
+      while (owners.size() < keys.size()) owners.add(entry);
+    }
+    return WideCalls.findSends(exchange(), queue, part, keys)
+        .thenCompose(places -> exchange().confirmed(queue, places))
+        .thenAccept(places -> {
+          var absent = new ArrayList<>(some);
+          places.forEach((index, place) -> {
+            var entry = owners.get(index);
+            entry.subject = place.part().subject();
+            entry.serial = place.sequence();
+            absent.remove(entry);
+          });
+          for (var entry : absent)
+            failAlone(entry, Invariant.present(entry.obstacle, "an obstacle"));
+        });
+  }
+
+  private CompletableFuture<Void> store(Part part, List<SendEntry> some) {
     var queue = route().queue();
     var carried =
         some.stream().map(entry -> Invariant.present(entry.carried, "a message")).toList();
@@ -175,6 +234,19 @@ final class Send extends EntryAction<SendEntry> {
 
   private Draft draft(SendEntry entry) {
     return workspace.draft(exchange().number(), entry.index);
+  }
+
+  private @Nullable SqsException overQuota() {
+    return exchange().admitCall(route().account(), true, false) instanceof SqsException full
+        ? full
+        : null;
+  }
+
+  private static SqsException tooLong(QueueRoute route) {
+    return Params.invalid(
+        "MessageBody",
+        "Message must be shorter than %d bytes, or just as long, with its attributes."
+            .formatted(route.maxMessageBytes()));
   }
 
   private DedupKey keyInOtherScope(Draft draft) {

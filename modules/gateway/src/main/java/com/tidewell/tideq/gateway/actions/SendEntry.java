@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.gateway.message.Md5;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import org.jspecify.annotations.Nullable;
 
 /** What is kept of a message while its send waits. The rest was in a {@link Draft}. */
@@ -18,6 +19,12 @@ final class SendEntry extends Entry {
   final Md5 attributesMd5 = new Md5();
   final Md5 systemAttributesMd5 = new Md5();
   @Nullable Carried carried;
+
+  /** Whether an earlier request may have stored it. */
+  boolean mayBeResent;
+
+  /** Why the queue would not store it now, if it {@link #mayBeResent}. */
+  @Nullable SqsException obstacle;
 
   /** Where it is stored. A duplicate has its original's place. */
   long subject;
@@ -37,5 +44,6 @@ final class SendEntry extends Entry {
   void clear() {
     super.clear();
     carried = null;
+    obstacle = null;
   }
 }

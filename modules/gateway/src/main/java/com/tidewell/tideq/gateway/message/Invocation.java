@@ -74,6 +74,11 @@ public final class Invocation {
     return unique() && !isSurelyFirst();
   }
 
+  /** Whether it has an ID, and need not be its call's first attempt. */
+  public boolean mayBeRepeat() {
+    return hasId() && !isSurelyFirst();
+  }
+
   /** The {@link AttemptTag} for a hash that covers the ID. */
   long tag() {
     if (sdk != Sdk.DOUBTFUL)
