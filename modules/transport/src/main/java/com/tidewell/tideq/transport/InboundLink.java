@@ -14,7 +14,8 @@ final class InboundLink extends LinkHandler {
   /** Until our greeter has let us answer, the peer may send nothing more. */
   private @Nullable Meeting meeting;
 
-  private boolean offered;
+  /** Present once it has been offered this connection. */
+  private @Nullable OutboundLink wayBack;
 
   InboundLink(Mesh mesh, Outbox outbox, Strangers strangers) {
     super(mesh, outbox, LinkSecurity.End.LISTENER);
@@ -48,9 +49,10 @@ final class InboundLink extends LinkHandler {
     var met = meeting;
     if (met == null) throw new MalformedException("messages before the greeting");
     // Only its first batch shows that the dialler has dealt with our greeting.
-    if (!offered && isWayBack(hello)) {
-      offered = true;
+    // The sender may have kept its own connection, and lost that since.
+    if (wayBack == null ? isWayBack(hello) : !wayBack.isOpen()) {
       var link = mesh.peer(hello.from()).link(hello.kind(), hello.thread());
+      wayBack = link;
       link.thread().guard(() -> link.offer(channel, this, met));
     }
     deliver(channel, hello.from(), met, frame);

@@ -124,9 +124,13 @@ final class OutboundLink {
     return fullWhileOpening || unsentBytes() > CONGESTED_BYTES;
   }
 
-  /** Takes a connection that the peer has dialled, unless its own is the one to keep. */
+  LinkKind kind() {
+    return kind;
+  }
+
+  /** Takes a connection that the peer has dialled, unless its own is open and the one to keep. */
   void offer(Channel accepted, LinkHandler handler, Meeting meeting) {
-    if (meeting.isStale() || (channel != null && mesh.self() < peer)) return;
+    if (meeting.isStale() || handler.isParted() || (open != null && mesh.self() < peer)) return;
     var replaced = open;
     if (replaced != null) replaced.handler().part(replaced.channel());
     Sockets.limitRetransmissions(accepted);

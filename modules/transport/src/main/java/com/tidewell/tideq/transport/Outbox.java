@@ -77,7 +77,8 @@ final class Outbox {
     if (link.thread().equals(thread)) {
       link.send(port, message);
     } else {
-      var purpose = kind == LinkKind.BULK ? Handoff.Purpose.SEND_BULK : Handoff.Purpose.SEND_URGENT;
+      var purpose =
+          link.kind() == LinkKind.BULK ? Handoff.Purpose.SEND_BULK : Handoff.Purpose.SEND_URGENT;
       pass(link.thread(), purpose, node, port, message);
     }
   }

@@ -36,8 +36,13 @@ final class Peer {
 
   /** The link for a message that is sent on that thread. */
   OutboundLink linkFor(LinkKind kind, int thread, boolean isCall) {
+    if (kind == LinkKind.URGENT && isCall) {
+      // A probe that passed where calls cannot would keep them from being relayed.
+      var forCalls = linkFor(LinkKind.BULK, thread, true);
+      if (!forCalls.isOpen()) return forCalls;
+    }
     var wanted = link(kind, carrier(kind, thread, isCall));
-    var used = orFirst(kind, wanted);
+    var used = orOpen(wanted);
     if (!used.equals(wanted)) wanted.connectSoon();
     return used;
   }
@@ -47,12 +52,17 @@ final class Peer {
   }
 
   private boolean isCongested(int thread, boolean isCall) {
-    return orFirst(LinkKind.BULK, bulk[carrier(LinkKind.BULK, thread, isCall)]).isCongested();
+    return orOpen(bulk[carrier(LinkKind.BULK, thread, isCall)]).isCongested();
   }
 
   /** A link that is being opened holds only one batch, and would lose most of a steady flow. */
-  private OutboundLink orFirst(LinkKind kind, OutboundLink wanted) {
-    return wanted.isOpen() || !link(kind, 0).isOpen() ? wanted : link(kind, 0);
+  private OutboundLink orOpen(OutboundLink wanted) {
+    if (wanted.isOpen()) return wanted;
+    for (int thread = 0; thread < bulk.length; thread++) {
+      var other = link(wanted.kind(), thread);
+      if (other.isOpen()) return other;
+    }
+    return wanted;
   }
 
   private int carrier(LinkKind kind, int thread, boolean isCall) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Peers;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -286,5 +289,53 @@ class MeshTest {
     }
 
     assertThat(two.greetedBy).containsExactly(1);
+  }
+
+  @Test
+  void aNodeWhoseDiallingIsNeverAnsweredUsesThePeersConnection() throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      network.addresses.put(2, (InetSocketAddress) silent.getLocalSocketAddress());
+      one.send(2, Bytes.utf8("lost"));
+
+      try (var _ = silent.accept()) {
+        two.assertReaches(one);
+        one.assertReaches(two);
+      }
+    }
+  }
+
+  @Test
+  void aProbeDoesNotPassWhereACallCannot() throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      network.addresses.put(2, (InetSocketAddress) silent.getLocalSocketAddress());
+      two.sendUrgent(1, TestNetwork.OTHER_PORT, Bytes.utf8("heartbeat"));
+      one.received.take();
+
+      one.sendUrgent(2, TestNetwork.PORT, Bytes.utf8("probe"));
+      one.sendUrgent(2, TestNetwork.OTHER_PORT, Bytes.utf8("heartbeat"));
+
+      assertThat(two.received.take()).isEqualTo(Bytes.utf8("heartbeat"));
+    }
+  }
+
+  @Test
+  void answersTakeAnyOpenLinkWhileTheirOwnCannotBeDialled() throws Exception {
+    var one = network.start(1, 3, 3);
+    var two = network.start(2, 3, 3);
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      network.addresses.put(2, (InetSocketAddress) silent.getLocalSocketAddress());
+      two.sendUrgent(1, TestNetwork.OTHER_PORT, Bytes.EMPTY);
+      one.received.take();
+      one.sendUrgent(2, TestNetwork.OTHER_PORT, Bytes.EMPTY);
+      two.received.take();
+      two.sendFromLane(1, 1, Bytes.utf8("call"));
+      one.received.take();
+
+      one.assertReaches(two);
+    }
   }
 }

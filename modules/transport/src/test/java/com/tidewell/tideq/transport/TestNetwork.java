@@ -30,6 +30,9 @@ final class TestNetwork implements AutoCloseable {
 
   static final int PORT = Ports.shard(1);
 
+  /** One that takes no calls. */
+  static final int OTHER_PORT = Ports.RELAY;
+
   final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   long idleMillis = 60_000;
 
@@ -85,6 +88,7 @@ final class TestNetwork implements AutoCloseable {
       mesh = new Mesh(security, id, group, this, addresses::get, idleMillis);
       Peers peers = mesh.peers(lanes - 1);
       peers.listen(PORT, (_, message) -> received.add(message.rest()));
+      peers.listen(OTHER_PORT, (_, message) -> received.add(message.rest()));
       peers.onLinkLost(lost::add);
       address =
           (InetSocketAddress)
@@ -95,6 +99,10 @@ final class TestNetwork implements AutoCloseable {
 
     void send(int to, Bytes message) {
       sendFromLane(loops.size() - 1, to, message);
+    }
+
+    void sendUrgent(int to, int port, Bytes message) {
+      loops.getFirst().execute(() -> mesh.peers(0).sendUrgent(to, port, out -> out.raw(message)));
     }
 
     void sendFromLane(int lane, int to, Bytes message) {
