@@ -122,6 +122,68 @@ class DeadLetterTest {
   }
 
   @Test
+  void aMoveTaskFindsASourceThatWasCreatedAgain() {
+    tenant.send(jobs, "poison");
+    failTwice(jobs);
+    tenant.hide(dead, tenant.take(dead), 0);
+    assertThat(tenant.call("ListMessages", Map.of("QueueUrl", dead)).at("/Messages/0/Size").asInt())
+        .isEqualTo(sizeOf("poison"));
+    tenant.sqs().deleteQueue(r -> r.queueUrl(jobs));
+    tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 2));
+
+    tenant.sqs().startMessageMoveTask(r -> r.sourceArn(tenant.arn("dead")));
+
+    assertThat(tenant.take(jobs).body()).isEqualTo("poison");
+  }
+
+  private int sizeOf(String body) {
+    String plain = tenant.createQueue("plain");
+    tenant.send(plain, body);
+    return tenant.call("ListMessages", Map.of("QueueUrl", plain)).at("/Messages/0/Size").asInt();
+  }
+
+  @Test
+  void aFailedTaskStillNamesItsDestination() throws InterruptedException {
+    String elsewhere = tenant.createQueue("elsewhere");
+    for (int i = 0; i < 20; i++) tenant.send(dead, "m" + i);
+    tenant
+        .sqs()
+        .startMessageMoveTask(r ->
+            r.sourceArn(tenant.arn("dead"))
+                .destinationArn(tenant.arn("elsewhere"))
+                .maxNumberOfMessagesPerSecond(1));
+
+    tenant.sqs().deleteQueue(r -> r.queueUrl(elsewhere));
+
+    DevCluster.await(
+        "the task has failed", () -> tenant.latestMoveTask("dead").status().equals("FAILED"));
+    assertThat(tenant.latestMoveTask("dead").destinationArn()).isEqualTo(tenant.arn("elsewhere"));
+  }
+
+  @Test
+  void aMessageThatGoesRoundACycleBetweenPagesIsListedOnce() {
+    tenant.set(dead, "RedrivePolicy", tenant.redrivePolicy("jobs", 2));
+    String first = tenant.send(jobs, "round");
+    tenant.hide(jobs, tenant.take(jobs), 0);
+    String second =
+        tenant
+            .sqs()
+            .sendMessage(r -> r.queueUrl(jobs).messageBody("b").delaySeconds(600))
+            .messageId();
+    var page = tenant.call("ListMessages", Map.of("QueueUrl", jobs, "MaxResults", 1));
+    assertThat(page.findValuesAsString("MessageId")).containsExactly(first);
+
+    tenant.hide(jobs, tenant.take(jobs), 0);
+    tenant.receive(jobs);
+    failTwice(dead);
+    assertThat(tenant.take(jobs).messageId()).isEqualTo(first);
+
+    String token = page.path("NextToken").asString();
+    var rest = tenant.call("ListMessages", Map.of("QueueUrl", jobs, "NextToken", token));
+    assertThat(rest.findValuesAsString("MessageId")).containsExactly(second);
+  }
+
+  @Test
   void aTaskNeedsADeadLetterQueueAndADestinationThatExist() {
     assertRefused(
         "InvalidParameterValue",

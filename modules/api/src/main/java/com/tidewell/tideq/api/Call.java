@@ -39,6 +39,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
    *
    * @param attempt not 0, and the same for every attempt at this call
    * @param replay whether an earlier attempt may have claimed messages, to be returned again
+   * @param hurried whether it must not stay past its wait for a move or for another call
    */
   record Receive(
       int max,
@@ -46,8 +47,25 @@ public sealed interface Call<R extends Reply> extends Encodable {
       int waitMillis,
       long attempt,
       boolean replay,
-      Allowance allowance)
+      Allowance allowance,
+      boolean hurried)
       implements Fetch {
+    /**
+     * How long past its wait a receive stays for a search or a move that it has begun, and for
+     * messages that another call has reserved and may not take.
+     */
+    public static final long OVERTIME_MILLIS = 1000;
+
+    public Receive(
+        int max,
+        int visibilitySeconds,
+        int waitMillis,
+        long attempt,
+        boolean replay,
+        Allowance allowance) {
+      this(max, visibilitySeconds, waitMillis, attempt, replay, allowance, false);
+    }
+
     public Receive(int max, int visibilitySeconds, int waitMillis, long attempt, boolean replay) {
       this(max, visibilitySeconds, waitMillis, attempt, replay, Allowance.ANY);
     }
@@ -63,13 +81,19 @@ public sealed interface Call<R extends Reply> extends Encodable {
 
     @Override
     public Receive within(Allowance other) {
-      return new Receive(max, visibilitySeconds, waitMillis, attempt, replay, other);
+      return new Receive(max, visibilitySeconds, waitMillis, attempt, replay, other, hurried);
     }
 
     /** The same receive, asked once more. */
     public Receive again(int waitLeftMillis, boolean mayHaveClaimed) {
       return new Receive(
-          max, visibilitySeconds, waitLeftMillis, attempt, replay || mayHaveClaimed, allowance);
+          max,
+          visibilitySeconds,
+          waitLeftMillis,
+          attempt,
+          replay || mayHaveClaimed,
+          allowance,
+          hurried);
     }
   }
 
@@ -132,15 +156,21 @@ public sealed interface Call<R extends Reply> extends Encodable {
   record Drop() implements Call<Reply.Done> {}
 
   /**
-   * Starts a task unless one is active. The reply lacks {@code id} if another one was.
+   * Starts a task, unless one is active or {@linkplain Redrive#mayBeFrom may be this call's}. The
+   * reply then lacks {@code id}.
    *
    * @param id the same for every attempt at this call
    * @param destination null to send each message back to its own source
    * @param perSecond 0 for the default
    * @param inAllParts as in {@link Redrive}
    */
-  record StartRedrive(long id, @Nullable Part destination, int perSecond, long inAllParts)
-      implements Call<Reply.Redrives> {}
+  record StartRedrive(
+      long id, @Nullable Part destination, int perSecond, long inAllParts, Redrive.Start start)
+      implements Call<Reply.Redrives> {
+    public StartRedrive(long id, @Nullable Part destination, int perSecond, long inAllParts) {
+      this(id, destination, perSecond, inAllParts, Redrive.Start.UNKNOWN);
+    }
+  }
 
   /** Stops the task if it is running. */
   record CancelRedrive(long id) implements Call<Reply.Redrives> {}

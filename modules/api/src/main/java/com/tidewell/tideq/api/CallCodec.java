@@ -12,16 +12,19 @@ final class CallCodec {
   static void encode(Encoder out, Call<?> call) {
     switch (call) {
       case Call.Send send -> send(out, send);
-      case Call.Receive receive ->
-          ReceiveFrame.write(
-              out,
-              receive.max(),
-              receive.visibilitySeconds(),
-              receive.waitMillis(),
-              receive.attempt(),
-              receive.replay(),
-              receive.allowance().bytes(),
-              receive.allowance().takesFewer());
+      case Call.Receive receive -> {
+        int start = out.size();
+        ReceiveFrame.write(
+            out,
+            receive.max(),
+            receive.visibilitySeconds(),
+            receive.waitMillis(),
+            receive.attempt(),
+            receive.replay(),
+            receive.allowance().bytes(),
+            receive.allowance().takesFewer());
+        if (receive.hurried()) CallHead.patchHurried(out, start);
+      }
       case Call.Delete delete -> delete(out, delete);
       case Call.ChangeVisibility change -> change(out, change);
       case Call.Count _ -> CallHead.write(out, CallKind.COUNT);
@@ -45,10 +48,15 @@ final class CallCodec {
       case Call.Configure configure ->
           CallHead.write(out, CallKind.CONFIGURE).value(configure.rules());
       case Call.Drop _ -> CallHead.write(out, CallKind.DROP);
-      case Call.StartRedrive(long id, Part destination, int perSecond, long inAllParts) -> {
+      case Call.StartRedrive(
+              long id,
+              Part destination,
+              int perSecond,
+              long inAllParts,
+              var start) -> {
         CallHead.write(out, CallKind.START_REDRIVE).fixed64(id).bool(destination != null);
         if (destination != null) out.value(destination);
-        out.number(perSecond).number(inAllParts);
+        out.number(perSecond).number(inAllParts).value(start);
       }
       case Call.CancelRedrive cancel ->
           CallHead.write(out, CallKind.CANCEL_REDRIVE).fixed64(cancel.id());
@@ -74,7 +82,8 @@ final class CallCodec {
               head.waitMillis(),
               head.attempt(),
               head.isReplay(),
-              head.allowance());
+              head.allowance(),
+              head.isHurried());
       case DELETE -> new Call.Delete(changes(head, in).stream().map(Call.Change::receipt).toList());
       case CHANGE_VISIBILITY -> new Call.ChangeVisibility(changes(head, in));
       case COUNT -> new Call.Count();
@@ -92,7 +101,11 @@ final class CallCodec {
       case DROP -> new Call.Drop();
       case START_REDRIVE ->
           new Call.StartRedrive(
-              in.fixed64(), in.bool() ? Part.decode(in) : null, in.smallNumber(), in.number());
+              in.fixed64(),
+              in.bool() ? Part.decode(in) : null,
+              in.smallNumber(),
+              in.number(),
+              Redrive.Start.decode(in));
       case CANCEL_REDRIVE -> new Call.CancelRedrive(in.fixed64());
       case LIST_REDRIVES -> new Call.ListRedrives();
       case ADMIT -> new Call.Admit(in.number(), in.list(CallCodec::moved));

@@ -20,6 +20,7 @@ public final class CallHead {
   private static final int WAIT_AT = 6;
   private static final int REPLAY = 1;
   private static final int TAKES_FEWER = 2;
+  private static final int HURRIED = 4;
 
   private final Decoder peeked = new Decoder();
   private CallKind kind = CallKind.CHECK;
@@ -71,6 +72,11 @@ public final class CallHead {
   /** See {@link Call.Receive}. */
   public boolean isReplay() {
     return (flags & REPLAY) != 0;
+  }
+
+  /** See {@link Call.Receive}. */
+  public boolean isHurried() {
+    return (flags & HURRIED) != 0;
   }
 
   /** See {@link Call.Receive#watch}. */
@@ -128,6 +134,10 @@ public final class CallHead {
       boolean takesFewer) {
     out.choice(kind).u8((replay ? REPLAY : 0) | (takesFewer ? TAKES_FEWER : 0));
     return out.fixed32(count).fixed32(waitMillis).fixed32(allowanceBytes);
+  }
+
+  static void patchHurried(Encoder out, int start) {
+    out.array()[start + FLAGS_AT] |= HURRIED;
   }
 
   static void patchCount(Encoder out, int start, int count) {

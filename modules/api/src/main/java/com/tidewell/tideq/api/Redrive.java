@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -21,8 +22,35 @@ public record Redrive(
     long moved,
     long toMove,
     long inAllParts,
-    long startedWallMillis)
+    long startedWallMillis,
+    Start start)
     implements Encodable {
+  private static final int HAS_DESTINATION = 1;
+  private static final int HAS_START = 2;
+
+  /**
+   * How a task was started on one part.
+   *
+   * @param doubtfulCall 0, or a hash of an invocation ID that other calls may share
+   * @param part the part's index in its queue
+   * @param width how many parts the queue had then
+   * @param destinationName empty if there is no destination
+   */
+  public record Start(long doubtfulCall, int part, int width, String destinationName)
+      implements Encodable {
+    /** For a task of storage format 2 or older. */
+    public static final Start UNKNOWN = new Start(0, 0, Integer.MAX_VALUE, "");
+
+    @Override
+    public void encode(Encoder out) {
+      out.fixed64(doubtfulCall).number(part).number(width).text(destinationName);
+    }
+
+    static Start decode(Decoder in) {
+      return new Start(in.fixed64(), in.smallNumber(), in.smallNumber(), in.text());
+    }
+  }
+
   public enum Status {
     RUNNING,
     COMPLETED,
@@ -51,25 +79,38 @@ public record Redrive(
         Math.max(0, moved + newlyMoved),
         toMove,
         inAllParts,
-        startedWallMillis);
+        startedWallMillis,
+        start);
+  }
+
+  /** Whether a start with that {@link Start#doubtfulCall} may be another attempt at this one's. */
+  public boolean mayBeFrom(long doubtfulCall, long wallMillis) {
+    return doubtfulCall != 0
+        && doubtfulCall == start.doubtfulCall
+        && wallMillis - startedWallMillis < AttemptTag.LOCK_OUT_SECONDS * 1000L;
   }
 
   @Override
   public void encode(Encoder out) {
-    out.fixed64(id).choice(status).bool(destination != null);
+    out.fixed64(id).choice(status).u8(HAS_START | (destination == null ? 0 : HAS_DESTINATION));
     if (destination != null) out.value(destination);
     out.number(perSecond).number(moved).number(toMove).number(inAllParts).number(startedWallMillis);
+    out.value(start);
   }
 
   public static Redrive decode(Decoder in) {
+    long id = in.fixed64();
+    var status = in.choice(Status.values());
+    int flags = in.u8();
     return new Redrive(
-        in.fixed64(),
-        in.choice(Status.values()),
-        in.bool() ? Part.decode(in) : null,
+        id,
+        status,
+        (flags & HAS_DESTINATION) != 0 ? Part.decode(in) : null,
         in.smallNumber(),
         in.number(),
         in.number(),
         in.number(),
-        in.number());
+        in.number(),
+        (flags & HAS_START) != 0 ? Start.decode(in) : Start.UNKNOWN);
   }
 }

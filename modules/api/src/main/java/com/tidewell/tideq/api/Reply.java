@@ -95,8 +95,9 @@ public sealed interface Reply extends Encodable {
    * A page of a listing.
    *
    * @param resumeAfter where the next page starts, or 0 after the last page
+   * @param lastSequence of the part's newest message just now
    */
-  record Listing(List<Listed> messages, long resumeAfter) implements Reply {}
+  record Listing(List<Listed> messages, long resumeAfter, long lastSequence) implements Reply {}
 
   /**
    * One message of a listing.
@@ -122,8 +123,8 @@ public sealed interface Reply extends Encodable {
       this(sequence, state, hiddenMillis, receiveCount, payloadBytes, origin, sequence);
     }
 
-    public Listed from(Message.@Nullable Origin past) {
-      return new Listed(sequence, state, hiddenMillis, receiveCount, payloadBytes, past, serial);
+    public Listed from(Message.@Nullable Origin past, int bytes) {
+      return new Listed(sequence, state, hiddenMillis, receiveCount, bytes, past, serial);
     }
 
     public Listed withSerial(long number) {

@@ -36,7 +36,8 @@ final class ReplyCodec {
       case Reply.Listing page ->
           out.choice(ReplyKind.LISTING)
               .list(page.messages(), ReplyCodec::listed)
-              .number(page.resumeAfter());
+              .number(page.resumeAfter())
+              .number(page.lastSequence());
       case Reply.Redrives redrives -> out.choice(ReplyKind.REDRIVES).list(redrives.tasks());
       case Reply.Admitted admitted -> out.choice(ReplyKind.ADMITTED).number(admitted.count());
       case Reply.Arrivals arrivals ->
@@ -61,7 +62,7 @@ final class ReplyCodec {
           new Reply.Verdicts(repeat(VerdictsFrame.open(in), () -> VerdictsFrame.nextVerdict(in)));
       case COUNTS ->
           new Reply.Counts(in.number(), in.number(), in.number(), in.number(), in.number());
-      case LISTING -> new Reply.Listing(in.list(ReplyCodec::listed), in.number());
+      case LISTING -> new Reply.Listing(in.list(ReplyCodec::listed), in.number(), in.number());
       case REDRIVES -> new Reply.Redrives(in.list(Redrive::decode));
       case ADMITTED -> new Reply.Admitted(in.smallNumber());
       case ARRIVALS -> new Reply.Arrivals(in.number(), in.number());

@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +24,41 @@ public final class WideRedrives {
 
   private WideRedrives() {}
 
-  /** Gives false if another task is active. A repeat starts the parts that a failure left out. */
-  public static CompletableFuture<Boolean> start(
-      Queues via, Queue queue, long id, @Nullable Part destination, int perSecond) {
-    if (queue.parts().size() == 1)
-      return startParts(via, queue, new Call.StartRedrive(id, destination, perSecond, 0));
+  /**
+   * What a tenant asks for.
+   *
+   * @param id the same for every attempt that is known to be this call's
+   * @param doubtfulCall as in {@link Redrive.Start}
+   */
+  public record Order(long id, long doubtfulCall, @Nullable Queue destination, int perSecond) {
+    private Call.StartRedrive forPart(int part, int width, long inAllParts) {
+      return new Call.StartRedrive(
+          id,
+          destination == null ? null : destination.parts().getFirst(),
+          perSecond,
+          inAllParts,
+          new Redrive.Start(
+              part == 0 ? doubtfulCall : 0,
+              part,
+              width,
+              destination == null ? "" : destination.name()));
+    }
+  }
+
+  /**
+   * Gives the tasks that the queue has afterwards, which lack the order's if it was not started. A
+   * repeat starts the parts that a failure left out, unless the task has been cancelled.
+   */
+  public static CompletableFuture<List<Redrive>> start(Queues via, Queue queue, Order order) {
+    if (queue.parts().size() == 1) return startParts(via, queue, order, 0);
     return list(via, queue)
         .thenCompose(tasks ->
-            tasks.stream().anyMatch(task -> task.id() != id && task.status().isActive())
-                ? CompletableFuture.completedFuture(false)
+            tasks.stream()
+                    .anyMatch(task ->
+                        task.id() == order.id ? isCancelled(task) : task.status().isActive())
+                ? CompletableFuture.completedFuture(tasks)
                 : WideCalls.count(via, queue)
-                    .thenCompose(all ->
-                        startParts(
-                            via,
-                            queue,
-                            new Call.StartRedrive(id, destination, perSecond, all.visible()))));
+                    .thenCompose(all -> startParts(via, queue, order, all.visible())));
   }
 
   /** The newest first. */
@@ -49,23 +70,32 @@ public final class WideRedrives {
   /** Gives the task, unless it is unknown or had ended by itself. */
   public static CompletableFuture<Optional<Redrive>> cancel(Queues via, Queue queue, long id) {
     return WideCalls.onEveryPart(via, queue, new Call.CancelRedrive(id))
-        .thenApply(parts ->
-            find(merged(parts), id)
-                .filter(task ->
-                    task.status() == Redrive.Status.CANCELLING
-                        || task.status() == Redrive.Status.CANCELLED));
+        .thenApply(parts -> find(merged(parts), id).filter(WideRedrives::isCancelled));
   }
 
-  /** The first part decides between starts that race. */
-  private static CompletableFuture<Boolean> startParts(
-      Queues via, Queue queue, Call.StartRedrive start) {
-    return via.call(queue, queue.parts().getFirst(), start)
+  /**
+   * The first part decides between starts that race. A part that was added after the task began
+   * holds only newer messages.
+   */
+  private static CompletableFuture<List<Redrive>> startParts(
+      Queues via, Queue queue, Order order, long inAllParts) {
+    var parts = queue.parts();
+    return via.call(queue, parts.getFirst(), order.forPart(0, parts.size(), inAllParts))
         .thenCompose(first -> {
-          boolean started = find(first.tasks(), start.id()).isPresent();
-          return started && queue.parts().size() > 1
-              ? WideCalls.onEveryPart(via, queue, start).thenApply(_ -> true)
-              : CompletableFuture.completedFuture(started);
+          int width =
+              find(first.tasks(), order.id)
+                  .map(task -> Math.min(task.start().width(), parts.size()))
+                  .orElse(0);
+          var others =
+              IntStream.range(1, width)
+                  .mapToObj(i -> via.call(queue, parts.get(i), order.forPart(i, width, inAllParts)))
+                  .toArray(CompletableFuture<?>[]::new);
+          return CompletableFuture.allOf(others).thenApply(_ -> first.tasks());
         });
+  }
+
+  private static boolean isCancelled(Redrive task) {
+    return task.status() == Redrive.Status.CANCELLING || task.status() == Redrive.Status.CANCELLED;
   }
 
   private static List<Redrive> merged(List<Reply.Redrives> parts) {
@@ -88,7 +118,8 @@ public final class WideRedrives {
         one.moved() + other.moved(),
         one.toMove() + other.toMove(),
         one.inAllParts(),
-        one.startedWallMillis());
+        one.startedWallMillis(),
+        one.start());
   }
 
   private static Optional<Redrive> find(List<Redrive> tasks, long id) {

@@ -38,7 +38,8 @@ class CodecTest {
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),
         new Call.Configure(new Rules(false, 60, 100, null)),
         new Call.Drop(),
-        new Call.StartRedrive(-2, PART, 500, 77),
+        new Call.StartRedrive(-2, PART, 500, 77, new Redrive.Start(-3, 1, 4, "jobs")),
+        new Call.Receive(1, 30, 0, 7, false, Allowance.ANY, true),
         new Call.StartRedrive(2, null, 0, 0),
         new Call.CancelRedrive(-2),
         new Call.ListRedrives(),
@@ -76,9 +77,19 @@ class CodecTest {
         new Reply.Verdicts(List.of(Reply.Verdict.values())),
         new Reply.Counts(1, 2, 3, 4, 5),
         new Reply.Listing(
-            List.of(new Reply.Listed(1, Message.State.DELAYED, 900, 2, 3, origin)), 4),
+            List.of(new Reply.Listed(1, Message.State.DELAYED, 900, 2, 3, origin)), 4, 9),
         new Reply.Redrives(
-            List.of(new Redrive(-1, Redrive.Status.CANCELLING, PART, 2, 3, 4, 9, 5))),
+            List.of(
+                new Redrive(
+                    -1,
+                    Redrive.Status.CANCELLING,
+                    PART,
+                    2,
+                    3,
+                    4,
+                    9,
+                    5,
+                    new Redrive.Start(-3, 1, 4, "jobs")))),
         new Reply.Admitted(3),
         new Reply.Arrivals(5, 6),
         new Reply.Found(List.of(Reply.Found.NOTHING, 3L)),
@@ -105,5 +116,15 @@ class CodecTest {
       var cut = new Decoder(bytes.slice(0, length));
       assertThatThrownBy(() -> decode.apply(cut)).isInstanceOf(MalformedException.class);
     }
+  }
+
+  @Test
+  void taskOfAnOlderFormatIsRead() {
+    var old = new Encoder(64).fixed64(7).u8(0).bool(true).value(PART);
+    old.number(2).number(3).number(4).number(9).number(5);
+
+    assertThat(Redrive.decode(new Decoder(old.toBytes())))
+        .isEqualTo(
+            new Redrive(7, Redrive.Status.RUNNING, PART, 2, 3, 4, 9, 5, Redrive.Start.UNKNOWN));
   }
 }

@@ -99,4 +99,21 @@ class PurgeAndMovesTest {
     cluster.simulation.runFor(20_000);
     assertThat(cluster.drain(target, dead)).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void targetThatHasTheMoveUncommittedDoesNotDenyItAfterThePurge(long seed) {
+    createQueues(seed);
+    beginAMove("first");
+    int target = cluster.leader(shardOf(dead));
+    assertThat(cluster.drain(target, dead)).containsExactly("first");
+    for (int host : pair) cluster.disk(host).stall(8_000);
+    beginAMove("written slowly");
+
+    purge();
+
+    var counted = cluster.call(target, dead, new Call.Count());
+    cluster.simulation.runFor(20_000);
+    assertThat(counted.join().visible()).isEqualTo(cluster.drain(target, dead).size());
+  }
 }

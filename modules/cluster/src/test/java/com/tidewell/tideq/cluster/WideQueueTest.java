@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Long polls and redrives over the parts of a wide queue. */
 class WideQueueTest {
   private final TestCluster cluster = new TestCluster(72, 3, 6);
-  private final Queue wide =
+  private Queue wide =
       cluster.on(1, node -> node.directory().create(ACCOUNT, "wide", SETTINGS.withWidth(4)));
   private final Queue target = cluster.create(1, "target");
 
@@ -55,9 +55,14 @@ class WideQueueTest {
   }
 
   private boolean startRedrive(long id, int perSecond) {
-    return cluster.on(
-        2,
-        node -> WideRedrives.start(node.queues(), wide, id, target.parts().getFirst(), perSecond));
+    return startRedrive(new WideRedrives.Order(id, 0, target, perSecond));
+  }
+
+  private boolean startRedrive(WideRedrives.Order order) {
+    return cluster
+        .<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order))
+        .stream()
+        .anyMatch(task -> task.id() == order.id());
   }
 
   private Redrive latestRedrive() {
@@ -154,5 +159,55 @@ class WideQueueTest {
     assertThat(cluster.drain(1, target)).hasSize((int) task.moved());
     assertThat(cluster.<Reply.Counts>on(1, node -> WideCalls.count(node.queues(), wide)).visible())
         .isEqualTo(100 - task.moved());
+  }
+
+  @Test
+  void partsWithFewMessagesDoNotAllBeginAtOnce() {
+    for (int part = 0; part < 4; part++) send(part, 2);
+    assertThat(startRedrive(7, 1)).isTrue();
+
+    cluster.simulation.runFor(500);
+    assertThat(latestRedrive().moved()).isEqualTo(1);
+    cluster.simulation.runFor(5_000);
+    assertThat(latestRedrive().moved()).isBetween(5L, 6L);
+  }
+
+  @Test
+  void retriedStartKeepsToThePartsThatItsTaskBeganWith() {
+    assertThat(startRedrive(7, 0)).isTrue();
+    wide = cluster.on(1, node -> node.directory().update(ACCOUNT, "wide", old -> old.withWidth(5)));
+    send(4, 3);
+
+    assertThat(startRedrive(7, 0)).isTrue();
+
+    cluster.simulation.runFor(2_000);
+    assertThat(cluster.drain(1, target)).isEmpty();
+  }
+
+  @Test
+  void retriedStartBeginsNoPartOfATaskThatWasCancelled() {
+    send(0, 20);
+    send(1, 3);
+    var half = new Call.StartRedrive(7, target.parts().getFirst(), 1, 23);
+    cluster.finish(cluster.call(1, wide, half));
+    cluster.<Optional<Redrive>>on(1, node -> WideRedrives.cancel(node.queues(), wide, 7));
+
+    assertThat(startRedrive(7, 0)).isTrue();
+
+    cluster.simulation.runFor(2_000);
+    assertThat(latestRedrive().toMove()).isEqualTo(20);
+  }
+
+  @Test
+  void lateAttemptUnderADoubtfulIdStartsNoSecondTask() {
+    assertThat(startRedrive(new WideRedrives.Order(7, 99, target, 0))).isTrue();
+    cluster.simulation.runFor(2_000);
+    send(0, 3);
+
+    assertThat(startRedrive(new WideRedrives.Order(8, 99, target, 0))).isFalse();
+
+    cluster.simulation.runFor(315_000);
+    assertThat(cluster.drain(1, target)).isEmpty();
+    assertThat(startRedrive(new WideRedrives.Order(9, 99, target, 0))).isTrue();
   }
 }

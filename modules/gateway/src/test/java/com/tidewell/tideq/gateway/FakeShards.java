@@ -148,7 +148,7 @@ final class FakeShards implements Queues {
                 .map(each -> new Reply.Listed(each.sequence(), each.state(), 0, 0, 1, null))
                 .toList();
         long end = list.afterSequence() + page.size();
-        yield new Reply.Listing(page, end < messages.size() ? end : 0);
+        yield new Reply.Listing(page, end < messages.size() ? end : 0, 0);
       }
       case Call.Delete delete ->
           new Reply.Verdicts(Collections.nCopies(delete.receipts().size(), Reply.Verdict.OK));

@@ -168,4 +168,20 @@ class WideQueueTest {
     assertThat(node.shards.calls).hasSize(calls + 1);
     assertThat(socket.read().json().path("Successful")).hasSize(10);
   }
+
+  @Test
+  void partsThatAreAskedAfterTheOvertimeAreHurried() {
+    node.shards.holding = true;
+    node.connect().write(node.request("ReceiveMessage", "{'QueueUrl':'wide'}"));
+
+    for (int millis : new int[] {500, 500}) {
+      node.loop.runFor(millis);
+      node.shards.held.getLast().complete(new Reply.Messages(List.of()));
+      node.loop.runFor(1);
+    }
+
+    assertThat(node.shards.callsOf(Call.Receive.class))
+        .extracting(Call.Receive::hurried)
+        .containsExactly(false, false, true);
+  }
 }

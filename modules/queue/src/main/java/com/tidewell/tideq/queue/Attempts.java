@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which messages each receive attempt holds. It only narrows the search: records decide. */
@@ -15,6 +16,17 @@ final class Attempts {
 
   /** 16 bytes in a table that is a quarter full, as it is just before it shrinks. */
   static final int ENTRY_BYTES = 64;
+
+  /** How long after its claim a lease can be replayed. */
+  static final long REPLAY_MILLIS = 300_000;
+
+  /** An entry is a sequence number, and above it the low bits of the tick at which it may go. */
+  private static final int SEQUENCE_BITS = 48;
+
+  private static final long TICK_MILLIS = 8_000;
+
+  /** No entry may go before this time of the state group's. */
+  private long forgetMillis = Chores.NEVER;
 
   /** One entry, unless its sequence number is 0. A lone straggler needs no table. */
   private long loneAttempt;
@@ -31,7 +43,24 @@ final class Attempts {
     return loneSequence == 0;
   }
 
-  void add(long attempt, long sequence) {
+  long forgetMillis() {
+    return sequences == null ? Chores.NEVER : forgetMillis;
+  }
+
+  /** Drops the entries whose time is over. */
+  void forgetOld(long nowMillis) {
+    if (sequences == null || nowMillis < forgetMillis) return;
+    long tick = Math.floorDiv(nowMillis, TICK_MILLIS);
+    forgetMillis = Chores.NEVER;
+    removeIf(entry -> {
+      long ticksLeft = (short) ((entry >>> SEQUENCE_BITS) - tick);
+      if (ticksLeft > 0) forgetMillis = Math.min(forgetMillis, (tick + ticksLeft) * TICK_MILLIS);
+      return ticksLeft <= 0;
+    });
+  }
+
+  /** The entry is kept at least until that time. */
+  void add(long attempt, long sequence, long untilMillis) {
     if (attempt == 0) return;
     if (loneSequence == 0) {
       loneAttempt = attempt;
@@ -39,8 +68,11 @@ final class Attempts {
       return;
     }
     if (sequences == null) sequences = new Long2LongOpenHashMap(2);
+    long tick = Math.ceilDiv(untilMillis, TICK_MILLIS);
+    forgetMillis = Math.min(forgetMillis, tick * TICK_MILLIS);
+    long entry = tick << SEQUENCE_BITS | sequence;
     for (int tried = 0; tried < SLOTS; tried++) {
-      if (sequences.putIfAbsent(key(attempt, sequence + tried), sequence) == 0) return;
+      if (sequences.putIfAbsent(key(attempt, sequence + tried), entry) == 0) return;
     }
   }
 
@@ -51,15 +83,23 @@ final class Attempts {
     }
     if (attempt == 0 || sequences == null) return;
     for (int tried = 0; tried < SLOTS; tried++) {
-      if (sequences.remove(key(attempt, sequence + tried), sequence)) break;
+      long key = key(attempt, sequence + tried);
+      if (sequenceOf(sequences.get(key)) == sequence) {
+        sequences.remove(key);
+        break;
+      }
     }
     if (sequences.isEmpty()) sequences = null;
   }
 
   void removeThrough(long last) {
     if (loneSequence <= last) loneSequence = 0;
+    removeIf(entry -> sequenceOf(entry) <= last);
+  }
+
+  private void removeIf(LongPredicate goes) {
     if (sequences == null) return;
-    sequences.values().removeIf((long sequence) -> sequence <= last);
+    sequences.values().removeIf(goes);
     sequences.trim();
     if (sequences.isEmpty()) sequences = null;
   }
@@ -68,10 +108,14 @@ final class Attempts {
   void find(long attempt, LongList found) {
     if (loneSequence != 0 && loneAttempt == attempt) found.add(loneSequence);
     for (int slot = 0; sequences != null && slot < SLOTS; slot++) {
-      long sequence = sequences.get(key(attempt, slot));
+      long sequence = sequenceOf(sequences.get(key(attempt, slot)));
       if (sequence != 0) found.add(sequence);
     }
     found.sort(null);
+  }
+
+  private static long sequenceOf(long entry) {
+    return entry & ((1L << SEQUENCE_BITS) - 1);
   }
 
   private static long key(long attempt, long slot) {

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the sweeper remembers of one queue between its visits. All of it can be worked out again
  * from the stores, so nothing is lost with it in a crash. The reminders that each message touches
@@ -14,17 +16,9 @@ final class Chores {
   /** The queue's appointment in the agenda, on the loop's clock. */
   long appointmentMillis = NEVER;
 
-  /** The highest floor that retention has asked for, which tells an expiry from a purge. */
-  long expiredThrough;
-
   /** Where a search for records to retire goes on, or 0 if none is under way. */
   long retireAfter;
 
-  /** Records above this key were made lately, so a search can end at the first young one there. */
-  long settledThrough;
-
-  /** The next value of {@link #settledThrough}, and the time from which it holds. */
-  long nextSettledThrough;
-
-  long nextSettledMillis;
+  /** Null unless the queue has too many records to look at all in every search. */
+  @Nullable RecentTails recentTails;
 }

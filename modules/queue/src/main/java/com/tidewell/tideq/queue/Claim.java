@@ -52,9 +52,11 @@ final class Claim extends Candidate implements WriteListener {
   /** Its body is all that the encoder has from there on. */
   void foundBody(Encoder bodies, int start) {
     int length = bodies.size() - start;
-    if (Tag.isMoved(tag()))
+    payloadBytes = length;
+    if (Tag.isMoved(tag())) {
       envelope = Envelope.open(tag(), Bytes.wrap(bodies.array(), start, length));
-    payloadBytes = Envelope.payloadBytes(tag(), length);
+      payloadBytes = envelope.payload().length();
+    }
     payloadStart = bodies.size() - payloadBytes;
   }
 

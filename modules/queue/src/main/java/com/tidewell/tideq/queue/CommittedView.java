@@ -31,6 +31,7 @@ abstract class CommittedView extends MessageWindow {
   private Rules.@Nullable DeadLetter deadLetter;
   private boolean dropped;
   private boolean redriving;
+  private boolean takesMoves;
 
   CommittedView(ViewContext context, long subject, Profile profile) {
     this.context = context;
@@ -79,6 +80,11 @@ abstract class CommittedView extends MessageWindow {
 
   boolean isRedriving() {
     return redriving;
+  }
+
+  /** Whether a message has ever been moved here, or is about to be. */
+  boolean takesMoves() {
+    return takesMoves;
   }
 
   long floor() {
@@ -173,6 +179,7 @@ abstract class CommittedView extends MessageWindow {
     maxInFlight = next.rules().maxInFlight();
     deadLetter = next.rules().deadLetter();
     dropped = next.dropped();
+    takesMoves = next.arrivalsFrom() != 0;
     redriving = next.activeRedrive() != null;
   }
 
@@ -261,9 +268,11 @@ abstract class CommittedView extends MessageWindow {
 
   /** Without its attempt a lease is not replayed, and its message waits for the timeout. */
   private void noteAttempt(long sequence, MessageRecord record, Overflow overflow) {
-    if (record.isLeased()
+    if (!record.isLeased()) return;
+    long untilMillis = record.claimedMillis() + Attempts.REPLAY_MILLIS;
+    if (untilMillis >= context.stores.state().replica().appliedTimeMillis()
         && (overflow.attempts.hasFreePlace() || charge().isWithinShare(QueueMemory.Margin.WIDE)))
-      overflow.attempts.add(record.attempt(), sequence);
+      overflow.attempts.add(record.attempt(), sequence, untilMillis);
   }
 
   private long nextLapseMillis() {

@@ -24,6 +24,20 @@ public interface Engine {
     void call(Part part, Call<?> call, Consumer<Reply> done);
   }
 
+  /** What this node's copy of the catalog knows. */
+  interface Names {
+    /** Empty if no queue has the subject. */
+    String nameOf(long subject);
+
+    /**
+     * The part that stands for this one now: itself while a queue has it, or else one of the queue
+     * that has taken its queue's name.
+     *
+     * @param neighbour a subject of the same account
+     */
+    Part successorOf(Part part, String name, long neighbour);
+  }
+
   /** A call that has not been answered. It is another call's once this one has been. */
   @FunctionalInterface
   interface Pending {

@@ -10,52 +10,67 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stored body: the gateway's payload and, for a moved message, what it brings from its past. A
  * message that was sent directly is its payload alone, so the main job copies nothing.
+ *
+ * @param sourceName of a dead letter's source, or empty if that is not known
  */
 record Envelope(
     Message.@Nullable Origin origin,
     long firstReceiveWallMillis,
     long redrivenWallMillis,
+    String sourceName,
     Bytes payload) {
-  /** Fixed, so that a listing knows a payload's size without reading it. */
+  /** Fixed, so that a listing need read only dead letters, which alone may have a name too. */
   private static final int HEADER_BYTES = 45;
+
+  private static final int HAS_ORIGIN = 1;
+  private static final int HAS_NAME = 2;
 
   private static final Message.Origin NO_ORIGIN = new Message.Origin(0, 0, new Part(0, 0));
 
   /** What every message that was sent directly has, besides its payload. */
-  static final Envelope NO_PAST = new Envelope(null, 0, 0, Bytes.EMPTY);
+  static final Envelope NO_PAST = new Envelope(null, 0, 0, "", Bytes.EMPTY);
 
   static Envelope open(long tag, Bytes body) {
-    if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, body);
+    if (!Tag.isMoved(tag)) return new Envelope(null, 0, 0, "", body);
     var in = new Decoder(body);
-    boolean hasOrigin = in.bool();
+    int flags = in.u8();
     var origin =
         new Message.Origin(in.fixed64(), in.fixed64(), new Part(in.fixed32(), in.fixed64()));
-    return new Envelope(hasOrigin ? origin : null, in.fixed64(), in.fixed64(), in.rest());
+    return new Envelope(
+        (flags & HAS_ORIGIN) != 0 ? origin : null,
+        in.fixed64(),
+        in.fixed64(),
+        (flags & HAS_NAME) != 0 ? in.text() : "",
+        in.rest());
   }
 
+  /** Too high for a dead letter, by its source's name. */
   static int payloadBytes(long tag, int bodyBytes) {
     return Tag.isMoved(tag) ? bodyBytes - HEADER_BYTES : bodyBytes;
   }
 
   /** A dead letter keeps the ID that it had. */
-  Envelope deadLettered(Part source, long serial, MessageRecord record) {
+  Envelope deadLettered(Part source, String name, long serial, MessageRecord record) {
     var past =
         origin == null
             ? new Message.Origin(source.subject(), serial, source)
             : new Message.Origin(origin.idSubject(), origin.idSequence(), source);
-    return new Envelope(past, firstReceive(record), redrivenWallMillis, payload);
+    return new Envelope(past, firstReceive(record), redrivenWallMillis, name, payload);
   }
 
   Envelope redriven(long wallMillis) {
-    return new Envelope(null, 0, wallMillis, payload);
+    return new Envelope(null, 0, wallMillis, "", payload);
   }
 
   Bytes toBody() {
     var past = origin == null ? NO_ORIGIN : origin;
-    var out = new Encoder(HEADER_BYTES + payload.length());
-    out.bool(origin != null).fixed64(past.idSubject()).fixed64(past.idSequence());
+    var out = new Encoder(HEADER_BYTES + 1 + sourceName.length() + payload.length());
+    out.u8((origin == null ? 0 : HAS_ORIGIN) | (sourceName.isEmpty() ? 0 : HAS_NAME));
+    out.fixed64(past.idSubject()).fixed64(past.idSequence());
     out.fixed32(past.source().shard()).fixed64(past.source().subject());
-    return out.fixed64(firstReceiveWallMillis).fixed64(redrivenWallMillis).raw(payload).toBytes();
+    out.fixed64(firstReceiveWallMillis).fixed64(redrivenWallMillis);
+    if (!sourceName.isEmpty()) out.text(sourceName);
+    return out.raw(payload).toBytes();
   }
 
   Message toMessage(long sequence, Message.State state, MessageRecord record) {

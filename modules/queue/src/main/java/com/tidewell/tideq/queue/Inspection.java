@@ -192,6 +192,7 @@ final class Inspection {
     private final int max;
     private final List<Reply.Listed> listed = new ArrayList<>();
     private final List<Stores.Entry> deadLetters = new ArrayList<>();
+    private final long lastSequence;
     private long deadLetterBytes;
     private int steps;
     private long resumeAfter;
@@ -199,6 +200,7 @@ final class Inspection {
     Page(QueueView view, int max) {
       this.view = view;
       this.max = max;
+      lastSequence = view.lastSequence();
     }
 
     @Override
@@ -234,13 +236,16 @@ final class Inspection {
 
     /** Takes the bodies of the page's dead letters. */
     void answer(Exchange exchange, List<Bytes> bodies) {
-      var origins = new HashMap<Long, Message.@Nullable Origin>();
+      var envelopes = new HashMap<Long, Envelope>();
       for (int i = 0; i < bodies.size(); i++) {
         var entry = deadLetters.get(i);
-        origins.put(entry.sequence(), Envelope.open(entry.tag(), bodies.get(i)).origin());
+        envelopes.put(entry.sequence(), Envelope.open(entry.tag(), bodies.get(i)));
       }
-      listed.replaceAll(each -> each.from(origins.get(each.sequence())));
-      exchange.answer(new Reply.Listing(listed, resumeAfter));
+      listed.replaceAll(each -> {
+        var envelope = envelopes.get(each.sequence());
+        return envelope == null ? each : each.from(envelope.origin(), envelope.payload().length());
+      });
+      exchange.answer(new Reply.Listing(listed, resumeAfter, lastSequence));
     }
   }
 }

@@ -82,7 +82,8 @@ final class Management {
               0,
               toMove,
               call.inAllParts(),
-              stores.loop().wallMillis());
+              stores.loop().wallMillis(),
+              call.start());
       changeRedrives(exchange, profile -> profile.withNewRedrive(task));
     });
   }

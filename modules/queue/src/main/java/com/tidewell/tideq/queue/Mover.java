@@ -76,10 +76,18 @@ final class Mover {
   private final Stores stores;
   private final Views views;
   private final Engine.Courier courier;
+  private final Engine.Names names;
   private final MoveMemory memory;
   private final Map<Way, Lane> lanes = new HashMap<>();
 
-  Mover(int shard, Stores stores, Views views, Engine.Courier courier, MoveMemory memory) {
+  Mover(
+      int shard,
+      Stores stores,
+      Views views,
+      Engine.Courier courier,
+      Engine.Names names,
+      MoveMemory memory) {
+    this.names = names;
     this.memory = memory;
     this.shard = shard;
     this.stores = stores;
@@ -311,6 +319,7 @@ final class Mover {
             ? envelope.redriven(stores.loop().wallMillis())
             : envelope.deadLettered(
                 new Part(shard, lane.subject),
+                names.nameOf(lane.subject),
                 stores.stream().serial(lane.subject, entry.sequence()),
                 move.record);
     var origin = next.origin();

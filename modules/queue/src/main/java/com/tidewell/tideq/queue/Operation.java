@@ -244,7 +244,12 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
     Invariant.check(barriersLeft == 0, "an operation waits for two confirmations");
     consistencyTriesLeft = (byte) consistencyTries;
     barrierFailed = false;
-    if (consistencyTries > 0) shard().stores().stream().replica().barrier(asBarrierListener());
+    if (consistencyTries > 0) {
+      var view = shard().views().get(subject);
+      if (view != null && view.takesMoves())
+        shard().stores().settleStream(subject, asBarrierListener());
+      shard().stores().stream().replica().barrier(asBarrierListener());
+    }
     shard().stores().state().replica().barrier(asBarrierListener());
   }
 

@@ -31,10 +31,11 @@ public final class QueueEngine implements Engine {
       Stream stream,
       StateStore state,
       Courier courier,
+      Names names,
       EngineLimits limits,
       Workspace workspace) {
     stores = new Stores(loop, stream, state);
-    this.shard = new Shard(shard, stores, courier, limits, workspace);
+    this.shard = new Shard(shard, stores, courier, names, limits, workspace);
     arrivals = new Arrivals(stores, this.shard.views());
     lookUps = new LookUps(stream);
     inspection = new Inspection(this.shard);

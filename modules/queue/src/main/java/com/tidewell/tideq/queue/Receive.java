@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.MessagesFrame;
 import com.tidewell.tideq.api.Part;
@@ -19,16 +20,8 @@ import org.jspecify.annotations.Nullable;
  * enough. This object is all that the engine keeps for a long poll.
  */
 final class Receive extends Operation implements TimerHeap.Entry, Runnable {
-  private static final long REPLAY_WINDOW_MILLIS = 300_000;
-
   /** How often one turn picks again because all that it picked went to the dead-letter queue. */
   private static final int PICKS_PER_TURN = 8;
-
-  /**
-   * How long past its wait a receive stays for a search or a move that it has begun, and for
-   * messages that another call has reserved and may not take.
-   */
-  private static final long OVERTIME_MILLIS = 1000;
 
   private static final long OVERTIME_STEP_MILLIS = 2;
 
@@ -48,6 +41,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   private int allowanceBytes;
   private boolean takesFewer;
   private boolean replay;
+  private boolean hurried;
   private boolean waits;
   private long attempt;
   private long waitUntilMillis;
@@ -60,6 +54,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     allowanceBytes = head.allowanceBytes();
     takesFewer = head.takesFewer();
     replay = head.isReplay();
+    hurried = head.isHurried();
     waits = head.waitMillis() > 0;
     attempt = head.attempt();
     waitUntilMillis = nowMillis + head.waitMillis();
@@ -217,7 +212,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
 
   private void findReplays(QueueView view, Delivery delivery) {
     var work = shard().workspace();
-    long earliestMillis = shard().stores().stateMillis() - REPLAY_WINDOW_MILLIS;
+    long earliestMillis = shard().stores().stateMillis() - Attempts.REPLAY_MILLIS;
     view.heldBy(attempt, work.picked);
     if (work.picked.isEmpty()) return;
 
@@ -297,7 +292,7 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     long leftMillis = waitUntilMillis - nowMillis;
     long dueMillis = waitUntilMillis;
     if (leftMillis <= 0) {
-      if (leftMillis < -OVERTIME_MILLIS || !isUnsettled(view)) return false;
+      if (leftMillis < -Call.Receive.OVERTIME_MILLIS || !isUnsettled(view)) return false;
       dueMillis = nowMillis + OVERTIME_STEP_MILLIS;
     } else if (leftMillis >= LONG_WAIT_MILLIS) {
       long beatMillis = beatMillis(leftMillis);
@@ -308,7 +303,8 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   }
 
   private boolean isUnsettled(QueueView view) {
-    return searching || isMoving(view) || (!isWatch() && view.hasReservedVisible());
+    if (searching) return true;
+    return !hurried && (isMoving(view) || (!isWatch() && view.hasReservedVisible()));
   }
 
   private boolean isMoving(QueueView view) {

@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
 import com.tidewell.tideq.state.WriteOutcome;
@@ -52,12 +53,14 @@ final class Redriver {
   private final Shard shard;
   private final Stores stores;
   private final Views views;
+  private final Engine.Names names;
   private final MoveMemory memory;
 
   /** By subject. */
   private final Long2ObjectMap<Progress> running = new Long2ObjectOpenHashMap<>();
 
-  Redriver(Shard shard, MoveMemory memory) {
+  Redriver(Shard shard, Engine.Names names, MoveMemory memory) {
+    this.names = names;
     this.shard = shard;
     this.stores = shard.stores();
     this.views = shard.views();
@@ -70,8 +73,19 @@ final class Redriver {
       var progress = new Progress();
       progress.pickedMillis = stores.loop().nowMillis();
       running.put(view.subject(), progress);
-      stepAfter(0, view.subject());
+      var task = Invariant.present(view.profile().activeRedrive(), "an active task");
+      stepAfter(firstPauseMillis(task), view.subject());
     }
+  }
+
+  /** A wide queue's parts take turns, or each would add its first batch to one burst. */
+  private static long firstPauseMillis(Redrive task) {
+    if (task.toMove() == 0) return 0;
+    return pauseMillis(task, leastBatch(task)) * task.start().part() / task.start().width();
+  }
+
+  private static long pauseMillis(Redrive task, long messages) {
+    return (long) (messages * 1000L / perSecond(task));
   }
 
   /** The barriers keep a stream that lags from passing for an empty queue. */
@@ -195,7 +209,7 @@ final class Redriver {
         setAside(view, candidates.get(i).sequence());
         break;
       }
-      var target = target(task, Envelope.open(candidates.get(i).tag(), body));
+      var target = target(view, task, Envelope.open(candidates.get(i).tag(), body));
       if (target == null) hasNoSource = true;
       else targets.add(target);
     }
@@ -215,7 +229,7 @@ final class Redriver {
   private void move(
       long subject, Redrive task, List<Candidate> candidates, List<Part> targets, Runnable ended) {
     int count = targets.size();
-    long pauseMillis = (long) (Math.min(count, leastBatch(task)) * 1000L / perSecond(task));
+    long pauseMillis = pauseMillis(task, Math.min(count, leastBatch(task)));
     stores.state().beginTogether();
     var unheard = WriteListener.of(_ -> {});
     for (int i = 0; i < count; i++) {
@@ -247,10 +261,12 @@ final class Redriver {
         _ -> stepAfter(WAIT_MILLIS, subject));
   }
 
-  private static @Nullable Part target(Redrive task, Envelope envelope) {
+  private @Nullable Part target(QueueView view, Redrive task, Envelope envelope) {
     if (task.destination() != null) return task.destination();
     var origin = envelope.origin();
-    return origin == null ? null : origin.source();
+    return origin == null
+        ? null
+        : names.successorOf(origin.source(), envelope.sourceName(), view.subject());
   }
 
   /** The parts of a wide queue share the rate by what each has to move, and so end together. */

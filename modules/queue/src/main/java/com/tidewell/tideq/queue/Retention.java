@@ -40,18 +40,32 @@ final class Retention {
     long cutOffMillis =
         Math.floorDiv(stores.streamMillis() - retentionMillis(view), STEP_MILLIS) * STEP_MILLIS;
     long last = stores.stream().lastBefore(view.subject(), cutOffMillis);
-    view.chores().expiredThrough = Math.max(view.chores().expiredThrough, last);
     stores.raiseFloor(view.subject(), last, done);
   }
 
   /** Tells the view of its new floor, and counts the messages that have expired under it. */
   static void floorRaised(QueueView view, long to) {
     var stores = view.context.stores;
-    boolean expires = to <= view.chores().expiredThrough && stores.isLeader();
-    long held = expires ? held(view) : 0;
+    long held = view.oldest() <= to && areAllOld(view, to) ? held(view) : 0;
     view.onFloorRaised(to);
-    if (expires && held > held(view))
-      stores.mishaps().expiredMessages.add(view.subject(), held - held(view));
+    if (held == 0) return;
+
+    long expired = held - held(view);
+    // A new leader applies its predecessor's last writes before it says that it leads.
+    stores
+        .state()
+        .replica()
+        .drain(leads -> {
+          if (leads && !view.isDiscarded())
+            stores.mishaps().expiredMessages.add(view.subject(), expired);
+        });
+  }
+
+  /** That tells an expiry from a purge. Another leader's clock may have been a step ahead. */
+  private static boolean areAllOld(QueueView view, long through) {
+    var stores = view.context.stores;
+    long cutOffMillis = stores.streamMillis() - retentionMillis(view) + STEP_MILLIS;
+    return through <= stores.stream().lastBefore(view.subject(), cutOffMillis);
   }
 
   private static long held(QueueView view) {

@@ -17,6 +17,9 @@ final class Retirement {
   /** The least time between two searches of one queue, so that each finds a good batch. */
   private static final long INTERVAL_MILLIS = 60_000;
 
+  /** A search looks at all of so few records. */
+  private static final long FEW_RECORDS = 32;
+
   private final Stores stores;
   private final Supplier<Runnable> begin;
   private final MessageRecord record = new MessageRecord();
@@ -33,18 +36,20 @@ final class Retirement {
     long nowMillis = stores.stateMillis();
     boolean due = chores.retireAfter != 0 || nowMillis >= view.retireMillis;
     if (budget.isSpent() || !(due || view.isDropped())) return false;
-    if (chores.retireAfter == 0) beginSearch(view, nowMillis);
+    if (chores.retireAfter == 0) view.retireMillis = Chores.NEVER;
     new Search(view, budget, nowMillis).run();
     return true;
   }
 
-  private static void beginSearch(QueueView view, long nowMillis) {
+  /** The key past which a search can end at the first young record. */
+  private static long youngAfter(QueueView view, long nowMillis) {
     var chores = view.chores();
-    view.retireMillis = Chores.NEVER;
-    if (nowMillis < chores.nextSettledMillis) return;
-    chores.settledThrough = chores.nextSettledThrough;
-    chores.nextSettledThrough = view.tailAfter();
-    chores.nextSettledMillis = nowMillis + Chores.KEEP_FINISHED_MILLIS;
+    if (view.tailAfter() - view.floor() <= FEW_RECORDS) {
+      chores.recentTails = null;
+      return view.tailAfter();
+    }
+    if (chores.recentTails == null) chores.recentTails = new RecentTails();
+    return chores.recentTails.youngAfter(view.tailAfter(), nowMillis);
   }
 
   /** It also waits for all of its writes. */
@@ -54,6 +59,7 @@ final class Retirement {
     private final Quota budget;
     private final long nowMillis;
     private final long releasedThrough;
+    private final long youngAfter;
     private final Runnable ended = begin.get();
     private boolean inPrefix;
     private long prefixThrough;
@@ -67,6 +73,7 @@ final class Retirement {
       this.budget = budget;
       this.nowMillis = nowMillis;
       this.releasedThrough = stores.stream().releasedThrough(view.subject());
+      this.youngAfter = youngAfter(view, nowMillis);
       this.inPrefix = chores.retireAfter == 0;
     }
 
@@ -108,8 +115,9 @@ final class Retirement {
         unfinished++;
         stores.retire(view.subject(), key, record.revision(), this);
       } else if (dueMillis != Chores.NEVER) {
-        view.retireBy(Math.max(dueMillis, nowMillis + INTERVAL_MILLIS));
-        if (key > chores.settledThrough) return false;
+        boolean ends = key > youngAfter;
+        view.retireBy(Math.max(ends ? 0 : dueMillis, nowMillis + INTERVAL_MILLIS));
+        if (ends) return false;
       }
       budget.take(1);
       if (!budget.isSpent()) return true;

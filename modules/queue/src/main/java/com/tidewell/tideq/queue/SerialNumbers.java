@@ -22,10 +22,11 @@ final class SerialNumbers {
           new Reply.Messages(
               map(messages, each -> each.withSerial(stream.serial(subject, each.sequence()))),
               neededBytes);
-      case Reply.Listing(var page, long resumeAfter) ->
+      case Reply.Listing(var page, long resumeAfter, long lastSequence) ->
           new Reply.Listing(
               map(page, each -> each.withSerial(stream.serial(subject, each.sequence()))),
-              resumeAfter);
+              resumeAfter,
+              lastSequence);
       default -> reply;
     };
   }

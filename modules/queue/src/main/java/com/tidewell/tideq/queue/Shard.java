@@ -19,7 +19,13 @@ final class Shard implements Views.Observer {
   private boolean led;
   private boolean closed;
 
-  Shard(int id, Stores stores, Engine.Courier courier, EngineLimits limits, Workspace workspace) {
+  Shard(
+      int id,
+      Stores stores,
+      Engine.Courier courier,
+      Engine.Names names,
+      EngineLimits limits,
+      Workspace workspace) {
     this.workspace = workspace;
     openReceives = new Quota(limits.receives());
     openOtherCalls = limits.otherCalls().newPart();
@@ -32,8 +38,8 @@ final class Shard implements Views.Observer {
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
     sweeper = new Sweeper(stores, views, retention);
     deadLetters = new DeadLetters(this);
-    mover = new Mover(id, stores, views, courier, limits.bodyBytes().moves);
-    redriver = new Redriver(this, limits.bodyBytes().moves);
+    mover = new Mover(id, stores, views, courier, names, limits.bodyBytes().moves);
+    redriver = new Redriver(this, names, limits.bodyBytes().moves);
   }
 
   void start() {

@@ -166,6 +166,19 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
     stream.release(ranges, position(state.replica()), done);
   }
 
+  /**
+   * Gives true once nothing that the stream's log has now can still commit. A barrier passes such
+   * entries by, and one may be a move whose source has been purged since.
+   */
+  void settleStream(long subject, Consumer<Boolean> done) {
+    if (stream.replica().isLeader()) stream.replica().drain(done);
+    else
+      stream.fence(
+          subject,
+          LookUps.BELOW_EVERY_FENCE,
+          outcome -> done.accept(!(outcome instanceof StreamOutcome.Failed)));
+  }
+
   /** Passes a barrier on both groups. */
   void barriers(Consumer<Boolean> done) {
     var both = new Gather<Boolean>(2, passed -> done.accept(!passed.contains(false)));

@@ -110,9 +110,18 @@ final class Sweeper {
     if (views.forgetIfGone(view)) return Chores.NEVER;
     long idleMillis =
         stores.isLeader() ? lead(view, releases, budget) : follow(view, releases, budget);
+    idleMillis = Math.min(idleMillis, forgetOldAttempts(view));
     view.dropOverflowIfEmpty();
     view.recharge();
     return view.isDropped() ? Math.min(idleMillis, DROPPED_REVISIT_MILLIS) : idleMillis;
+  }
+
+  /** Returns how long until there are more. */
+  private long forgetOldAttempts(QueueView view) {
+    var overflow = view.overflow();
+    if (overflow == null) return Chores.NEVER;
+    overflow.attempts.forgetOld(stores.stateMillis());
+    return QueueView.millisUntil(overflow.attempts.forgetMillis(), stores.stateMillis());
   }
 
   private static long follow(QueueView view, Releases releases, Quota budget) {

@@ -70,4 +70,21 @@ class CensusTest {
     shards.simulation.runFor(100);
     return taken.get();
   }
+
+  @Test
+  void anExpiryThatCommitsUnderTheNextLeaderIsCounted() {
+    var queue = shards.queueOn(0, new Rules(false, 60, 1_000, null));
+    queue.send("old", "older");
+    shards.simulation.runFor(59_000);
+    int old = shards.leader(0);
+    // The followers write the entry only after their leader has died.
+    for (int node : shards.nodes.followers(SimulatedShards.stateGroup(0)))
+      shards.nodes.disk(node).stall(2_500);
+    shards.simulation.runFor(2_400);
+    shards.nodes.powerCut(old);
+    shards.simulation.runFor(5_000);
+
+    assertThat(queue.tally().visible()).isZero();
+    assertThat(census(shards.leader(0)).expiredMessages()).isEqualTo(2);
+  }
 }

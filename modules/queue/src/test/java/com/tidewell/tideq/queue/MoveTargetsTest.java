@@ -4,11 +4,14 @@ import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -105,5 +108,18 @@ class MoveTargetsTest {
         .extracting(Redrive::status, Redrive::moved)
         .containsExactly(Status.FAILED_DESTINATION_GONE, 0L);
     assertThat(dead.tally()).isEqualTo(new Tally(2, 0, 0));
+  }
+
+  @Test
+  void hurriedReceiveDoesNotStayForItsMove() {
+    source.deadLetterTo(shards.queueOn(1, STANDARD).part, 1);
+    exhaust(source, List.of("poison"));
+    shards.silentShards.add(1);
+    var replies = new ArrayList<Reply>();
+
+    source.start(new Call.Receive(1, 30, 0, 77, false, Allowance.ANY, true), replies::add);
+    shards.simulation.runFor(100);
+
+    assertThat(replies).containsExactly(new Reply.Messages(List.of()));
   }
 }

@@ -46,6 +46,26 @@ class QueueMemoryTest {
   }
 
   @Test
+  void leasesThatCanNoLongerBeReplayedAreNotCharged() {
+    start(_ -> LIMIT_BYTES);
+    var abandoned = greedyQueue(0, STANDARD);
+    abandoned.send(numbered("job", 1_000));
+    abandoned.receiveAll(30);
+    shards.simulation.runFor(280_000);
+    assertThat(shards.chargedBytes()).isGreaterThan(900L * Attempts.ENTRY_BYTES);
+
+    shards.simulation.runFor(35_000);
+    assertThat(shards.chargedBytes()).as("on any replica").isLessThan(4_000);
+
+    abandoned.send("moves the log's time on");
+    abandoned.receiveOne(30);
+    shards.restartAll();
+    abandoned.tally();
+    shards.simulation.runFor(10_000);
+    assertThat(shards.chargedBytes()).as("after a restart").isLessThan(4_000);
+  }
+
+  @Test
   void shareCoversAllOfATenantsQueuesAndShards() {
     start(_ -> LIMIT_BYTES);
     var held = new ArrayList<Integer>();

@@ -34,6 +34,19 @@ final class SimulatedShards {
   static final Rules STANDARD = new Rules(false, 345_600, 2_000_000, null);
   static final Rules FIFO = new Rules(true, 345_600, 2_000_000, null);
 
+  private static final Engine.Names NO_NAMES =
+      new Engine.Names() {
+        @Override
+        public String nameOf(long subject) {
+          return "";
+        }
+
+        @Override
+        public Part successorOf(Part part, String name, long neighbour) {
+          return part;
+        }
+      };
+
   private static final long ATTEMPT_MILLIS = 3000;
   private static final long RETRY_MILLIS = 20;
 
@@ -225,6 +238,7 @@ final class SimulatedShards {
             shard == 0 ? withFaults(loop, stream) : stream,
             state,
             courier,
+            NO_NAMES,
             limits,
             work);
     Runnable drop =

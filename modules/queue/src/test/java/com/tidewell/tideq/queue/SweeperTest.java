@@ -213,4 +213,20 @@ class SweeperTest {
     assertThat(queue.tally()).isEqualTo(new Tally(1, 20, 1));
     assertThat(queue.drain()).containsExactly("waiting");
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void recordIsRetiredOnTimeThoughOlderMessagesWereDeletedLately(int count) {
+    queue.send(numbered("slow", count));
+    var slow = queue.receiveAll(3600);
+    queue.send("quick");
+    var quick = queue.receiveOne(3600);
+    queue.delete(quick);
+    simulation.runFor(280_000);
+    queue.deleteAll(slow);
+
+    simulation.runFor(85_000);
+
+    assertThat(queue.recordKeys()).hasSize(count).doesNotContain(quick.sequence());
+  }
 }

@@ -61,6 +61,11 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
     return queue.withVersion(revision).withParts(List.copyOf(parts), queue.formerWidths());
   }
 
+  /** Whether the queue has changed since that part was made. */
+  public boolean isNewerThan(Part part) {
+    return queue.version() > revisionOf(part.subject());
+  }
+
   /** The revision of the write that made the subject. */
   static long revisionOf(long subject) {
     return subject & ((1L << REVISION_BITS) - 1);

@@ -117,7 +117,15 @@ public final class LaneHost {
             streamHost, sizes.stream(), () -> catalog.topology().placement(shard).hosts());
     var state = new ReplicatedStateStore(stateHost, sizes.statePages());
     var engine =
-        new QueueEngine(shard, loop, stream, state, router.courier(), sizes.engine(), workspace);
+        new QueueEngine(
+            shard,
+            loop,
+            stream,
+            state,
+            router.courier(),
+            new CatalogNames(catalog.tables(), index),
+            sizes.engine(),
+            workspace);
     var door =
         new ShardHost(
             shard, transport, engine, state.replica(), catalog.topology(), catalog.revocations());

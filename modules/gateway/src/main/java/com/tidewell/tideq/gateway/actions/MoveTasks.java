@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.WideRedrives;
@@ -10,6 +9,7 @@ import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ final class MoveTasks {
           "DestinationArn", "It must be another queue of the same type, standard or FIFO.");
     }
     return Routes.other(exchange, destination, notFound("DestinationArn"))
-        .thenCompose(queue -> start(exchange, source, queue.parts().getFirst(), perSecond));
+        .thenCompose(queue -> start(exchange, source, queue, perSecond));
   }
 
   static CompletableFuture<Result> list(Exchange exchange) {
@@ -80,7 +80,7 @@ final class MoveTasks {
   }
 
   private static CompletableFuture<Result> start(
-      Exchange exchange, QueueName source, @Nullable Part destination, int perSecond) {
+      Exchange exchange, QueueName source, @Nullable Queue destination, int perSecond) {
     return onSource(
         exchange,
         source,
@@ -93,16 +93,29 @@ final class MoveTasks {
                   if (sources.isEmpty())
                     throw Params.invalid(
                         "SourceArn", "The queue must be the dead-letter queue of another.");
-                  long id = exchange.context().keys().moveTask(queue, exchange.invocation());
-                  return WideRedrives.start(exchange, queue, id, destination, perSecond)
-                      .thenApply(started -> {
-                        if (!started)
-                          throw Params.invalid(
-                                  "SourceArn", "The queue has an active move task already.")
-                              .conclusively();
-                        return out -> out.text("TaskHandle", handle(exchange, queue, id));
-                      });
+                  var keys = exchange.context().keys();
+                  var order =
+                      new WideRedrives.Order(
+                          keys.moveTask(queue, exchange.invocation()),
+                          keys.doubtfulMoveTask(queue, exchange.invocation()),
+                          destination,
+                          perSecond);
+                  return WideRedrives.start(exchange, queue, order)
+                      .thenApply(tasks -> started(exchange, queue, order, tasks));
                 }));
+  }
+
+  /** Nothing records a refusal, so none says anything of the call's other attempts. */
+  private static Result started(
+      Exchange exchange, Queue queue, WideRedrives.Order order, List<Redrive> tasks) {
+    if (tasks.stream().anyMatch(task -> task.id() == order.id()))
+      return out -> out.text("TaskHandle", handle(exchange, queue, order.id()));
+    if (order.doubtfulCall() != 0
+        && tasks.stream().anyMatch(task -> task.start().doubtfulCall() == order.doubtfulCall()))
+      throw SqsError.UNAVAILABLE.because(
+          "A task was started under this amz-sdk-invocation-id, perhaps by another attempt at this call."
+              + " See ListMessageMoveTasks.");
+    throw Params.invalid("SourceArn", "The queue has an active move task already.");
   }
 
   private static CompletableFuture<Result> onSource(
@@ -111,16 +124,14 @@ final class MoveTasks {
   }
 
   private static Result describe(Exchange exchange, Queue queue, Redrive task) {
-    var destination =
-        task.destination() == null
-            ? null
-            : exchange.directory().queueOf(task.destination().subject());
+    String destination = destinationName(exchange, task);
     return out -> {
       if (task.status() == Redrive.Status.RUNNING)
         out.text("TaskHandle", handle(exchange, queue, task.id()));
       out.text("SourceArn", QueueName.of(queue).arn(exchange.region()));
-      if (destination != null && exchange.caller().scope().covers(destination.name()))
-        out.text("DestinationArn", QueueName.of(destination).arn(exchange.region()));
+      if (!destination.isEmpty() && exchange.caller().scope().covers(destination))
+        out.text(
+            "DestinationArn", new QueueName(queue.account(), destination).arn(exchange.region()));
       if (task.perSecond() > 0) out.number("MaxNumberOfMessagesPerSecond", task.perSecond());
       out.number("ApproximateNumberOfMessagesMoved", task.moved());
       out.number("ApproximateNumberOfMessagesToMove", task.toMove());
@@ -129,6 +140,13 @@ final class MoveTasks {
       out.text("Status", failure == null ? task.status().name() : "FAILED");
       out.optionalText("FailureReason", failure);
     };
+  }
+
+  /** Empty if there is none. A task of an older format knows only its destination's subject. */
+  private static String destinationName(Exchange exchange, Redrive task) {
+    var part = task.destination();
+    var queue = part == null ? null : exchange.directory().queueOf(part.subject());
+    return queue == null ? task.start().destinationName() : queue.name();
   }
 
   private static @Nullable String failureReason(Redrive.Status status) {

@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.message.MessageIds;
 import com.tidewell.tideq.gateway.settings.Limits;
@@ -24,8 +25,26 @@ import org.jspecify.annotations.Nullable;
 final class Peeking {
   private static final int DEFAULT_PAGE_SIZE = 100;
 
-  /** Where a page token leads on from. */
-  private record Cursor(long subject, long sequence) {}
+  /**
+   * Where a page token leads on from.
+   *
+   * @param newest the part's last message at its first page, or 0 before that page. A later dead
+   *     letter is left out: it may have been listed already, and come back round a cycle.
+   */
+  private record Cursor(long subject, long sequence, long newest) {
+    static Cursor read(Decoder in) {
+      return new Cursor(in.number(), in.number(), in.remaining() > 0 ? in.number() : 0);
+    }
+
+    void write(Encoder out) {
+      out.number(subject).number(sequence);
+      if (newest != 0) out.number(newest);
+    }
+
+    boolean lists(Reply.Listed listed) {
+      return newest == 0 || listed.sequence() <= newest || listed.origin() == null;
+    }
+  }
 
   private Peeking() {}
 
@@ -33,11 +52,12 @@ final class Peeking {
   static OnRoute<Result> list(Exchange exchange) {
     int max = exchange.params().integer("MaxResults", 1, Limits.MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
     var token = QueueListings.token(exchange, Handles.Kind.MESSAGE_PAGE);
-    var after = token == null ? null : new Cursor(token.number(), token.number());
+    var given = token == null ? null : Cursor.read(token);
     return queue -> {
-      var part = after == null ? queue.parts().getFirst() : Routes.partOf(queue, after.subject());
+      var after = given != null ? given : new Cursor(queue.parts().getFirst().subject(), 0, 0);
+      var part = Routes.partOf(queue, after.subject());
       if (part == null) throw QueueListings.invalidToken();
-      var call = new Call.ListMessages(after == null ? 0 : after.sequence(), max);
+      var call = new Call.ListMessages(after.sequence(), max);
       return exchange
           .call(queue, part, call)
           .thenApply(page ->
@@ -46,9 +66,10 @@ final class Peeking {
                     "Messages",
                     "Message",
                     page.messages().stream()
+                        .filter(after::lists)
                         .map(listed -> describe(exchange, part, listed))
                         .toList());
-                out.optionalText("NextToken", nextToken(exchange, queue, part, page.resumeAfter()));
+                out.optionalText("NextToken", nextToken(exchange, queue, part, after, page));
               });
     };
   }
@@ -93,14 +114,14 @@ final class Peeking {
   }
 
   private static @Nullable String nextToken(
-      Exchange exchange, Queue queue, Part part, long resumeAfter) {
+      Exchange exchange, Queue queue, Part part, Cursor before, Reply.Listing page) {
+    long resumeAfter = page.resumeAfter();
     int next = queue.parts().indexOf(part) + (resumeAfter == 0 ? 1 : 0);
     if (next == queue.parts().size()) return null;
-    long subject = queue.parts().get(next).subject();
-    return exchange
-        .context()
-        .handles()
-        .seal(Handles.Kind.MESSAGE_PAGE, out -> out.number(subject).number(resumeAfter));
+    long newest = before.newest() == 0 ? page.lastSequence() : before.newest();
+    var cursor =
+        new Cursor(queue.parts().get(next).subject(), resumeAfter, resumeAfter == 0 ? 0 : newest);
+    return exchange.context().handles().seal(Handles.Kind.MESSAGE_PAGE, cursor::write);
   }
 
   private static Result describe(Exchange exchange, Part part, Reply.Listed listed) {

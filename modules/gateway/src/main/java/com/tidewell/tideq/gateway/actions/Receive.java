@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.ReceiveFrame;
@@ -154,12 +155,20 @@ final class Receive extends MessageAction {
   }
 
   int waitLeftMillis() {
-    int seconds = waitSeconds == QUEUES_OWN ? route().waitSeconds() : waitSeconds;
-    return seconds == 0 ? 0 : (int) Math.max(0, 1000L * seconds - exchange().elapsedMillis());
+    long wholeMillis = wholeWaitMillis();
+    return wholeMillis == 0 ? 0 : (int) Math.max(0, wholeMillis - exchange().elapsedMillis());
+  }
+
+  private long wholeWaitMillis() {
+    return 1000L * (waitSeconds == QUEUES_OWN ? route().waitSeconds() : waitSeconds);
   }
 
   Call.Receive toRecord(int waitMillis) {
-    return new Call.Receive(max, hideSeconds(), waitMillis, attempt, replay);
+    // A wide queue's parts are asked in turn, and must not each add their overtime.
+    boolean hurried =
+        exchange().elapsedMillis() >= wholeWaitMillis() + Call.Receive.OVERTIME_MILLIS;
+    return new Call.Receive(
+        max, hideSeconds(), waitMillis, attempt, replay, Allowance.ANY, hurried);
   }
 
   /** The attempt picks the part that is asked first, so that none of them starves. */

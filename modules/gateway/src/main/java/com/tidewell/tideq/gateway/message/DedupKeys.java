@@ -114,6 +114,13 @@ public final class DedupKeys {
     return notZero();
   }
 
+  /** What the attempts at a start share if their ID is too doubtful for its own. Else 0. */
+  public long doubtfulMoveTask(Queue queue, Invocation invocation) {
+    if (invocation.unique() || !invocation.hasId()) return 0;
+    start(Purpose.MOVE_TASK, queue.parts().getFirst().subject(), invocation, true);
+    return notZero();
+  }
+
   /** The same in every queue, since a message keeps its group when it is moved. */
   public long group(Slice groupId) {
     start(Purpose.GROUP).value(groupId);
