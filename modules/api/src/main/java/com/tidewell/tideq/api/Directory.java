@@ -91,8 +91,14 @@ public interface Directory {
    */
   CompletableFuture<Boolean> delete(long account, String name, @Nullable CallStamp call);
 
-  /** When a client last deleted a queue of that name, by this node's copy. 0 if not lately. */
-  long deletedSeconds(long account, String name);
+  /** When a queue was deleted, by a node's clock, and by the clock of the client that did it. */
+  record Deletion(long seconds, long signedSeconds) {}
+
+  /**
+   * A client's last deletion of a queue of that name, by this node's copy, if it was lately. Such a
+   * name stays free for {@link com.tidewell.tideq.base.CallLimits#PROMPT_MILLIS}.
+   */
+  @Nullable Deletion lastDeletion(long account, String name);
 
   /** The account's queues whose names have the prefix and sort after {@code afterName}. */
   CompletableFuture<List<Queue>> list(long account, String prefix, String afterName, int max);

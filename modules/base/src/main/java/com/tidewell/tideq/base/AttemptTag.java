@@ -16,8 +16,14 @@ public final class AttemptTag {
   /** The number of an attempt whose hash is made with no ID of its call. */
   public static final int ANONYMOUS = 0;
 
+  /** The same, from a client that waits a minute or more before it retries. */
+  public static final int ANONYMOUS_AND_SLOW = 127;
+
+  /** Higher numbers count as this one. */
+  public static final int LAST_NUMBER = ANONYMOUS_AND_SLOW - 1;
+
   /** As in SQS. Any longer would hold up new calls, which all have the same hash. */
-  public static final int ANONYMOUS_LOCK_OUT_SECONDS = 60;
+  private static final int ANONYMOUS_LOCK_OUT_SECONDS = 60;
 
   /** A dedup window, which covers an SDK's last retry. */
   public static final int LOCK_OUT_SECONDS = 300 + (int) (CallLimits.UNDER_WAY_MILLIS / 1000);
@@ -34,7 +40,7 @@ public final class AttemptTag {
   /**
    * For one request.
    *
-   * @param number of this attempt at its call, from 1, or {@link #ANONYMOUS}
+   * @param number of this attempt at its call, from 1 to {@link #LAST_NUMBER}, or an anonymous one
    * @param request differs between any two requests, in its low 56 bits
    */
   public static long doubtful(int number, long request) {
@@ -48,7 +54,7 @@ public final class AttemptTag {
   }
 
   public static boolean isAnonymous(long tag) {
-    return isDoubtful(tag) && number(tag) == ANONYMOUS;
+    return number(tag) == ANONYMOUS || number(tag) == ANONYMOUS_AND_SLOW;
   }
 
   /** Whether an attempt with this tag can be a repeat of one that was stored with the other. */
@@ -66,7 +72,7 @@ public final class AttemptTag {
    * For how long after a destructive call another with its hash and this doubtful tag is refused.
    */
   public static int lockOutSeconds(long tag) {
-    return isAnonymous(tag) ? ANONYMOUS_LOCK_OUT_SECONDS : LOCK_OUT_SECONDS;
+    return number(tag) == ANONYMOUS ? ANONYMOUS_LOCK_OUT_SECONDS : LOCK_OUT_SECONDS;
   }
 
   /** Only a doubtful tag takes more than four bytes. */

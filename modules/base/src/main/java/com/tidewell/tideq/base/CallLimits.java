@@ -17,5 +17,11 @@ public final class CallLimits {
    */
   public static final long PATIENCE_MILLIS = UNDER_WAY_MILLIS * 2 / 3;
 
+  /**
+   * A call that seems older has been held up. Its arrival is known only to within two seconds, so a
+   * younger one may have come just now.
+   */
+  public static final long PROMPT_MILLIS = 3_000;
+
   private CallLimits() {}
 }

@@ -46,7 +46,7 @@ class RetriedChangeTest {
     cluster.finish(delete(3, unique(1)));
 
     assertThat(cluster.drain(3, cluster.lookUp(3, "jobs"))).containsExactly("newer");
-    assertThat(cluster.node(3).backend(0).directory().deletedSeconds(ACCOUNT, "jobs")).isPositive();
+    assertThat(cluster.node(3).backend(0).directory().lastDeletion(ACCOUNT, "jobs")).isNotNull();
     cluster.finish(delete(3, unique(2)));
     assertGoneOnEveryNode();
   }
@@ -210,6 +210,18 @@ class RetriedChangeTest {
 
     assertThat(cluster.finish(revoke(2, doubtful(number, seconds)))).isEmpty();
     assertRejected(revoke(3, doubtful(number, seconds + 1)));
+  }
+
+  @Test
+  void aNameStaysFreeUntilEveryOlderCallCanBeToldByItsAge() {
+    cluster.create(2, "jobs");
+    cluster.on(1, node -> node.directory().delete(ACCOUNT, "jobs", doubtful(1, 0)));
+    var clock = cluster.node(2).backend(0).loop();
+    long deletedMillis = clock.nowMillis();
+
+    cluster.create(2, "jobs");
+
+    assertThat(clock.nowMillis() - deletedMillis).isBetween(3_000L, 4_000L);
   }
 
   @Test

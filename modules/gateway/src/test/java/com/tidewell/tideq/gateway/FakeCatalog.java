@@ -47,6 +47,8 @@ final class FakeCatalog implements Directory, Admin {
   /** When any name is said to have been deleted. */
   long deletedSeconds;
 
+  long deletionSignedSeconds = Long.MAX_VALUE;
+
   /** When updates are said to be made. */
   long nowSeconds;
 
@@ -147,8 +149,8 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public long deletedSeconds(long account, String name) {
-    return deletedSeconds;
+  public @Nullable Deletion lastDeletion(long account, String name) {
+    return deletedSeconds == 0 ? null : new Deletion(deletedSeconds, deletionSignedSeconds);
   }
 
   @Override

@@ -25,6 +25,7 @@ class RetriesTest {
   private static final String DOTNET = "aws-sdk-dotnet-coreclr/4.0.4 ua/2.1 api/SQS";
   private static final String PHP = "aws-sdk-php/3.391.1 ua/2.1 lang/php#8.2.37 GuzzleHttp/7";
   private static final String KOTLIN = "aws-sdk-kotlin/1.6.62 ua/2.1 api/sqs#1.6.62 lang/kotlin";
+  private static final String BOTO_2021 = "Boto3/1.17.0 Python/3.8 Botocore/1.20.0";
   private static final String[] NO_ID = {};
 
   record Client(String name, boolean uniqueIds, List<String[]> attempts) {
@@ -205,6 +206,52 @@ class RetriesTest {
     assertThat(node.call("PurgeQueue", JOBS, attempt(BOTO, 1)).status()).isEqualTo(200);
     node.loop.runFor(61_000);
     assertThat(node.call("PurgeQueue", JOBS, NO_ID).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "aws-cli/2.9.19, 315",
+    BOTO_2021 + ", 315",
+    "aws-sdk-nodejs/2.1692.0, 315",
+    "curl/8.5, 60"
+  })
+  void aLockOutWithNoIdOutlastsTheClientsOwnRetries(String agent, int seconds) {
+    node.call("PurgeQueue", JOBS, "User-Agent", agent);
+    node.call("DeleteQueue", JOBS, "User-Agent", agent);
+
+    long purge = node.shards.callsOf(Call.Purge.class).getFirst().key().attempt();
+    assertThat(List.of(purge, node.catalog.stamps.getLast().attempt()))
+        .allMatch(AttemptTag::isAnonymous)
+        .allMatch(tag -> AttemptTag.lockOutSeconds(tag) == seconds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SendMessage", "PurgeQueue", "ReceiveMessage"})
+  void aCallThatHasWaitedInAPausedNodeDoesNotReachAQueueThatWasMadeAgain(String action) {
+    node.loop.runFor(5_000);
+    var socket = node.connect();
+    String late = node.request(action, SEND, attempt(BOTO, 1));
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+    node.loop.pauseFor(3_100);
+
+    socket.write(late);
+    node.loop.runFor(1_000);
+
+    assertThat(socket.read().status()).isEqualTo(503);
+    assertThat(node.shards.calls).isEmpty();
+    node.loop.runFor(2_000);
+    assertThat(node.call(action, SEND, attempt(BOTO, 1)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientWithASlowClockCanPurgeAQueueThatItHasMadeAgain() {
+    node.call("SendMessage", SEND);
+    node.catalog.deletionSignedSeconds = node.loop.wallMillis() / 1000;
+    String purge = node.request("PurgeQueue", JOBS, attempt(BOTO, 1));
+    node.loop.runFor(10_000);
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+
+    assertThat(node.exchange(purge).status()).isEqualTo(200);
   }
 
   @ParameterizedTest

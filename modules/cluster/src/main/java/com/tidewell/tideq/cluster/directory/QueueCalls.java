@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.base.Loop;
@@ -53,8 +54,8 @@ final class QueueCalls {
     run(job, recent, name, call, (turn, attempt) -> changes.delete(turn, name, attempt));
   }
 
-  long deletedSeconds(QueueName name) {
-    return recent.deletedSeconds(name);
+  @Nullable Deletion lastDeletion(QueueName name) {
+    return recent.lastDeletion(name);
   }
 
   private <T> void run(

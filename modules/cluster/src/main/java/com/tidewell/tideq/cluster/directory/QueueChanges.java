@@ -1,10 +1,12 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -96,9 +98,24 @@ final class QueueChanges {
       QueueSettings settings,
       Consumer<QueueSettings> checkExisting,
       Attempt attempt) {
+    create(job, name, settings, checkExisting, attempt, null);
+  }
+
+  /**
+   * A name stays free for a while after a deletion, so that a call which arrived before that can be
+   * told by its age, and kept from the new queue.
+   */
+  private void create(
+      Job<Queue> job,
+      QueueName name,
+      QueueSettings settings,
+      Consumer<QueueSettings> checkExisting,
+      Attempt attempt,
+      @Nullable Deletion waitedOut) {
     long asOf = catalog.revision();
     var entry = queues.get(name);
-    Runnable again = () -> create(job, name, settings, checkExisting, attempt);
+    var deletion = recent.lastDeletion(name);
+    Runnable again = () -> create(job, name, settings, checkExisting, attempt, waitedOut);
     if (entry != null && entry.phase() != QueueEntry.Phase.SETTLED) {
       finish(job, entry, again);
     } else if (attempt.hasSucceeded()) {
@@ -107,6 +124,10 @@ final class QueueChanges {
       adopt(job, entry.queue(), checkExisting);
     } else if (!hasRoomForQueue(name.account())) {
       job.refuse(Refusal.TOO_MANY_QUEUES);
+    } else if (deletion != null && !deletion.equals(waitedOut)) {
+      loop.schedule(
+          CallLimits.PROMPT_MILLIS,
+          () -> job.resume(() -> create(job, name, settings, checkExisting, attempt, deletion)));
     } else {
       place(
           job,

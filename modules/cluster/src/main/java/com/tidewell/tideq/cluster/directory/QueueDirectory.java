@@ -91,8 +91,8 @@ record QueueDirectory(
   }
 
   @Override
-  public long deletedSeconds(long account, String name) {
-    return calls.deletedSeconds(new QueueName(account, name));
+  public @Nullable Deletion lastDeletion(long account, String name) {
+    return calls.lastDeletion(new QueueName(account, name));
   }
 
   @Override

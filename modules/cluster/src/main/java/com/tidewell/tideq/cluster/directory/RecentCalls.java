@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -128,6 +129,8 @@ public final class RecentCalls {
   }
 
   private static boolean follows(CallStamp later, CallStamp earlier) {
+    if (AttemptTag.isAnonymous(earlier.attempt()) && later.attempt() != earlier.attempt())
+      return later.signedSeconds() > earlier.signedSeconds();
     return AttemptTag.mayRepeat(later.attempt(), earlier.attempt())
         || (!AttemptTag.mayRepeat(earlier.attempt(), later.attempt())
             && later.signedSeconds() > earlier.signedSeconds());
@@ -162,9 +165,12 @@ public final class RecentCalls {
     return possible(call).filter(Note::found).reduce((_, newer) -> newer).orElse(null);
   }
 
-  /** By a node's clock, or 0. */
-  long deletedSeconds(QueueName name) {
-    return withHash(hashOf(name)).mapToLong(note -> note.call.signedSeconds()).max().orElse(0);
+  @Nullable Deletion lastDeletion(QueueName name) {
+    return withHash(hashOf(name))
+        .reduce((_, newer) -> newer)
+        .filter(note -> loop.wallMillis() / 1000 - note.notedSeconds <= KEPT_SECONDS)
+        .map(note -> new Deletion(note.notedSeconds, note.call.signedSeconds()))
+        .orElse(null);
   }
 
   /** The edits that note the call, and that it deletes that queue, if it does. */
@@ -172,7 +178,7 @@ public final class RecentCalls {
     long nowSeconds = loop.wallMillis() / 1000;
     var note = new Note(account, call, found, nowSeconds);
     if (deleted == null) return add(note);
-    var byName = new CallStamp(hashOf(deleted), AttemptTag.ANY, nowSeconds);
+    var byName = new CallStamp(hashOf(deleted), AttemptTag.ANY, call.signedSeconds());
     return add(note, new Note(account, byName, true, nowSeconds));
   }
 

@@ -145,8 +145,30 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
 
   /** Whether an attempt at this call, the client's or this node's, may have changed something. */
   public boolean mayHaveActed() {
-    boolean onlyLooks = action.startsWith("Get") || action.startsWith("List");
-    return !onlyLooks && (attempts.areInDoubt() || invocation().isRetry());
+    return !onlyLooks() && (attempts.areInDoubt() || invocation().isRetry());
+  }
+
+  private boolean onlyLooks() {
+    return action.startsWith("Get") || action.startsWith("List");
+  }
+
+  /** Whether the call has been held up, and may have arrived when the name had another queue. */
+  boolean mayBeOlderThan(QueueRoute route) {
+    return isHeldUp() && mayBeOlderThan(route.queue());
+  }
+
+  boolean mayBeOlderThan(Queue queue) {
+    return isHeldUp()
+        && !onlyLooks()
+        && context.backend().directory().lastDeletion(queue.account(), queue.name()) != null;
+  }
+
+  private boolean isHeldUp() {
+    return context
+        .backend()
+        .loop()
+        .clusterClock()
+        .isOlderThan(arrivedMillis(), CallLimits.PROMPT_MILLIS);
   }
 
   /**

@@ -195,7 +195,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   private boolean tryRun(QueueRoute known) {
     route = known;
     var request = exchange();
-    if (!request.isInScope(known)) return false;
+    if (!request.isInScope(known) || request.mayBeOlderThan(known)) return false;
     try {
       if (known.account() != request.account())
         Routes.checkGrant(request, known.queue(), type.permission);

@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.WideCalls;
@@ -86,7 +87,7 @@ final class QueueActions {
   private static CompletableFuture<Result> purge(Exchange exchange, Queue queue) {
     var key = exchange.context().keys().purge(queue, exchange.invocation());
     var purged =
-        mayHaveMetFormerQueue(exchange, queue)
+        mayHaveMetFormerQueue(exchange, queue, key)
             ? WideCalls.finishPurge(exchange, queue, key)
             : WideCalls.purge(exchange, queue, key);
     return purged
@@ -110,14 +111,15 @@ final class QueueActions {
   }
 
   /** Whether an earlier attempt may have gone to a queue of this name whose keys died with it. */
-  private static boolean mayHaveMetFormerQueue(Exchange exchange, Queue queue) {
+  private static boolean mayHaveMetFormerQueue(Exchange exchange, Queue queue, DedupKey key) {
+    var deletion = exchange.directory().lastDeletion(queue.account(), queue.name());
+    if (deletion == null
+        || exchange.wallSeconds() - deletion.seconds() > AttemptTag.lockOutSeconds(key.attempt()))
+      return false;
     var call = exchange.invocation();
-    long deletedSeconds = exchange.directory().deletedSeconds(queue.account(), queue.name());
-    long sinceSeconds = exchange.wallSeconds() - deletedSeconds;
-    if (call.attempt() == 0) return sinceSeconds <= AttemptTag.ANONYMOUS_LOCK_OUT_SECONDS;
-    // A proxy repeats a first attempt as it was signed.
-    return sinceSeconds <= AttemptTag.LOCK_OUT_SECONDS
-        && (call.isRetry() || call.signedSeconds() + CLOCK_SLACK_SECONDS < deletedSeconds);
+    // A proxy repeats a first attempt as it was signed. A slow clock must not look like that.
+    long deletedSeconds = Math.min(deletion.seconds(), deletion.signedSeconds());
+    return call.attempt() != 1 || call.signedSeconds() + CLOCK_SLACK_SECONDS < deletedSeconds;
   }
 
   /** With nothing to purge, it does not matter whether the call is new. */

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletionException;
 public final class Refusals {
   static final String MAY_BE_RETRY =
       "This call cannot be told from the retry of a recent one, and could destroy what is newer."
-          + " Make it again in 60 seconds, or now with a new amz-sdk-invocation-id.";
+          + " Make it again now with a new amz-sdk-invocation-id, or in 60 seconds (315 for the AWS CLI, boto3 and JavaScript 2).";
 
   private Refusals() {}
 

@@ -98,7 +98,8 @@ final class Routes {
   }
 
   private static <T> CompletableFuture<T> runOnce(Exchange exchange, Queue queue, OnRoute<T> step) {
-    if (exchange.attempts().mayHaveReachedAnother(queue)) return failedFuture(Refusals.madeAgain());
+    if (exchange.attempts().mayHaveReachedAnother(queue) || exchange.mayBeOlderThan(queue))
+      return failedFuture(Refusals.madeAgain());
     try {
       return step.run(queue);
     } catch (SqsException refusal) {

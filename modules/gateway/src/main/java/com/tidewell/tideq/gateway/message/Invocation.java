@@ -23,6 +23,7 @@ public final class Invocation {
 
   private final Slice lastAgent = new Slice();
   private Sdk lastSdk = Sdk.DOUBTFUL;
+  private boolean isSlowToRetry;
 
   private long account;
   private Sdk sdk = Sdk.DOUBTFUL;
@@ -41,7 +42,8 @@ public final class Invocation {
     request = number;
     if (view(head, Header.AMZ_SDK_INVOCATION_ID, id).isEmpty())
       view(head, Header.AWS_SDK_INVOCATION_ID, id);
-    sdk = hasId() ? readAgent(view(head, Header.USER_AGENT, header)) : Sdk.DOUBTFUL;
+    readAgent(view(head, Header.USER_AGENT, header));
+    sdk = hasId() ? lastSdk : Sdk.DOUBTFUL;
     attempt = hasId() ? Math.max(0, readAttempt(head)) : 0;
     return this;
   }
@@ -83,7 +85,10 @@ public final class Invocation {
   long tag() {
     if (sdk != Sdk.DOUBTFUL)
       return isSurelyFirst() ? AttemptTag.first(signedSeconds) : AttemptTag.ANY;
-    return AttemptTag.doubtful(hasId() ? Math.max(1, attempt) : AttemptTag.ANONYMOUS, request);
+    if (hasId())
+      return AttemptTag.doubtful(Math.clamp(attempt, 1, AttemptTag.LAST_NUMBER), request);
+    return AttemptTag.doubtful(
+        isSlowToRetry ? AttemptTag.ANONYMOUS_AND_SLOW : AttemptTag.ANONYMOUS, request);
   }
 
   boolean hasId() {
@@ -111,13 +116,13 @@ public final class Invocation {
     return attempt == 1 && sdk != Sdk.REPEATS_UNNUMBERED;
   }
 
-  private Sdk readAgent(Slice name) {
+  private void readAgent(Slice name) {
     if (!name.is(lastAgent)) {
       agent.clear();
       lastAgent.set(agent.raw(name.array(), name.start(), name.length()));
       lastSdk = Sdk.of(name);
+      isSlowToRetry = Sdk.isSlowToRetry(name);
     }
-    return lastSdk;
   }
 
   /** Reads {@code attempt=2; max=3}, or the older {@code 1/40}, which begins with the retries. */

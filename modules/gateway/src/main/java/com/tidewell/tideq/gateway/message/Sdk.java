@@ -33,6 +33,10 @@ enum Sdk {
           "aws-sdk-js/3.",
           "aws-sdk-go-v2/");
 
+  /** By default these wait 60 s for an answer, and the last 120 s. */
+  private static final List<String> SLOW_TO_RETRY =
+      List.of("Botocore", "botocore/", "aws-cli/", "aws-sdk-nodejs/", "aws-sdk-js/2.");
+
   private static final int MINORS = 10_000;
 
   /** The first release of PHP whose {@code uniqid} draws from the kernel. */
@@ -56,6 +60,10 @@ enum Sdk {
     if (after(agent, "aws-sdk-kotlin/") >= 0 && after(agent, "exec-env/AWS_Lambda") < 0)
       return UNIQUE_UNLESS_CLONED;
     return DOUBTFUL;
+  }
+
+  static boolean isSlowToRetry(Slice agent) {
+    return SLOW_TO_RETRY.stream().anyMatch(word -> after(agent, word) >= 0);
   }
 
   /** The index that follows the word in a header, or -1. Eight readable bytes follow any head. */
