@@ -29,6 +29,7 @@ final class ClusterArchive {
             cluster.clusterFile().getParent(),
             "--exclude=node.log",
             "--exclude=tls",
+            "--exclude=ballast",
             "--exclude=founding.yaml",
             "--exclude=LOG*",
             "--exclude=OPTIONS*",

@@ -105,6 +105,36 @@ class StoredDataTest {
 
     sqs.createQueue(r -> r.queueName(name + "-gone"));
     sqs.deleteQueue(r -> r.queueUrl(name + "-gone"));
+    fillWithChanges(sqs, name + "-changed", notes);
+  }
+
+  /** A name's second queue, with changed settings, a redriven message and a changed lease. */
+  private static void fillWithChanges(SqsClient sqs, String name, Properties notes) {
+    sqs.createQueue(r -> r.queueName(name));
+    send(sqs, name, "forgotten");
+    sqs.deleteQueue(r -> r.queueUrl(name));
+    sqs.createQueue(r -> r.queueName(name).tags(Map.of("old", "1")));
+    sqs.untagQueue(r -> r.queueUrl(name).tagKeys("old"));
+    sqs.tagQueue(r -> r.queueUrl(name).tags(Map.of("new", "2")));
+    sqs.createQueue(r -> r.queueName(name + "-dead"));
+    var deadArn = attributes(sqs, name + "-dead").get("QueueArn");
+    var policy = "{\"deadLetterTargetArn\":\"%s\",\"maxReceiveCount\":1}".formatted(deadArn);
+    sqs.setQueueAttributes(r ->
+        r.queueUrl(name)
+            .attributesWithStrings(Map.of("RedrivePolicy", policy, "VisibilityTimeout", "0")));
+    send(sqs, name, "redriven");
+    assertThat(receive(sqs, name)).hasSize(1);
+    assertThat(receive(sqs, name)).isEmpty();
+    sqs.startMessageMoveTask(r -> r.sourceArn(deadArn));
+    var redriven =
+        sqs.receiveMessage(r -> r.queueUrl(name).waitTimeSeconds(20).visibilityTimeout(60))
+            .messages();
+    sqs.setQueueAttributes(
+        r -> r.queueUrl(name).attributesWithStrings(Map.of("RedrivePolicy", "")));
+    var receipt = redriven.getFirst().receiptHandle();
+    sqs.changeMessageVisibility(
+        r -> r.queueUrl(name).receiptHandle(receipt).visibilityTimeout(3600));
+    notes.put(name + ".leased", receipt);
   }
 
   private static void check(Path archive) throws Exception {
@@ -116,6 +146,10 @@ class StoredDataTest {
       }
       check(sqs, "early", notes);
       check(sqs, "late", notes);
+      // The archive of format 1 has none of these.
+      for (var name : List.of("early-changed", "late-changed")) {
+        if (notes.containsKey(name + ".leased")) checkChanges(sqs, name, notes);
+      }
     }
   }
 
@@ -144,6 +178,20 @@ class StoredDataTest {
         .containsExactly(notes.getProperty(name + ".deadId"));
     assertThatThrownBy(() -> sqs.getQueueUrl(r -> r.queueName(name + "-gone")))
         .isInstanceOf(QueueDoesNotExistException.class);
+  }
+
+  private static void checkChanges(SqsClient sqs, String name, Properties notes) {
+    assertThat(sqs.listQueueTags(r -> r.queueUrl(name)).tags()).isEqualTo(Map.of("new", "2"));
+    assertThat(attributes(sqs, name))
+        .doesNotContainKey("RedrivePolicy")
+        .containsEntry("ApproximateNumberOfMessages", "0")
+        .containsEntry("ApproximateNumberOfMessagesNotVisible", "1");
+    var receipt = notes.getProperty(name + ".leased");
+    sqs.changeMessageVisibility(r -> r.queueUrl(name).receiptHandle(receipt).visibilityTimeout(0));
+    assertThat(receive(sqs, name)).extracting(Message::body).containsExactly("redriven");
+    assertThat(receive(sqs, name + "-dead")).isEmpty();
+    var deadArn = attributes(sqs, name + "-dead").get("QueueArn");
+    assertThat(sqs.listMessageMoveTasks(r -> r.sourceArn(deadArn)).results()).hasSize(1);
   }
 
   private static String send(SqsClient sqs, String queue, String body) {

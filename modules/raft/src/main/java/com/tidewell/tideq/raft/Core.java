@@ -23,6 +23,7 @@ final class Core<W extends Waiter> {
   final Promises promises;
   final RaftLog log;
   final Suspicion suspicion;
+  final RollCall rollCall;
   final Election election;
   final Succession succession;
   final Following following;
@@ -62,6 +63,7 @@ final class Core<W extends Waiter> {
         new Promises(group.storage, clock, new HardState(0, 0, cleared, LogClock.Reading.NONE));
     log = new RaftLog(group, Membership.ofVoters(founders), this::synced);
     suspicion = new Suspicion(this);
+    rollCall = new RollCall(this);
     election = new Election(this);
     succession = new Succession(this);
     following = new Following(this);

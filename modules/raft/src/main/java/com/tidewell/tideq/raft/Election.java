@@ -37,6 +37,10 @@ final class Election {
   private final Group group;
   private final RaftLog log;
   private final Map<Integer, Trust> votes = new TreeMap<>();
+
+  /** By candidate, the last request that came during the roll call. */
+  private final Map<Integer, VoteRequest> heldRequests = new TreeMap<>();
+
   private Phase phase = Phase.IDLE;
   private long nonce;
   private int silentTicks;
@@ -61,6 +65,14 @@ final class Election {
   void hurry() {
     hurriedTries = HURRIED_TRIES;
     group.after(0, this::canvassIfIdle);
+  }
+
+  void afterRollCall() {
+    heldRequests.forEach((candidate, request) -> {
+      if (request.term() == core.term()) onVoteRequest(candidate, request);
+    });
+    heldRequests.clear();
+    if (hurriedTries > 0) canvassIfIdle();
   }
 
   void tick() {
@@ -110,6 +122,7 @@ final class Election {
 
   /** For the log. */
   String describe() {
+    if (core.rollCall.isOpen()) return "has just started, and waits to hear from the other voters";
     if (!canLead())
       return "cannot stand (voter: %b, %s, installing a snapshot: %b)"
           .formatted(
@@ -175,6 +188,10 @@ final class Election {
   }
 
   void onVoteRequest(int candidate, VoteRequest request) {
+    if (core.rollCall.isOpen()) {
+      heldRequests.put(candidate, request);
+      return;
+    }
     int comparison =
         request.lastTerm() != log.lastTerm()
             ? Long.compare(request.lastTerm(), log.lastTerm())
@@ -184,6 +201,7 @@ final class Election {
       standInstead(request);
       return;
     }
+    if (core.rollCall.knowsBetterThan(request.lastTerm(), request.lastIndex())) return;
     var vote = new Vote(core.term(), request.nonce(), core.suspicion.trust());
     if (request.preliminary()) {
       if (hasLiveLeader()) return;
@@ -244,6 +262,8 @@ final class Election {
   private boolean canLead() {
     return log.membership().isVoter(group.self)
         && core.suspicion.trust() != Trust.LOST
+        && !core.rollCall.isOpen()
+        && !core.rollCall.knowsBetterThan(log.lastTerm(), log.lastIndex())
         && !core.puller.isInstalling()
         && !group.isDiskStalled();
   }
@@ -253,6 +273,7 @@ final class Election {
   }
 
   private void canvass() {
+    if (core.rollCall.isOpen()) return;
     silentTicks = 0;
     drawPatience();
     if (hurriedTries > 0) hurriedTries--;

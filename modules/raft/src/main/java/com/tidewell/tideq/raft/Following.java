@@ -57,13 +57,13 @@ final class Following {
     owesAck = heartbeat.round() <= round;
     round = Math.max(round, heartbeat.round());
     core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);
-    if (!owesAck) group.sendUrgent(leader, ack());
+    if (!owesAck && mayAnswer()) group.sendUrgent(leader, ack());
     learnCommit(heartbeat.commit());
     log.forgetUpTo(heartbeat.heldByAll());
   }
 
   void tick() {
-    if (owesAck && core.leader() != 0) group.sendUrgent(core.leader(), ack());
+    if (owesAck && mayAnswer()) group.sendUrgent(core.leader(), ack());
     owesAck = false;
   }
 
@@ -107,7 +107,11 @@ final class Following {
 
   /** A sync comes once a turn at most, so its acknowledgement need not wait for the turn's end. */
   void acknowledge() {
-    if (core.leader() != 0 && core.leader() != group.self) group.send(core.leader(), ack());
+    if (mayAnswer()) group.send(core.leader(), ack());
+  }
+
+  private boolean mayAnswer() {
+    return core.leader() != 0 && core.leader() != group.self && !core.rollCall.isOpen();
   }
 
   /**

@@ -7,9 +7,11 @@ import com.tidewell.tideq.raft.Message.Commit;
 import com.tidewell.tideq.raft.Message.Digest;
 import com.tidewell.tideq.raft.Message.DigestRequest;
 import com.tidewell.tideq.raft.Message.FromLeader;
+import com.tidewell.tideq.raft.Message.Hail;
 import com.tidewell.tideq.raft.Message.Heartbeat;
 import com.tidewell.tideq.raft.Message.NewerTerm;
 import com.tidewell.tideq.raft.Message.Offer;
+import com.tidewell.tideq.raft.Message.Present;
 import com.tidewell.tideq.raft.Message.ReadReply;
 import com.tidewell.tideq.raft.Message.Refusal;
 import com.tidewell.tideq.raft.Message.TakeOver;
@@ -38,6 +40,7 @@ final class Inbox {
     group = core.group;
     stalls = new StallLog(core);
     minute = Math.floorDiv(group.loop.nowMillis(), SAVE_TIME_MILLIS);
+    core.rollCall.begin();
   }
 
   void receive(int node, Decoder in) {
@@ -51,7 +54,7 @@ final class Inbox {
     }
     core.suspicion.refresh();
     if (message.term() > core.term()) core.enterTerm(message.term(), 0);
-    if (message.term() == core.term()) {
+    if (message.term() == core.term() || message instanceof Hail || message instanceof Present) {
       dispatch(node, message);
     } else if (message instanceof Heartbeat || message instanceof VoteRequest) {
       if (message instanceof Heartbeat) core.election.watch.heardDeposed(node);
@@ -60,6 +63,7 @@ final class Inbox {
   }
 
   void linkLost(int node) {
+    core.rollCall.linkLost(node);
     var leadership = core.leadership();
     if (leadership != null) {
       leadership.linkLost(node);
@@ -71,6 +75,7 @@ final class Inbox {
 
   void tick() {
     core.suspicion.refresh();
+    core.rollCall.tick();
     core.proposals.tick();
     core.barriers.tick();
     core.puller.tick();
@@ -100,6 +105,8 @@ final class Inbox {
       case Vitals vitals -> core.succession.onVitals(node, vitals);
       case DigestRequest request -> core.verifier.onRequest(node, request);
       case Digest digest -> core.verifier.onDigest(node, digest);
+      case Hail _ -> core.rollCall.onHail(node);
+      case Present present -> core.rollCall.onPresent(node, present);
       case NewerTerm _ -> {}
     }
   }

@@ -7,9 +7,12 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Location;
 import com.tidewell.tideq.storage.Pages;
 import com.tidewell.tideq.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,13 @@ final class Notebook {
     storage = node.attach(STORAGE_GROUP, loop);
     pages = storage.pages(0);
     storage.replay((_, record) -> pages.put(record.head(), record.body()));
+  }
+
+  /** The numbers that have a value in the last checkpoint of a node that has not started. */
+  static List<Integer> savedNumbers(Inspector inspector) {
+    var numbers = new ArrayList<Integer>();
+    inspector.scanSaved(STORAGE_GROUP, 0, (key, _) -> numbers.add(new Decoder(key).fixed32()));
+    return numbers;
   }
 
   @Nullable Decoder read(int number) {

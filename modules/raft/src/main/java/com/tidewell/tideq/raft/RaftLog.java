@@ -95,9 +95,14 @@ final class RaftLog {
     return unapplied.get((int) (index - appliedIndex - 1));
   }
 
-  /** Whether this log has the leader's entry. Those below the base are committed, so it had. */
+  /**
+   * Whether this log has the leader's entry. Those below the base are committed, so it had, unless
+   * a majority has forgotten them. Their terms are gone, but none was above the base's.
+   */
   boolean contains(long index, long term) {
-    return index <= lastIndex() && (index < baseIndex() || window.term(index) == term);
+    if (index >= baseIndex()) return index <= lastIndex() && window.term(index) == term;
+    if (term > window.term(baseIndex())) throw diverged(index);
+    return true;
   }
 
   /** Writes the entry, in place of any that this log has from its index on. It keeps the array. */
@@ -200,8 +205,7 @@ final class RaftLog {
   }
 
   private void removeFrom(long index) {
-    Invariant.check(
-        index > appliedIndex, "entry %d would be replaced, but %d is applied", index, appliedIndex);
+    if (index <= appliedIndex) throw diverged(index);
     syncedIndex = Math.min(syncedIndex, index - 1);
     awaitedIndex = Math.min(awaitedIndex, index - 1);
     while (lastIndex() >= index) {
@@ -215,6 +219,12 @@ final class RaftLog {
       membership = after(membership, entry.read(unapplied(i)));
       lastTimeMillis = entry.timeMillis;
     }
+  }
+
+  private Invariant.Broken diverged(long index) {
+    return Invariant.broken(
+        "entry %d of group %d would be replaced, but %d is applied: the other replicas have lost entries that only this one holds",
+        index, group.id, appliedIndex);
   }
 
   /** Waits for the oldest unsynced entry only. The addresses then tell how many came with it. */

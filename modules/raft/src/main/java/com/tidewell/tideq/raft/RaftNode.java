@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.storage.GroupStorage;
+import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Storage;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,11 @@ public final class RaftNode {
     this.witness = new Witness(storage, housekeepingLoop);
     this.snapshotSlots = new Semaphore(settings.concurrentSnapshots());
     this.spareWindowEntries = new Semaphore(settings.spareWindowEntries());
+  }
+
+  /** The peers of which a node that has not started keeps sightings. */
+  public static List<Integer> sightedNodes(Inspector inspector) {
+    return Notebook.savedNumbers(inspector).stream().filter(number -> number > 0).toList();
   }
 
   /** What the transport must show every greeting and stamp to. */

@@ -15,7 +15,7 @@ import net.jqwik.api.constraints.Size;
 class MessageTest {
   @Property
   void anyBytesAreAMessageOrMalformed(
-      @ForAll @IntRange(max = 20) int kind, @ForAll @Size(max = 60) byte[] rest) {
+      @ForAll @IntRange(max = 22) int kind, @ForAll @Size(max = 60) byte[] rest) {
     Message message;
     try {
       message =

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** One real replica on node 1. Nodes 2 and 3 say only what the test tells them to. */
+/** One real replica on node 1. Nodes 2 and 3 answer its roll call, and say what they are told. */
 final class Puppets {
   static final int REAL = 1;
 
@@ -30,9 +30,7 @@ final class Puppets {
             3,
             node -> {
               if (node.id() == REAL) ledger = new Ledger(node.host(GROUP));
-              else
-                node.peers()
-                    .listen(Ports.raft(GROUP), (_, in) -> heard.get(node.id()).add(decode(in)));
+              else node.peers().listen(Ports.raft(GROUP), (_, in) -> hear(node, decode(in)));
               return node;
             });
     simulation = nodes.simulation();
@@ -104,6 +102,12 @@ final class Puppets {
     nodes.powerCut(REAL);
     nodes.disk(REAL).stall(0);
     nodes.restart(REAL);
+  }
+
+  private void hear(SimulatedNodes.Node puppet, Message message) {
+    heard.get(puppet.id()).add(message);
+    if (message instanceof Message.Hail)
+      puppet.peers().send(REAL, Ports.raft(GROUP), new Message.Present(0, 0, 0, Trust.TRUSTED));
   }
 
   private static Scratch newScratch() {

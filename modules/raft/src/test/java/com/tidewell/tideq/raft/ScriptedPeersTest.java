@@ -4,6 +4,7 @@ import static com.tidewell.tideq.raft.Puppets.REAL;
 import static com.tidewell.tideq.raft.Puppets.append;
 import static com.tidewell.tideq.raft.Replica.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.raft.Message.Heartbeat;
 import com.tidewell.tideq.raft.Message.Vote;
@@ -93,6 +94,16 @@ class ScriptedPeersTest {
     puppets.acknowledge(2, Trust.TRUSTED, 1);
 
     assertThat(passed).containsExactly(true);
+  }
+
+  @Story
+  void replicaWhoseAppliedEntriesTheOthersForgotStopsAndAgreesToNothing(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.say(2, append(1, 0, 0, 0, 10, 11, 12));
+    puppets.say(2, new Heartbeat(1, 1, 3, 3, 0, Long.MAX_VALUE, Trouble.NONE));
+
+    assertThatThrownBy(() -> puppets.say(3, append(2, 1, 1, 0, 20)))
+        .hasStackTraceContaining("entry 2 of group 0 would be replaced");
   }
 
   /** Figure 8 of the Raft paper. */

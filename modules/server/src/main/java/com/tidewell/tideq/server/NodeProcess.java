@@ -51,6 +51,7 @@ public final class NodeProcess {
     Files.createDirectories(nodeDir);
     try (var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail)) {
       NodeStorage.format(disk);
+      new DataOwnership(config, nodeDir, disk).mark();
     }
     HeapCeiling.create(nodeDir);
     YamlFiles.create(NodeConfig.file(nodeDir), config);

@@ -66,7 +66,10 @@ public final class NodeServer implements AutoCloseable {
     // Each loads a native library, which takes half a second.
     var tlsLoad = new FutureTask<>(() -> new NodeTls(config, nodeDir));
     Thread.ofPlatform().name("certificates").daemon().start(tlsLoad);
+    var ownership = new DataOwnership(config, nodeDir, disk);
+    ownership.check();
     storage = NodeStorage.open(disk, storageSettings(config));
+    ownership.mark();
     tls = resultOf(tlsLoad);
     loopGroup = new LoopGroup(config.loopCount(), onFailure);
     loops = loopGroup.loops();

@@ -3,12 +3,14 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.disk.Disk;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What all stored structures share: the version, and the checksum. */
 final class Format {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private Format() {}
 
@@ -29,6 +31,17 @@ final class Format {
   /** What has been encoded, followed by its checksum. */
   static Bytes withChecksum(Encoder out) {
     return out.fixed32(checksum(out.toBytes())).toBytes();
+  }
+
+  /** Replaces a small file atomically and durably. Its content may depend on the open draft. */
+  static void replace(Disk disk, String name, String draft, Supplier<Encoder> content) {
+    disk.delete(draft);
+    try (var file = disk.openToWrite(draft, false)) {
+      file.write(0, withChecksum(content.get()).asBuffer());
+      file.sync();
+    }
+    disk.rename(draft, name);
+    disk.syncDirectory("");
   }
 
   /** The bytes before the checksum, or null if it fails. */

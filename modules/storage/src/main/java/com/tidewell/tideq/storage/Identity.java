@@ -42,15 +42,9 @@ record Identity(long logId, Condition condition, boolean copied) {
 
   /** Replaces the file, atomically and durably. */
   static Identity save(Disk disk, long logId, Condition condition) {
-    disk.delete(DRAFT);
-    try (var file = disk.openToWrite(DRAFT, false)) {
-      var out = new Encoder(64).fixed32(MAGIC).fixed32(Format.VERSION);
-      out.fixed64(logId).choice(condition).text(disk.fingerprint(DRAFT));
-      file.write(0, Format.withChecksum(out).asBuffer());
-      file.sync();
-    }
-    disk.rename(DRAFT, NAME);
-    disk.syncDirectory("");
+    var out = new Encoder(64).fixed32(MAGIC).fixed32(Format.VERSION);
+    out.fixed64(logId).choice(condition);
+    Format.replace(disk, NAME, DRAFT, () -> out.text(disk.fingerprint(DRAFT)));
     return new Identity(logId, condition, false);
   }
 

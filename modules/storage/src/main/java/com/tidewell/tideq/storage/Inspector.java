@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.PageDatabase;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the disk of a stopped node, and changes nothing on it. */
@@ -61,6 +63,20 @@ public final class Inspector {
       problems.add("the page database is missing");
     }
     return withoutPages(Condition.DAMAGED, problems);
+  }
+
+  /** Visits a table's pages as of the last checkpoint, as far as they can be read. */
+  public void scanSaved(int group, int table, BiPredicate<Bytes, Bytes> visitor) {
+    if (!disk.hasPages()) return;
+    int prefix = Keys.PAGE_PREFIX_BYTES;
+    try (var pages = disk.openPages()) {
+      pages.scan(
+          Keys.table(group, table),
+          Keys.table(group, table + 1),
+          (key, value) -> visitor.test(key.slice(prefix, key.length() - prefix), value));
+    } catch (CorruptPagesException _) {
+      // A start meets the same damage, and reports it.
+    }
   }
 
   public LogScan scan(Report report) {

@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * while the catalog has no majority. Each page of changes goes to the node's log as it arrives.
  */
 final class CatalogCopy {
-  private static final int GROUP = -2;
-  private static final int ENTRIES_TABLE = 16;
+  static final int GROUP = -2;
+  static final int ENTRIES_TABLE = 16;
   private static final int POSITION_TABLE = 17;
   private static final Bytes POSITION_KEY = Bytes.wrap(new byte[1]);
   private static final Bytes FOUNDING_KEY = Bytes.wrap(new byte[] {1});

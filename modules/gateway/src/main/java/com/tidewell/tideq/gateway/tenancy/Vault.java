@@ -52,6 +52,10 @@ public final class Vault {
     return new TenantKey(clear.id(), stored, clear.account(), scope, nowSeconds, TenantKey.NEVER);
   }
 
+  public boolean canOpen(TenantKey stored) {
+    return open(stored.id(), stored.account(), stored.sealedSecret()) != null;
+  }
+
   String open(TenantKey stored) {
     var secret = open(stored.id(), stored.account(), stored.sealedSecret());
     if (secret == null)

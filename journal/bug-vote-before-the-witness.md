@@ -1,0 +1,25 @@
+# A rolled-back replica voted before its witness was heard
+
+**Fixed.**
+
+**Found by** an independent tester of consensus. A node's volume went back to a snapshot, and it started together with a node that was behind. The third
+was up, and 150 ms away. The two elected a leader: 40 of 120 acknowledged sends were lost, and the third node exited.
+
+**Cause.** A start trusted its disk until a greeting said otherwise, and waited for no greeting.
+
+**Fix.** `RollCall`: after its start a replica gives no vote or acknowledgement until each other voter has answered, refused its link, or been silent for 5 s.
+
+The same mistake had two more forms:
+
+- A leader commits on its own sync, and tells of that sync up to 100 ms later. No witness could show a rollback of so little, and the manual listed it as a limit.
+  A former leader now compares logs in the roll call, and helps no shorter log to win.
+- Two replicas that were given up in `accept-loss` elected each other before they had heard the survivor. Its answer now brings its term first.
+
+The node that exited used to stay up at its next start, since `RaftLog.contains` took any entry below its base for its own. It now stops if the leader's entry there has a later term than its base.
+
+**What cannot be fixed.** Two replicas that were given up start while the survivor is down. Their disks and all that they hear are the same as in a history in
+which no loss was accepted, and there they must serve: one node is down. So they serve, and what they acknowledge is lost. Wipe such nodes before they start.
+
+**Tests.** `RollCallTest`, and `ScriptedPeersTest.replicaWhoseAppliedEntriesTheOthersForgotStopsAndAgreesToNothing`.
+
+**Cost.** A replica that starts while another voter is silent, and does not refuse connections, counts toward nothing for 5 s. Two new peer messages.
