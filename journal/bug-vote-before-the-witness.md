@@ -23,3 +23,10 @@ which no loss was accepted, and there they must serve: one node is down. So they
 **Tests.** `RollCallTest`, and `ScriptedPeersTest.replicaWhoseAppliedEntriesTheOthersForgotStopsAndAgreesToNothing`.
 
 **Cost.** A replica that starts while another voter is silent, and does not refuse connections, counts toward nothing for 5 s. Two new peer messages.
+
+**Two tests of the stream were changed.** The roll call shifted their random draws, and they failed. Both also fail without it under other seeds.
+
+| Test | Failed without the roll call | Why | Now |
+|---|---|---|---|
+| `RepairTest.anInterruptedSnapshot...` | 16 of 30 seeds | Its bound of 700 bodies left out the second donor's batches. | The bound is computed from the batches in flight: 756. |
+| `StreamWritesTest.twoFullDisksRefuse...` | 9 of 300 seeds | It took the first refusal for a lasting one, though dead records could still be freed. | It fills until refusals have lasted 3 s. |

@@ -180,7 +180,8 @@ class RepairTest {
     cluster.nodes.restart(away);
     cluster.simulation.runUntil(() -> faults.copies >= 500);
     cluster.simulation.runFor(1_000);
-    assertThat(cluster.locations(away)).hasSizeBetween(500, 700);
+    // Two donors' batches may be on their way by then, each of 16 KiB or about 32 bodies.
+    assertThat(cluster.locations(away)).hasSizeBetween(500, 500 + 2 * BodyServer.MAX_BATCHES * 32);
 
     cluster.nodes.powerCut(away);
     cluster.nodes.restart(away);

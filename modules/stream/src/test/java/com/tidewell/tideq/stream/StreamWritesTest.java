@@ -233,10 +233,11 @@ class StreamWritesTest {
     }
     cluster.simulation.runFor(3_000);
     long name = 1;
-    while (!cluster
-        .append(cluster.leader(), ORDERS, messages(name, name + 9))
-        .contains(Refused.DISK_FULL)) {
-      name += 10;
+    // A first refusal can pass, when dead records are freed just after it.
+    for (int refusalsInARow = 0; refusalsInARow < 30; ) {
+      var outcomes = cluster.append(cluster.leader(), ORDERS, messages(name, name + 9));
+      refusalsInARow = outcomes.contains(Refused.DISK_FULL) ? refusalsInARow + 1 : 0;
+      if (refusalsInARow == 0) name += 10;
       assertThat(name).isLessThan(10_000);
       cluster.simulation.runFor(100);
     }
