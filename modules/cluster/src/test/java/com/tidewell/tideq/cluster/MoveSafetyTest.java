@@ -121,6 +121,45 @@ class MoveSafetyTest {
   }
 
   @Test
+  void aReplacedNodeThatReturnsPassesOnTheLastCopyBeforeItDeletesItsData() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    cluster.join(1, 4, "");
+    cluster.kill(3);
+    shard.awaitMoveOff(3);
+    List.of(1, 2, 4).forEach(shard::damage);
+
+    cluster.start(3);
+    cluster.simulation.runFor(1_000);
+    shard.awaitMoveOff(3);
+
+    assertThat(shard.goodCopies()).containsExactly(1, 2, 4);
+    assertThat(cluster.drain(1, shard.queue)).contains(VICTIM);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "100", "200", "300"})
+  void aMoveWhoseNewNodeDiesAfterItsOldOneGoesOnToAThird(long delayMillis) {
+    var shard = new Shard(0);
+    var cluster = shard.cluster;
+    cluster.kill(3);
+    cluster.join(1, 4, "");
+    cluster.on(1, node -> node.admin().setDraining(3, true));
+    while (shard.status().joining() != 4) cluster.simulation.runFor(1);
+    while (shard.status().joining() == 4) cluster.simulation.runFor(1);
+    cluster.simulation.runFor(delayMillis);
+
+    cluster.kill(4);
+    cluster.join(1, 5, "");
+    cluster.on(1, node -> node.admin().setDraining(4, true));
+
+    shard.awaitMoveOff(4);
+    cluster.simulation.runFor(5_000);
+    cluster.kill(1);
+    assertThat(cluster.drain(5, shard.queue)).containsExactly(VICTIM);
+  }
+
+  @Test
   void verifyFindsAndMendsDamageThatTheCacheHides() {
     var shard = new Shard(0);
     shard.damage(2);

@@ -60,6 +60,23 @@ class SteeringTest {
     cluster.eventually(2_000, () -> isReady(2));
   }
 
+  @Test
+  void nodeWithNoReplicaIsReadyOnlyWhileItReachesAnother() {
+    var small = new TestCluster(32, 3, 1);
+    small.join(1, 4, "");
+    small.awaitReady();
+    var admin = small.node(4).backend(0).admin();
+    small.kill(1, 2);
+    small.simulation.runFor(10_000);
+    assertThat(admin.isReady()).isTrue();
+
+    small.network.isolate(4);
+    small.eventually(5_000, () -> !admin.isReady());
+
+    small.network.heal();
+    small.eventually(3_000, admin::isReady);
+  }
+
   private boolean isReady(int id) {
     return cluster.node(id).backend(0).admin().isReady();
   }

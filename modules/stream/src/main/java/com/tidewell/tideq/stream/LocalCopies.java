@@ -21,6 +21,8 @@ public final class LocalCopies {
   /** A move has one ticket, and so has each operator who verifies the shard. */
   private static final int MAX_TICKETS = 16;
 
+  private static final long OFFER_MILLIS = 30_000;
+
   private final StreamContext context;
   private final BodyReader reader;
   private final Mender mender;
@@ -38,6 +40,11 @@ public final class LocalCopies {
   /** The gaps that are known. Only a {@link #check} and the scrub find those that nobody reads. */
   public BodyHealth health() {
     return mender.health();
+  }
+
+  /** Asks that former replica for missing bodies too, for as long as it repeats its offer. */
+  public void acceptOffer(int node) {
+    context.donorsUntilMillis.put(node, context.loop().nowMillis() + OFFER_MILLIS);
   }
 
   /** Null past the last, and unless every other replica has said that it lacks them all too. */

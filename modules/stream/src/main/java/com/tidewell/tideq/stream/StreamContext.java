@@ -10,6 +10,8 @@ import com.tidewell.tideq.storage.GroupStorage;
 import com.tidewell.tideq.storage.Pages;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,10 @@ final class StreamContext {
   private final GroupHost host;
   private final StreamSettings settings;
   private final Supplier<List<Integer>> hosts;
+
+  /** The former replicas that have offered their bodies lately. */
+  final Map<Integer, Long> donorsUntilMillis = new TreeMap<>();
+
   private final BodyStore bodies;
   private final DedupBudget.Share dedupShare;
   private @Nullable StreamState state;
@@ -114,6 +120,8 @@ final class StreamContext {
       replica.status().members().forEach(member -> nodes.add(member.node()));
     }
     nodes.addAll(hosts.get());
+    donorsUntilMillis.values().removeIf(untilMillis -> untilMillis < loop().nowMillis());
+    nodes.addAll(donorsUntilMillis.keySet());
     if (nodes.contains(preferredNode)) nodes.addFirst(preferredNode);
     nodes.remove(0);
     nodes.remove(peers().self());

@@ -35,6 +35,7 @@ public final class Control {
   private final Exchange exchange;
   private final Catalog catalog;
   private final Hosting hosting;
+  private final Lookout lookout;
   private final LongSupplier cpuMillis;
   private final LongSupplier roomBytes;
   private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
@@ -53,6 +54,8 @@ public final class Control {
     this.hosting = hosting;
     this.cpuMillis = cpuMillis;
     this.roomBytes = roomBytes;
+    lookout = new Lookout(self, home, exchange, catalog.topology(), hosting);
+    hosting.bequeathBy(new Bequests(self, home, exchange, catalog.topology())::settle);
   }
 
   public void start() {
@@ -85,8 +88,18 @@ public final class Control {
         (_, order, answer) ->
             acceptLoss(order.group(), accepted -> answer.accept(new Orders.Flag(accepted))));
     exchange.serve(Orders.CHECK_BODIES, (_, order, answer) -> checkBodies(order, answer));
+    exchange.serve(
+        Orders.OFFER_BODIES,
+        (from, order, answer) -> {
+          local(order.shard())
+              .ifPresent(
+                  found -> found.loop().execute(() -> found.stream().copies().acceptOffer(from)));
+          checkBodies(order, answer);
+        });
+    exchange.serve(Orders.PING, (_, _, answer) -> answer.accept(Orders.NOTHING));
     exchange.serve(Orders.DELETE_LOST, (_, order, answer) -> deleteLost(order.group(), answer));
     exchange.start();
+    lookout.start();
   }
 
   int self() {
@@ -110,7 +123,7 @@ public final class Control {
   }
 
   boolean isReady() {
-    return hosting.isReady();
+    return hosting.isReady() && !lookout.isAlone();
   }
 
   /** Goes on with the job once the node has answered, or with null if it has not in time. */

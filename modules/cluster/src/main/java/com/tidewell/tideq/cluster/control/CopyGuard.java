@@ -102,11 +102,7 @@ final class CopyGuard {
                 Orders.CHECK_BODIES,
                 order,
                 ANSWER_MILLIS,
-                answer ->
-                    result.accept(
-                        answer != null
-                            && answer.checked() != null
-                            && !answer.health().needs(leaving))),
+                answer -> result.accept(answer != null && answer.canSpare(leaving))),
         results -> done.accept(!results.contains(false)));
   }
 }

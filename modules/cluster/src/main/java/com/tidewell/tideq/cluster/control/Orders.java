@@ -36,6 +36,13 @@ final class Orders {
       new Exchange.Method<>(
           8, in -> new ForNode(in.smallNumber()), in -> new Relayed(in.list(Report::decode)));
 
+  /** {@link #CHECK_BODIES} from a former replica, which may be asked for what is missing. */
+  static final Exchange.Method<CheckBodies, Bodies> OFFER_BODIES =
+      new Exchange.Method<>(9, CHECK_BODIES.question(), CHECK_BODIES.answer());
+
+  static final Exchange.Method<Encodable, Encodable> PING =
+      new Exchange.Method<>(10, _ -> NOTHING, _ -> NOTHING);
+
   private Orders() {}
 
   record ForNode(int node) implements Encodable {
@@ -83,6 +90,11 @@ final class Orders {
    */
   record Bodies(LocalCopies.@Nullable Checked checked, BodyHealth health) implements Encodable {
     static final Bodies NO_REPLICA = new Bodies(null, BodyHealth.WHOLE);
+
+    /** Whether it has read its bodies, and lacks none that this node may have. */
+    boolean canSpare(int node) {
+      return checked != null && !health.needs(node);
+    }
 
     static Bodies of(LocalCopies copies, long ticket) {
       var checked =

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.ShardLanes;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.Replica;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,13 @@ public final class Hosting {
   /** The shards that run here, or have data here. */
   private final Set<Integer> present = new TreeSet<>();
 
+  /** The shards whose moves away from here began with a reading of the other copies. */
+  private final Set<Integer> checked = new TreeSet<>();
+
+  /** The shards that have moved, and run here only until their bodies can be spared. */
+  private final Set<Integer> bequeathing = new TreeSet<>();
+
+  private BiConsumer<Integer, Runnable> bequest = (_, spared) -> spared.run();
   private boolean reviewDue;
   private boolean dropping;
   private volatile boolean ready;
@@ -61,13 +70,18 @@ public final class Hosting {
     shardLanes = topology.lanes(lanes.size());
   }
 
+  /** Sets what runs its task once a shard that has moved needs no body from here, or is back. */
+  public void bequeathBy(BiConsumer<Integer, Runnable> procedure) {
+    bequest = procedure;
+  }
+
   /** Call it once the catalog's copy is loaded. */
   public void start(Storage storage) {
     storage.groups().stream()
         .filter(group -> group >= 0)
         .map(Groups::shardOf)
         .forEach(present::add);
-    catalog.tables().placements.listen((_, _, _) -> reviewSoon());
+    catalog.tables().placements.listen(this::placementChanged);
     lanes.forEach(lane -> lane.loop().execute(lane::tick));
     review();
     awaitReadiness();
@@ -76,6 +90,10 @@ public final class Hosting {
   /** Safe for any thread. */
   public boolean isReady() {
     return ready && !leaving && !isCutOff();
+  }
+
+  public boolean hasReplicas() {
+    return !running.isEmpty();
   }
 
   /** Safe for any thread. */
@@ -158,6 +176,16 @@ public final class Hosting {
         });
   }
 
+  /** A node that sees its move pass the first step was not taken for dead in it. */
+  private void placementChanged(int shard, @Nullable Placement before, @Nullable Placement after) {
+    if (before != null
+        && before.joining() != 0
+        && before.leaving() == self
+        && before.advanced().equals(after)) checked.add(shard);
+    else if (after != null && after.replicas().contains(self)) checked.remove(shard);
+    reviewSoon();
+  }
+
   private void reviewSoon() {
     if (reviewDue) return;
     reviewDue = true;
@@ -174,7 +202,7 @@ public final class Hosting {
       var founders = founders(shard);
       onLaneWhenDurable(shard, lane -> lane.start(shard, founders));
     }
-    if (!dropping && !present.stream().allMatch(this::belongsHere)) dropStrays();
+    if (!dropping && !strays().isEmpty()) dropStrays();
   }
 
   /** The preferred leader comes first, which gives it a head start. */
@@ -200,14 +228,38 @@ public final class Hosting {
     catalog.sync(
         job,
         () -> {
-          for (int shard : present.stream().filter(each -> !belongsHere(each)).toList()) {
-            LOG.info("Dropping the replica of {}, which has moved", Groups.describe(shard));
-            present.remove(shard);
-            running.remove(shard);
-            onLaneWhenDurable(shard, lane -> lane.drop(shard));
+          for (int shard : strays()) {
+            if (shard == Groups.CATALOG_SHARD || checked.remove(shard)) drop(shard);
+            else bequeath(shard);
           }
           job.succeed(true);
         });
+  }
+
+  private List<Integer> strays() {
+    return present.stream()
+        .filter(shard -> !belongsHere(shard) && !bequeathing.contains(shard))
+        .toList();
+  }
+
+  private void bequeath(int shard) {
+    LOG.info("Offering the bodies of {}, which has moved", Groups.describe(shard));
+    bequeathing.add(shard);
+    if (running.add(shard)) onLaneWhenDurable(shard, lane -> lane.start(shard, List.of()));
+    bequest.accept(
+        shard,
+        () -> {
+          bequeathing.remove(shard);
+          if (!belongsHere(shard)) checked.add(shard);
+          reviewSoon();
+        });
+  }
+
+  private void drop(int shard) {
+    LOG.info("Dropping the replica of {}, which has moved", Groups.describe(shard));
+    present.remove(shard);
+    running.remove(shard);
+    onLaneWhenDurable(shard, lane -> lane.drop(shard));
   }
 
   private void onLaneWhenDurable(int shard, Consumer<LaneHost> task) {

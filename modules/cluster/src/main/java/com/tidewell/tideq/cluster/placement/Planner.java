@@ -16,9 +16,9 @@ import java.util.stream.Collectors;
 
 /**
  * Decides which replicas and leads should move next. It begins only a few moves per node, so it is
- * run again as they finish. Repairs come first, then the numbers of replicas, then the traffic of
- * the leads, then the {@link Cells}, and last the weights of the replicas within each cell. No step
- * undoes an earlier one, and each ends, so balancing does.
+ * run again as they finish. Repairs come first, then the failure domains, then the numbers of
+ * replicas, then the traffic of the leads, then the {@link Cells}, and last the weights of the
+ * replicas within each cell. No step undoes an earlier one, and each ends, so balancing does.
  */
 public final class Planner {
   static final int MOVES_PER_NODE = 2;
@@ -84,6 +84,7 @@ public final class Planner {
     var planner = new Planner(members, placements, health, loads, cells);
     placements.forEach(planner::rescue);
     planner.forEachSettled(planner::repair);
+    planner.forEachSettled(planner::spread);
     boolean allUp =
         members.stream()
             .map(Member::id)
@@ -117,14 +118,27 @@ public final class Planner {
           .filter(health.dead()::contains)
           .findFirst()
           .ifPresent(dead -> change(shard, placement.swapping(dead, placement.leaving())));
+    } else if (isGone(placement.leaving())
+        && placement.replicas().stream().anyMatch(node -> isGone(node) && mustGo(node))
+        && !health.leaderless().contains(shard)) {
+      // Neither can hand a vote to the other, so a third node takes over from both.
+      repair(shard, placement.advanced());
     }
+  }
+
+  private boolean isGone(int node) {
+    return node != 0 && health.isDown(node) && (!isActive(node) || health.dead().contains(node));
+  }
+
+  private boolean mustGo(int node) {
+    return !isActive(node) || (mayReplaceDead && health.dead().contains(node));
   }
 
   /** Replaces a replica that must go, one that is down first, or adds one that is missing. */
   private void repair(int shard, Placement placement) {
     int from =
         placement.replicas().stream()
-            .filter(node -> !isActive(node) || (mayReplaceDead && health.dead().contains(node)))
+            .filter(this::mustGo)
             .min(Comparator.comparing(node -> !health.isDown(node)))
             .orElse(0);
     if (from == 0 && placement.replicas().size() >= Placement.REPLICAS) return;
@@ -153,6 +167,23 @@ public final class Planner {
             replicas.count(node) < usual
                 && cells.parted(placement.replicas(), from, node) < 0
                 && fits(shard, from, node));
+  }
+
+  /** Moves one of two replicas that share a failure domain, within its cell if it can. */
+  private void spread(int shard, Placement placement) {
+    if (!placement.replicas().stream().allMatch(this::isServing)) return;
+    var crowded =
+        placement.replicas().stream()
+            .filter(node -> moves.count(node) < MOVES_PER_NODE)
+            .filter(node ->
+                !isAloneInDomain(shard, node, Invariant.present(members.get(node), "a node")))
+            .sorted(Comparator.<Integer>comparingInt(replicas::count).reversed())
+            .toList();
+    for (boolean together : List.of(true, false)) {
+      for (int from : crowded) {
+        if (move(shard, placement, from, Integer.MAX_VALUE, together)) return;
+      }
+    }
   }
 
   private void balanceReplicas() {

@@ -184,4 +184,30 @@ class PlannerTest {
                 Cells.UNDIVIDED))
         .containsOnlyKeys(2);
   }
+
+  @ParameterizedTest
+  @CsvSource({"5,12", "4,12", "27,108"})
+  void replicasThatShareAZoneAreMovedApartOnceThereIsAThird(int nodes, int shards) {
+    var members = members(nodes, 3, nodes);
+    var placements =
+        first(members.stream().filter(member -> member.id() % 3 != 0).toList(), shards);
+    placements.put(Groups.CATALOG_SHARD, placements.get(0));
+
+    settle(members, placements, ALL_WELL);
+
+    assertThat(placements.values())
+        .allMatch(placement ->
+            placement.replicas().stream().map(node -> node % 3).distinct().count() == 3);
+  }
+
+  @Test
+  void moveBetweenTwoDeadNodesGoesOnToAThirdButWaitsWithoutOne() {
+    var placements = new TreeMap<>(Map.of(0, new Placement(List.of(1, 2, 4), 1, 0, 3)));
+    var health = withDead(Set.of(3, 4), Set.of());
+
+    assertThat(Planner.plan(members(4, 0, 4), placements, health, UNWEIGHED, Cells.UNDIVIDED))
+        .isEmpty();
+    assertThat(Planner.plan(members(5, 0, 5), placements, health, UNWEIGHED, Cells.UNDIVIDED))
+        .containsExactly(Map.entry(0, new Placement(List.of(1, 2, 4), 1, 5, 4)));
+  }
 }
