@@ -2,6 +2,7 @@ package com.tidewell.tideq.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,10 +10,58 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 @Timeout(300)
 class BackupTest {
   @TempDir private Path dir;
+
+  @Test
+  void aBackupThatLacksAPageIsRefused() throws Exception {
+    var backup = dir.resolve("catalog.json");
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      cluster.run("catalog", "backup", backup).succeeds();
+      var json = (ObjectNode) JsonMapper.shared().readTree(backup);
+      json.withArray("pages").remove(1);
+      Files.writeString(backup, json.toString());
+
+      assertThat(cluster.run("catalog", "restore", backup, "--yes").fails())
+          .contains("pages are missing");
+    }
+  }
+
+  @Test
+  void aTenantThatItsClusterHasLostComesBackSuspended() throws Exception {
+    var backup = dir.resolve("catalog.json");
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      var data = cluster.nodeDir(1).resolve("data");
+      var cold = dir.resolve("cold");
+      cluster.stop(1);
+      copy(data, cold);
+      cluster.restart(1);
+      cluster.awaitReady(1);
+      String key = cluster.tideq("tenant", "create", "acme").path("accessKey").asString();
+      cluster.run("catalog", "backup", backup).succeeds();
+      cluster.run("key", "revoke", key).succeeds();
+      cluster.stop(1);
+      Files.move(data, data.resolveSibling("lost"));
+      copy(cold, data);
+      cluster.restart(1);
+      cluster.awaitReady(1);
+
+      assertThat(cluster.run("catalog", "restore", backup, "--yes").succeeds())
+          .contains("Check its keys");
+      assertThat(cluster.run("tenant", "show", "acme").succeeds())
+          .containsIgnoringCase("suspended");
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (var files = Files.walk(from)) {
+      for (var file : files.toList()) Files.copy(file, to.resolve(from.relativize(file)));
+    }
+  }
 
   @Test
   void aTenantsKeyAndQueuesWorkOnANewClusterThoughTheBackupShowsNeither() throws Exception {

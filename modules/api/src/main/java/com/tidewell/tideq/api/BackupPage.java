@@ -6,16 +6,26 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.MalformedException;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stretch of the catalog's tenants or queues. It is kept in operators' files, so it has a format
  * version.
  *
  * @param revision that of the catalog when it was read
+ * @param place null in the backups of older builds
  */
-public record BackupPage(long revision, List<SavedTenant> tenants, List<SavedQueue> queues)
+public record BackupPage(
+    long revision, List<SavedTenant> tenants, List<SavedQueue> queues, @Nullable Place place)
     implements Encodable {
   private static final int FORMAT = 1;
+
+  public BackupPage(long revision, List<SavedTenant> tenants, List<SavedQueue> queues) {
+    this(revision, tenants, queues, null);
+  }
+
+  /** Each page begins where the one before ends. The first start and the last end are empty. */
+  public record Place(String start, String end) {}
 
   /** The keys are sealed, as in the catalog. */
   public record SavedTenant(Tenant tenant, List<TenantKey> keys) implements Encodable {
@@ -47,25 +57,42 @@ public record BackupPage(long revision, List<SavedTenant> tenants, List<SavedQue
     return new BackupPage(
         revision,
         tenants.stream().filter(saved -> saved.tenant.name().equals(tenant)).toList(),
-        queues.stream().filter(saved -> saved.tenant.equals(tenant)).toList());
+        queues.stream().filter(saved -> saved.tenant.equals(tenant)).toList(),
+        place);
+  }
+
+  public BackupPage at(Place where) {
+    return new BackupPage(revision, tenants, queues, where);
+  }
+
+  public BackupPage withTenantsSuspended() {
+    var changed =
+        tenants.stream()
+            .map(saved -> new SavedTenant(saved.tenant.with(Tenant.State.SUSPENDED), saved.keys));
+    return new BackupPage(revision, changed.toList(), queues, place);
   }
 
   public BackupPage withKeys(UnaryOperator<TenantKey> change) {
     var changed =
         tenants.stream()
             .map(saved -> new SavedTenant(saved.tenant, saved.keys.stream().map(change).toList()));
-    return new BackupPage(revision, changed.toList(), queues);
+    return new BackupPage(revision, changed.toList(), queues, place);
   }
 
   @Override
   public void encode(Encoder out) {
     out.number(FORMAT).number(revision).list(tenants).list(queues);
+    if (place != null) out.text(place.start).text(place.end);
   }
 
   public static BackupPage decode(Decoder in) {
     long format = in.number();
     if (format != FORMAT)
       throw new MalformedException("a backup of format " + format + " needs a newer build");
-    return new BackupPage(in.number(), in.list(SavedTenant::decode), in.list(SavedQueue::decode));
+    return new BackupPage(
+        in.number(),
+        in.list(SavedTenant::decode),
+        in.list(SavedQueue::decode),
+        in.remaining() == 0 ? null : new Place(in.text(), in.text()));
   }
 }

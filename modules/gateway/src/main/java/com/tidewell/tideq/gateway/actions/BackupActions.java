@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.actions;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
+import com.tidewell.tideq.api.BackupPage;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.RejectedException;
 import com.tidewell.tideq.base.Bytes;
@@ -20,12 +21,17 @@ final class BackupActions {
   private BackupActions() {}
 
   static CompletableFuture<Result> save(Exchange exchange) {
+    String start = Objects.requireNonNullElse(exchange.params().optionalText("after"), "");
     return backups(exchange)
         .save(cursor(exchange))
         .thenApply(saved ->
             out -> {
-              var page = saved.page();
               var next = saved.next();
+              String end =
+                  next == null
+                      ? ""
+                      : next.account() + (next.queue() == null ? "" : "/" + next.queue());
+              var page = saved.page().at(new BackupPage.Place(start, end));
               out.text(
                   "page",
                   Base64.getEncoder()
@@ -33,8 +39,7 @@ final class BackupActions {
               out.number("tenants", page.tenants().size());
               out.number("queues", page.queues().size());
               out.bool("stale", saved.stale());
-              if (next != null)
-                out.text("next", next.account() + (next.queue() == null ? "" : "/" + next.queue()));
+              if (next != null) out.text("next", end);
             });
   }
 
@@ -47,14 +52,23 @@ final class BackupActions {
       throw new RejectedException(
           "The backup is damaged, or was taken from a cluster with another secret. For another cluster's, give --founding with its founding.yaml.");
     }
+    // A cluster that has lost a tenant of its own has lost the revocations of its keys too.
+    var wanted = params.has("vaultKey") ? page : page.withTenantsSuspended();
+    var place = page.place();
     return backups(exchange)
         .restore(
-            page.of(Objects.requireNonNullElse(params.optionalText("tenant"), "")),
+            wanted.of(Objects.requireNonNullElse(params.optionalText("tenant"), "")),
             params.integer("rehearse", 0, 1, 0) == 1)
         .thenApply(outcomes ->
-            out ->
-                out.structures(
-                    "outcomes", "outcome", outcomes.stream().map(BackupActions::outcome).toList()));
+            out -> {
+              out.structures(
+                  "outcomes", "outcome", outcomes.stream().map(BackupActions::outcome).toList());
+              out.number("entries", page.tenants().size() + page.queues().size());
+              if (place != null) {
+                out.text("after", place.start());
+                out.text("next", place.end());
+              }
+            });
   }
 
   private static Vault foreign(Params params) {

@@ -110,21 +110,38 @@ final class CatalogCommand extends Subcommand {
 
   private RestoreReport run(
       Backup backup, Map<String, Object> options, boolean rehearsal, Output output) {
-    var outcomes = new ArrayList<JsonNode>();
+    var answers = new ArrayList<JsonNode>();
     try (var client = connect()) {
       int done = 0;
       for (String page : backup.pages) {
         var request = new HashMap<>(options);
         request.put("page", page);
         request.put("rehearse", rehearsal ? 1 : 0);
-        call(client, "RestoreCatalog", request).path("outcomes").forEach(outcomes::add);
+        answers.add(call(client, "RestoreCatalog", request));
         if (++done % PAGES_A_NOTE == 0)
           output.note(
               "%s %d of %d pages."
                   .formatted(rehearsal ? "Checked" : "Restored", done, backup.pages.size()));
       }
     }
+    UserException.require(
+        isWhole(backup, answers),
+        "the backup is damaged, since pages are missing or out of order.");
+    var outcomes = new ArrayList<JsonNode>();
+    answers.forEach(answer -> answer.path("outcomes").forEach(outcomes::add));
     return new RestoreReport(backup.taken, rehearsal, outcomes);
+  }
+
+  /** The pages of older builds name no neighbours, so only their entries can be counted. */
+  private static boolean isWhole(Backup backup, List<JsonNode> answers) {
+    String end = "";
+    long entries = 0;
+    for (var answer : answers) {
+      if (!answer.path("after").asString("").equals(end)) return false;
+      end = answer.path("next").asString("");
+      entries += answer.path("entries").asLong();
+    }
+    return !answers.isEmpty() && end.isEmpty() && entries == backup.tenants + backup.queues;
   }
 
   private static Backup read(Path file) throws IOException {
