@@ -1,6 +1,8 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
@@ -12,12 +14,16 @@ import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +34,12 @@ import java.util.stream.IntStream;
 final class ShardPicker {
   private static final int CHOICES = 4;
   private static final long SERVED_MILLIS = 500;
-  private static final long TRIAL_MILLIS = 400;
+
+  /** After this long other shards are tried too. The first to answer are taken. */
+  private static final long ROUND_MILLIS = 400;
+
+  private static final long TRIAL_MILLIS = 3_000;
+  private static final int MOST_SPARES = 32;
   private static final long AVOID_MILLIS = 3_000;
 
   private final Loop loop;
@@ -37,7 +48,7 @@ final class ShardPicker {
   private final Topology topology;
   private final int shards;
 
-  /** When each shard last failed a trial. */
+  /** When each shard was last silent for a whole round. */
   private final Map<Integer, Long> failedMillis = new HashMap<>();
 
   ShardPicker(Loop loop, Router router, QueueIndex index, Topology topology) {
@@ -50,56 +61,111 @@ final class ShardPicker {
 
   /** Adds parts, which have no subjects yet, until there are {@code width}. */
   void extend(Job<?> job, List<Part> parts, int width, Consumer<List<Part>> next) {
-    if (parts.size() >= width) {
-      next.accept(parts);
-      return;
-    }
-    pick(
-        job,
-        parts,
-        shard -> {
-          var more = new ArrayList<>(parts);
-          more.add(new Part(shard, QueueEntry.THIS_REVISION));
-          extend(job, more, width, next);
-        });
+    if (parts.size() >= width) next.accept(parts);
+    else new Search(job, parts, width, next).round(0);
   }
 
-  private void pick(Job<?> job, List<Part> siblings, IntConsumer next) {
-    int shard = candidate(siblings);
-    if (router.hasServed(shard, SERVED_MILLIS)) {
-      next.accept(shard);
-      return;
+  /** Tries shards for all of one queue's missing parts at once, and more with each round. */
+  private final class Search {
+    private final Job<?> job;
+    private final List<Part> parts;
+    private final int width;
+    private final Consumer<List<Part>> next;
+
+    /** How many parts each shard gets if it answers. */
+    private final Multiset<Integer> open = LinkedHashMultiset.create();
+
+    private final Set<Integer> serving = new HashSet<>();
+    private final Set<Integer> silent = new HashSet<>();
+
+    Search(Job<?> job, List<Part> parts, int width, Consumer<List<Part>> next) {
+      this.job = job;
+      this.parts = new ArrayList<>(parts);
+      this.width = width;
+      this.next = next;
     }
-    // No queue has subject 0, but only a shard with a majority can say so.
-    router.call(
-        new Part(shard, 0),
-        Engine.ANY_VERSION,
-        new Call.Check(),
-        TRIAL_MILLIS,
-        reply ->
-            job.resume(() -> {
-              switch (reply) {
-                case Reply.Refused(var refusal) when refusal == Refusal.OVERLOADED ->
-                    job.refuse(refusal);
-                case Reply.Refused(var refusal) when refusal == Refusal.UNAVAILABLE -> {
-                  failedMillis.put(shard, loop.nowMillis());
-                  pick(job, siblings, next);
-                }
-                default -> next.accept(shard);
-              }
-            }));
+
+    void round(int spares) {
+      if (parts.size() == width) return;
+      var overdue = Set.copyOf(open.elementSet());
+      overdue.forEach(shard -> failedMillis.put(shard, loop.nowMillis()));
+      silent.addAll(overdue);
+      if (silent.size() == shards) silent.retainAll(overdue);
+
+      var planned = new ArrayList<>(parts);
+      while (planned.size() < width && silent.size() < shards) {
+        int shard = candidate(planned, silent::contains);
+        // A shard that is only slow is better than a second part on one.
+        if (!overdue.isEmpty() && planned.stream().anyMatch(part -> part.shard() == shard)) break;
+        planned.add(new Part(shard, QueueEntry.THIS_REVISION));
+        if (serving.contains(shard) || router.hasServed(shard, SERVED_MILLIS)) take(shard, 1);
+        else ask(shard);
+      }
+      if (parts.size() == width) return;
+      IntPredicate known =
+          shard -> silent.contains(shard) || serving.contains(shard) || open.contains(shard);
+      for (int i = 0; i < spares && !IntStream.range(0, shards).allMatch(known); i++)
+        ask(candidate(planned, known));
+      int more = Math.min(MOST_SPARES, 2 * spares + 1);
+      loop.schedule(ROUND_MILLIS, () -> job.resume(() -> round(more)));
+    }
+
+    /** No queue has subject 0, but only a shard with a majority can say so. */
+    private void ask(int shard) {
+      if (open.add(shard, 1) > 0) return;
+      router.call(
+          new Part(shard, 0),
+          Engine.ANY_VERSION,
+          new Call.Check(),
+          TRIAL_MILLIS,
+          reply -> {
+            if (!isSilence(reply)) failedMillis.remove(shard);
+            job.resume(() -> hear(shard, reply));
+          });
+    }
+
+    private void hear(int shard, Reply reply) {
+      int count = open.setCount(shard, 0);
+      if (parts.size() == width) return;
+      switch (reply) {
+        case Reply.Refused(var refusal) when refusal == Refusal.OVERLOADED -> job.refuse(refusal);
+        case Reply.Refused _ when isSilence(reply) -> silent.add(shard);
+        default -> {
+          silent.remove(shard);
+          serving.add(shard);
+          take(shard, count);
+        }
+      }
+    }
+
+    private void take(int shard, int count) {
+      var part = new Part(shard, QueueEntry.THIS_REVISION);
+      parts.addAll(Collections.nCopies(Math.min(count, width - parts.size()), part));
+      if (parts.size() == width) next.accept(parts);
+    }
   }
 
-  private int candidate(List<Part> siblings) {
+  private static boolean isSilence(Reply reply) {
+    return reply instanceof Reply.Refused(var refusal)
+        && (refusal == Refusal.UNAVAILABLE || refusal == Refusal.NO_ROOM_TO_WAIT);
+  }
+
+  /** Some shard must not be excluded. */
+  private int candidate(List<Part> siblings, IntPredicate excluded) {
     failedMillis.values().removeIf(millis -> loop.nowMillis() - millis > AVOID_MILLIS);
+    return best(siblings, excluded.or(failedMillis::containsKey))
+        .or(() -> best(siblings, excluded))
+        .orElseThrow();
+  }
+
+  private Optional<Integer> best(List<Part> siblings, IntPredicate excluded) {
     int start = loop.random().nextInt(shards);
     return IntStream.range(0, shards)
         .map(step -> (start + step) % shards)
-        .filter(shard -> !failedMillis.containsKey(shard))
+        .filter(excluded.negate())
         .limit(siblings.isEmpty() ? CHOICES : shards)
         .boxed()
-        .min(leastCrowdedBy(siblings))
-        .orElse(start);
+        .min(leastCrowdedBy(siblings));
   }
 
   private Comparator<Integer> leastCrowdedBy(List<Part> siblings) {

@@ -1,0 +1,51 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queues are created while shards are slow to answer, or many never do. */
+class ShardPickerTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void onSlowLinks(int width) {
+    var cluster = new TestCluster(1, 3, 8);
+    cluster.create(1, "first");
+    for (int from : cluster.running())
+      for (int to : cluster.running()) if (from != to) cluster.network.delay(from, to, 300);
+    cluster.simulation.runFor(5_000);
+
+    for (int node : cluster.running())
+      assertThat(create(cluster, node, width).parts())
+          .extracting(Part::shard)
+          .hasSize(width)
+          .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void onTheShardsThatServe() {
+    var cluster = new TestCluster(1, 5, 32);
+    cluster.create(1, "first");
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(3_000);
+
+    for (int node : cluster.running())
+      assertThat(create(cluster, node, 8).parts())
+          .extracting(Part::shard)
+          .hasSize(8)
+          .doesNotHaveDuplicates()
+          .noneMatch(shard -> cluster.hosts(shard).containsAll(List.of(4, 5)));
+  }
+
+  private static Queue create(TestCluster cluster, int id, int width) {
+    var settings = SETTINGS.with(draft -> draft.width = width);
+    return cluster.on(id, node -> node.directory().create(ACCOUNT, "q" + id, settings));
+  }
+}
