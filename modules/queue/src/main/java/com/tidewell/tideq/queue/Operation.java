@@ -269,9 +269,21 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
     } else {
       var view = confirmedView();
       if (view == null) return;
-      if (both) view.catchUpWithTime();
-      confirmed(view);
+      // A stream that lagged may only now have brought messages that are too old.
+      if (both && shard().retention().isDue(view))
+        shard().retention().enforce(view, ifSure(this::afterExpiry));
+      else goOn(view, both);
     }
+  }
+
+  private void afterExpiry() {
+    var view = confirmedView();
+    if (view != null) goOn(view, /* both= */ true);
+  }
+
+  private void goOn(QueueView view, boolean both) {
+    if (both) view.catchUpWithTime();
+    confirmed(view);
   }
 
   private void checkRoute(boolean expires) {
