@@ -140,10 +140,10 @@ final class SnapshotPuller {
   }
 
   private void pull() {
-    ticksSincePull = 0;
-    if (stage != Stage.PULLING || core.leader() == 0) return;
-    // Pages that no checkpoint can take would pile up on the heap.
-    if (group.storage.isExhausted() && group.storage.isBackedUp()) return;
+    // Pages stay on the heap until a checkpoint takes them. The next tick looks again.
+    boolean mustWait = group.storage.arePagesBackedUp();
+    ticksSincePull = mustWait ? group.electionTicks() : 0;
+    if (mustWait || stage != Stage.PULLING || core.leader() == 0) return;
     group.send(core.leader(), new Pull(core.term(), snapshotId, cursor));
   }
 

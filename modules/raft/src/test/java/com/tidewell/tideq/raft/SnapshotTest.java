@@ -106,6 +106,21 @@ class SnapshotTest {
     assertThat(trio.nodes.get(follower).snapshots).isEqualTo(2);
   }
 
+  @Story
+  void pagesAreNotPulledFasterThanCheckpointsTakeThemOffTheHeap(long seed) {
+    var trio = new Trio(seed, SHORT_WINDOW.withBuffers(1 << 20, 4 << 10, 1 << 20), 0);
+    int follower = leaveBehind(trio, 10_000);
+    trio.simulation.runUntil(() -> !trio.sent(Chunk.class).isEmpty());
+
+    trio.nodes.disk(follower).stall(5_000);
+    trio.simulation.runFor(4_000);
+
+    // The share of changed pages is 256 KiB, and each counts for 140 bytes.
+    assertThat(trio.sent(Chunk.class).stream().mapToInt(c -> c.batch().pages().size()).sum())
+        .isLessThan(2_500);
+    assertThat(trio.read(follower)).isEqualTo(numbers(1, 10_000));
+  }
+
   private static void writeSlowly(Trio trio, long first, long last, long pauseMillis) {
     for (long value = first; value <= last; value++) {
       trio.write(value, value);

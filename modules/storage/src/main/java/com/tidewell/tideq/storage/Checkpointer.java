@@ -46,6 +46,7 @@ final class Checkpointer {
 
   private final AtomicBoolean requested = new AtomicBoolean();
   private final AtomicLong unsavedPageBytes = new AtomicLong();
+  private volatile long savingPageBytes;
   private volatile boolean changed;
   private volatile long dueAtSyncedBytes;
   private volatile CheckpointHead head;
@@ -87,6 +88,11 @@ final class Checkpointer {
       request();
   }
 
+  /** Whether changed pages take more of the heap than their share. Safe for any thread. */
+  boolean isBehind() {
+    return unsavedPageBytes.get() + savingPageBytes > settings.unsavedPageBytes();
+  }
+
   /** Safe for any thread. */
   void noteSync() {
     if (buffer.syncedBytes() >= dueAtSyncedBytes) request();
@@ -125,7 +131,7 @@ final class Checkpointer {
     running = true;
     lastStartMillis = worker.nowMillis();
     dueAtSyncedBytes = buffer.syncedBytes() + settings.checkpointBytes();
-    unsavedPageBytes.set(0);
+    savingPageBytes = unsavedPageBytes.getAndSet(0);
     requested.set(false);
     oneMoreOwed = changed;
     changed = false;
@@ -194,6 +200,7 @@ final class Checkpointer {
 
     private void finish() {
       for (var cut : cuts) cut.group().loop().execute(() -> cut.group().cutIsDurable(cut));
+      savingPageBytes = 0;
       reclaimer.checkpointed(head.logStart(), cuts);
       forcedBy.forEach(Runnable::run);
       running = false;

@@ -20,6 +20,9 @@ final class Group implements GroupStorage {
       Checkpointer checkpointer,
       Room room) {}
 
+  /** However busy the others are, a group may fill this part of the share of changed pages. */
+  private static final int OWN_PAGES_DIVISOR = 32;
+
   private final int id;
   private final Shared node;
   private final LoopLog log;
@@ -169,6 +172,12 @@ final class Group implements GroupStorage {
   @Override
   public boolean isBackedUp() {
     return node.buffer.unsyncedBytes() > node.settings.logCacheBytes() / 2 || node.room.isAwaited();
+  }
+
+  @Override
+  public boolean arePagesBackedUp() {
+    return node.checkpointer.isBehind()
+        && pages.unsavedBytes() > node.settings.unsavedPageBytes() / OWN_PAGES_DIVISOR;
   }
 
   @Override

@@ -67,6 +67,10 @@ final class GroupPages {
     return sealed;
   }
 
+  long unsavedBytes() {
+    return open.rows().sizeBytes() + (sealed == null ? 0 : sealed.rows().sizeBytes());
+  }
+
   void written() {
     if (sealed != null) spare = new WeakReference<>(sealed.rows());
     sealed = null;

@@ -115,6 +115,9 @@ public interface GroupStorage {
   /** Whether so much waits to be synced that no more bulk data should be appended. */
   boolean isBackedUp();
 
+  /** Whether so many pages wait on the heap for a checkpoint that no bulk of them should follow. */
+  boolean arePagesBackedUp();
+
   /** Whether only the reserve is left: new messages are refused, and all else goes on. */
   boolean isFull();
 

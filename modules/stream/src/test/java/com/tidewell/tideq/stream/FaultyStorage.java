@@ -103,6 +103,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public boolean arePagesBackedUp() {
+    return real.arePagesBackedUp();
+  }
+
+  @Override
   public long roomBytes() {
     return real.roomBytes();
   }
