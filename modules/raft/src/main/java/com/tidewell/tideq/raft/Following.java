@@ -54,6 +54,10 @@ final class Following {
 
   void onHeartbeat(int leader, Heartbeat heartbeat) {
     if (heartbeat.round() >= round) core.roomBytes = heartbeat.roomBytes();
+    // An answer to this round may be what the leader needs to vouch for any of them.
+    for (int member : log.membership().seats().keySet()) {
+      if (member != group.self) group.witness.noteLed(member, group.id);
+    }
     owesAck = heartbeat.round() <= round;
     round = Math.max(round, heartbeat.round());
     core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);

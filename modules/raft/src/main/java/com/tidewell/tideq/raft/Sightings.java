@@ -3,6 +3,7 @@ package com.tidewell.tideq.raft;
 import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.Loop;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ final class Sightings {
   private static final class Peer {
     private final Long2LongLinkedOpenHashMap addresses =
         new Long2LongLinkedOpenHashMap(BOOTS_PER_PEER + 1);
+    private final Map<Long, Rebuild> rebuilds = new LinkedHashMap<>();
     private boolean unsaved;
 
     /**
@@ -35,9 +37,23 @@ final class Sightings {
       addresses.put(boot, address);
       if (addresses.size() > BOOTS_PER_PEER) addresses.removeFirstLong();
       if (boot != lastMet) version.incrementAndGet();
-      boolean first = !unsaved;
-      unsaved = true;
-      return first;
+      return markUnsaved();
+    }
+
+    /** Returns whether this is the first news since the last save. */
+    synchronized boolean noteLed(int group) {
+      var rebuild = rebuilds.isEmpty() ? null : rebuilds.get(lastMet);
+      if (rebuild == null || rebuild.groups().contains(group)) return false;
+      rebuilds.put(lastMet, rebuild.with(group));
+      return markUnsaved();
+    }
+
+    synchronized void restore(Rebuild rebuild) {
+      rebuilds.put(rebuild.boot(), rebuild);
+    }
+
+    synchronized List<Rebuild> rebuilds() {
+      return List.copyOf(rebuilds.values());
     }
 
     synchronized List<Sighting> list() {
@@ -46,7 +62,15 @@ final class Sightings {
           .toList();
     }
 
-    synchronized void met(long boot) {
+    synchronized void met(long boot, long lossMark) {
+      if (lossMark != 0) {
+        var groups =
+            rebuilds.values().stream()
+                .filter(earlier -> earlier.lossMark() == lossMark)
+                .flatMap(earlier -> earlier.groups().stream());
+        rebuilds.put(boot, new Rebuild(boot, lossMark, groups.distinct().toList()));
+      }
+      rebuilds.keySet().removeIf(run -> run != boot && !addresses.containsKey((long) run));
       lastMet = boot;
       version.incrementAndGet();
     }
@@ -63,6 +87,12 @@ final class Sightings {
     synchronized void markSaved() {
       unsaved = false;
     }
+
+    private boolean markUnsaved() {
+      boolean first = !unsaved;
+      unsaved = true;
+      return first;
+    }
   }
 
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
@@ -75,6 +105,8 @@ final class Sightings {
     notebook.readPositive((node, saved) -> {
       var peer = peer(node);
       saved.list(Sighting::decode).forEach(seen -> peer.note(seen.boot(), seen.address()));
+      // Formats 1 and 2 end here.
+      if (saved.remaining() > 0) saved.list(Rebuild::decode).forEach(peer::restore);
       peer.markSaved();
     });
   }
@@ -84,9 +116,9 @@ final class Sightings {
    * count, since the successor may have forgotten what they promise. Their stamps still do, and the
    * successor must hear of them, since the dead run may have committed on the strength of its disk.
    */
-  Meeting meet(int node, long boot, List<Sighting> told) {
+  Meeting meet(int node, long boot, long lossMark, List<Sighting> told) {
     var peer = peer(node);
-    peer.met(boot);
+    peer.met(boot, lossMark);
     return new Meeting() {
       private volatile long currentAtVersion;
 
@@ -110,6 +142,14 @@ final class Sightings {
     return peer(node).list();
   }
 
+  List<Rebuild> rebuildsOf(int node) {
+    return peer(node).rebuilds();
+  }
+
+  void noteLed(int node, int group) {
+    if (peer(node).noteLed(group)) saveSoon(node);
+  }
+
   /** Aligned, so that the news of all peers shares one write. */
   private void saveSoon(int node) {
     loop.execute(() -> loop.onNextBeat(SAVE_MILLIS, () -> save(node)));
@@ -117,7 +157,7 @@ final class Sightings {
 
   private void save(int node) {
     peer(node).markSaved();
-    notebook.write(node, out -> out.list(of(node)));
+    notebook.write(node, out -> out.list(of(node)).list(rebuildsOf(node)));
   }
 
   private Peer peer(int node) {

@@ -19,13 +19,13 @@ final class Suspicion {
   Suspicion(Core<?> core) {
     this.core = core;
     group = core.group;
-    doubts = group.witness.doubts();
+    doubts = group.witness.doubts(group.id);
     incarnation = Group.randomId(group.loop);
   }
 
   /** Takes up a doubt that the node has raised since. It runs before any message is handled. */
   void refresh() {
-    var current = group.witness.doubts();
+    var current = group.witness.doubts(group.id);
     if (current.equals(doubts)) return;
     doubts = current;
     if (!isSuspect()) return;

@@ -25,6 +25,7 @@ final class Vouching {
   void tick() {
     for (var follower : followers.all()) {
       if (follower.trust != Trust.TRUSTED) advance(follower);
+      else if (follower.incarnation != 0 && follower.silentTicks <= 1) noteLed(follower);
     }
   }
 
@@ -32,9 +33,14 @@ final class Vouching {
     if (suspect.doubtRound == 0) suspect.doubtRound = rounds.next();
     if (suspect.vouchIndex == 0 && isConfirmed(suspect)) suspect.vouchIndex = core.log.lastIndex();
     if (suspect.vouchIndex != 0 && suspect.syncedIndex >= suspect.vouchIndex) {
+      noteLed(suspect);
       core.group.sendUrgent(
           suspect.node, new Vouch(core.term(), suspect.incarnation, suspect.vouchIndex));
     }
+  }
+
+  private void noteLed(Progress follower) {
+    core.group.witness.noteLed(follower.node, core.group.id);
   }
 
   private boolean isConfirmed(Progress suspect) {

@@ -8,6 +8,9 @@ import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.storage.Storage;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,8 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds out whether this node has forgotten anything, and tells its peers whether they have.
  *
- * <p>A greeting is the sender's boot ID, then its sightings of the receiver. A sighting that is not
- * in the receiver's own history proves that its disk went back in time.
+ * <p>A greeting is the sender's boot ID and loss mark, then its sightings of the receiver. A
+ * sighting that is not in the receiver's own history proves that its disk went back in time.
  */
 final class Witness implements Greeter {
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
@@ -24,16 +27,19 @@ final class Witness implements Greeter {
   // Positive numbers in the notebook are the peers' sightings.
   private static final int HISTORY = -1;
   private static final int DOUBTS = -2;
+  private static final int GROUP_DOUBTS = -3;
 
-  private record Greeting(long boot, List<Sighting> seen) implements Encodable {
+  private record Greeting(long boot, long lossMark, List<Sighting> seen, List<Rebuild> rebuilds)
+      implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.fixed64(boot).list(seen);
+      out.fixed64(boot).fixed64(lossMark).list(seen).list(rebuilds);
     }
 
     static Greeting decode(Bytes bytes) {
       var in = new Decoder(bytes);
-      return new Greeting(in.fixed64(), in.list(Sighting::decode));
+      return new Greeting(
+          in.fixed64(), in.fixed64(), in.list(Sighting::decode), in.list(Rebuild::decode));
     }
   }
 
@@ -53,6 +59,9 @@ final class Witness implements Greeter {
 
   private volatile Doubts doubts;
 
+  /** By group, a {@link Doubts#soundFrom} that concerns it alone. */
+  private final Map<Integer, Long> groupSoundFrom = new ConcurrentHashMap<>();
+
   private int unsyncedDoubts;
 
   Witness(Storage storage, Loop loop) {
@@ -63,6 +72,9 @@ final class Witness implements Greeter {
     sightings = new Sightings(notebook, loop);
     var savedDoubts = notebook.read(DOUBTS);
     doubts = savedDoubts == null ? Doubts.NONE : Doubts.decode(savedDoubts);
+    var savedGroups = notebook.read(GROUP_DOUBTS);
+    while (savedGroups != null && savedGroups.remaining() > 0)
+      groupSoundFrom.put(savedGroups.smallNumber(), savedGroups.fixed64());
     history =
         new BootHistory(notebook.read(HISTORY), recoveredAddress, loop.wallMillis(), loop.random());
     history.rankAtLeast(doubts.soundFrom());
@@ -81,8 +93,14 @@ final class Witness implements Greeter {
     bootRecordAddress = notebook.write(HISTORY, history).address();
   }
 
-  Doubts doubts() {
-    return doubts;
+  Doubts doubts(int group) {
+    Long rank = groupSoundFrom.isEmpty() ? null : groupSoundFrom.get(group);
+    return rank == null ? doubts : doubts.withSoundFrom(rank);
+  }
+
+  /** Called by a group in which that member is trusted, or can be vouched for. */
+  void noteLed(int member, int group) {
+    sightings.noteLed(member, group);
   }
 
   long boot() {
@@ -100,14 +118,15 @@ final class Witness implements Greeter {
 
   @Override
   public Bytes greeting(int peer) {
-    return new Greeting(boot, sightings.of(peer)).toBytes();
+    return new Greeting(boot, doubts.lossMark(), sightings.of(peer), sightings.rebuildsOf(peer))
+        .toBytes();
   }
 
   @Override
   public void greeted(int peer, Bytes greeting, Runnable proceed) {
-    var seen = Greeting.decode(greeting).seen();
+    var heard = Greeting.decode(greeting);
     loop.execute(() -> {
-      seen.forEach(sighting -> check(peer, sighting));
+      heard.seen().forEach(sighting -> check(peer, sighting, heard.rebuilds()));
       if (unsyncedDoubts > 0) notebook.whenSynced(proceed);
       else proceed.run();
     });
@@ -120,21 +139,48 @@ final class Witness implements Greeter {
 
   @Override
   public Meeting meet(int peer, Bytes said, Bytes heard) {
-    return sightings.meet(peer, Greeting.decode(heard).boot(), Greeting.decode(said).seen());
+    var other = Greeting.decode(heard);
+    return sightings.meet(peer, other.boot(), other.lossMark(), Greeting.decode(said).seen());
   }
 
-  private void check(int peer, Sighting sighting) {
+  private void check(int peer, Sighting sighting, List<Rebuild> rebuilds) {
     long rank = history.rankIfForgotten(sighting);
     if (rank == 0 || rank < doubts.soundFrom()) return;
+    for (var rebuild : rebuilds) {
+      if (rebuild.boot() == sighting.boot() && rebuild.lossMark() != doubts.lossMark()) {
+        doubtOnly(peer, rebuild.groups(), rank);
+        return;
+      }
+    }
     LOG.warn("Node {} has seen more on this node's disk than it holds", peer);
-    history.rankAtLeast(rank + 1);
-    notebook.write(HISTORY, history);
+    outrank(rank);
     raise(doubts.withSoundFrom(rank + 1));
   }
 
+  /** The forgotten run had another disk, such as the bare mount point of this one. */
+  private void doubtOnly(int peer, List<Integer> groups, long rank) {
+    var doubted = groups.stream().filter(group -> rank >= doubts(group).soundFrom()).toList();
+    if (doubted.isEmpty()) return;
+    LOG.warn("Node {} has seen this node at work on another disk, in the groups {}", peer, doubted);
+    outrank(rank);
+    var raised = new TreeMap<>(groupSoundFrom);
+    doubted.forEach(group -> raised.put(group, rank + 1));
+    record(GROUP_DOUBTS, out -> raised.forEach((group, from) -> out.number(group).fixed64(from)));
+    groupSoundFrom.putAll(raised);
+  }
+
+  private void outrank(long rank) {
+    history.rankAtLeast(rank + 1);
+    notebook.write(HISTORY, history);
+  }
+
   private void raise(Doubts raised) {
-    notebook.write(DOUBTS, raised);
+    record(DOUBTS, raised);
     doubts = raised;
+  }
+
+  private void record(int number, Encodable raised) {
+    notebook.write(number, raised);
     unsyncedDoubts++;
     notebook.whenSynced(() -> unsyncedDoubts--);
   }

@@ -1,0 +1,99 @@
+package com.tidewell.tideq.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Nodes 2 and 3 run for a while without their disks, and then get them back. */
+class ReturningDiskTest {
+  private static final int SHARED = 0;
+
+  /** The groups in which only one of the two has a seat are rebuilt meanwhile. */
+  private static final List<List<Integer>> FOUNDERS =
+      List.of(List.of(1, 2, 3), List.of(1, 2, 4), List.of(1, 3, 4));
+
+  @Story
+  void groupThatWasClosedMeanwhileOpensAgain(long seed) {
+    var nodes = start(seed);
+    var disks = Map.of(2, takeDisk(nodes, 2), 3, takeDisk(nodes, 3));
+    runWithoutDisks(nodes, 2, 3);
+    assertThat(nodes.currentLeader(SHARED)).isZero();
+    assertThat(nodes.replica(2, 1).status().suspect()).isFalse();
+    assertThat(nodes.replica(3, 2).status().suspect()).isFalse();
+    nodes.restart(1);
+
+    giveBack(nodes, disks);
+
+    assertThat(nodes.currentLeader(SHARED)).isNotZero();
+    for (int node : FOUNDERS.get(SHARED))
+      assertThat(nodes.get(node).get(SHARED).values).containsExactly(7L);
+  }
+
+  @Story
+  void groupInWhichBothWereRebuiltStaysClosed(long seed) {
+    var nodes = start(seed);
+    var second = takeDisk(nodes, 2);
+    runWithoutDisks(nodes, 2);
+    var third = takeDisk(nodes, 3);
+    runWithoutDisks(nodes, 3);
+    nodes.crash(1);
+    write(nodes, 8);
+    nodes.restart(1);
+
+    giveBack(nodes, Map.of(2, second, 3, third));
+    List.of(2, 3).forEach(nodes::restart);
+    nodes.simulation().runFor(10_000);
+
+    assertThat(nodes.currentLeader(SHARED)).isZero();
+  }
+
+  private static SimulatedNodes<Map<Integer, Ledger>> start(long seed) {
+    var nodes =
+        new SimulatedNodes<Map<Integer, Ledger>>(
+            seed,
+            4,
+            node -> {
+              var ledgers = new TreeMap<Integer, Ledger>();
+              for (int group = 0; group < FOUNDERS.size(); group++) {
+                var founders = FOUNDERS.get(group);
+                if (founders.contains(node.id()))
+                  ledgers.put(group, new Ledger(node.host(group, founders)));
+              }
+              return ledgers;
+            });
+    write(nodes, 7);
+    nodes.simulation().runFor(2_000);
+    return nodes;
+  }
+
+  private static void write(SimulatedNodes<Map<Integer, Ledger>> nodes, long value) {
+    var leader = nodes.get(nodes.leader(SHARED)).get(SHARED).replica;
+    Proposal<Integer> outcome =
+        nodes
+            .simulation()
+            .await(done ->
+                leader.propose(
+                    Ledger.command(value, 0), Replica.NO_DEADLINE, Outcomes.ofOne(done)));
+    assertThat(outcome).isInstanceOf(Proposal.Applied.class);
+  }
+
+  private static SimulatedNodes.Image takeDisk(SimulatedNodes<?> nodes, int node) {
+    nodes.crash(node);
+    return nodes.image(node);
+  }
+
+  private static void runWithoutDisks(SimulatedNodes<?> nodes, int... bare) {
+    nodes.simulation().runFor(500);
+    for (int node : bare) nodes.wipe(node);
+    for (int node : bare) nodes.restart(node);
+    nodes.simulation().runFor(10_000);
+  }
+
+  private static void giveBack(SimulatedNodes<?> nodes, Map<Integer, SimulatedNodes.Image> disks) {
+    new TreeMap<>(disks).forEach(nodes::rollBack);
+    List.of(2, 3).forEach(nodes::restart);
+    nodes.simulation().runFor(10_000);
+  }
+}
