@@ -58,12 +58,15 @@ final class RollCall {
 
   void onHail(int node) {
     var log = core.log;
+    var trust = core.suspicion.trust();
     group.sendUrgent(
-        node, new Present(core.term(), log.lastTerm(), log.lastIndex(), core.suspicion.trust()));
+        node, new Present(core.term(), log.lastTerm(), log.lastIndex(), trust, core.clock.reading()));
   }
 
   void onPresent(int node, Present present) {
     if (!open) return;
+    // The time that this replica saved may be a minute old, and it may be the next to lead.
+    core.clock.heard(present.time().term(), present.time().millis(), core.log);
     if (ledTerm != 0 && present.lastTerm() >= ledTerm && present.trust() != Trust.LOST)
       holders.put(node, present);
     settle(node);

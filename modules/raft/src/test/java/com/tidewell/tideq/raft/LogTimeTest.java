@@ -48,6 +48,20 @@ class LogTimeTest {
   }
 
   @Story
+  void replicaThatRestartsAndLeadsGoesOnFromTheTimeThatARunningVoterKnows(long seed) {
+    var trio = new Trio(seed);
+    trio.simulation.runFor(50_000);
+    long before = trio.replica(trio.leader()).timeMillis();
+
+    // The first founder stands at once, before the survivor tries again.
+    List.of(1, 2).forEach(trio.nodes::crash);
+    trio.simulation.runFor(2_000);
+    trio.nodes.restart(1);
+
+    assertThat(trio.replica(trio.leader()).timeMillis()).isBetween(before - 200, before + 1_200);
+  }
+
+  @Story
   void anEntryJustBeforeTheMinuteDoesNotMakeARestartLoseMore(long seed) {
     var trio = new Trio(seed);
     trio.simulation.runFor(35_000);
