@@ -18,7 +18,7 @@ import com.tidewell.tideq.cluster.hosting.Holdings;
 import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.hosting.LaneHost;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
-import com.tidewell.tideq.cluster.hosting.SetAsideWatch;
+import com.tidewell.tideq.cluster.control.SetAsideWatch;
 import com.tidewell.tideq.cluster.hosting.ShardSizes;
 import com.tidewell.tideq.cluster.routing.Budget;
 import com.tidewell.tideq.cluster.routing.FlowControl;
@@ -128,7 +128,7 @@ public final class Node {
     home.execute(() -> {
       catalog.start(storage);
       hosting.start(storage);
-      new SetAsideWatch(spec.id(), home, catalog, hosting, storage).start();
+      new SetAsideWatch(spec.id(), home, catalog, hosting, control, storage).start();
       control.start();
       var widener = new AutoWidener(catalog, index, directories.getFirst());
       new Steward(catalog, control, spec.replaceAfterMillis(), spec.weighing(), widener).start();
