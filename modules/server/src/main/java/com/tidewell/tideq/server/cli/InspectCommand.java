@@ -47,6 +47,7 @@ final class InspectCommand implements Callable<Integer> {
       var condition = problems.isEmpty() ? report.condition() : Condition.DAMAGED;
       var answer = JsonMapper.shared().valueToTree(report).asObject();
       answer.put("condition", condition.name());
+      answer.put("conditionAtStart", report.condition().name());
       problems.forEach(answer.putArray("problems")::add);
       output.print(answer, _ -> describe(report, condition, problems));
       return problems.isEmpty() ? 0 : 1;
@@ -72,6 +73,7 @@ final class InspectCommand implements Callable<Integer> {
       Inspector.Report report, Condition condition, List<String> problems) {
     var summary =
         new Table("Condition", condition)
+            .row("A start finds", report.condition())
             .row("Checkpoint", report.checkpoint())
             .row("Page bytes", report.pagesBytes());
     problems.forEach(problem -> summary.row("Problem", problem));
