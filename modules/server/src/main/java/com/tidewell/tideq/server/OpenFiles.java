@@ -35,6 +35,11 @@ record OpenFiles(int limit) {
     return forClientPort() - Math.min(MOST_IN_TRANSIT, forClientPort() / 16);
   }
 
+  /** The page database closes and reopens files beyond these. */
+  int forPages() {
+    return Math.max(LEAST_KEPT, limit / 4) / 4;
+  }
+
   /** For connections to the peer port that have not yet shown the cluster's secret. */
   int forStrangers() {
     return Math.clamp(limit / 16, LEAST_FOR_A_PORT, 4 * MOST_IN_TRANSIT);

@@ -34,7 +34,11 @@ public final class LocalDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
   private static final String DAMAGED = "damaged";
 
+  /** Fits into the lowest usual limit of a process. */
+  private static final int DEFAULT_PAGE_FILES = 128;
+
   private final Path root;
+  private final int pageFiles;
   private final StorageSettings settings;
   private final boolean readOnly;
   private final FileStore store;
@@ -46,10 +50,11 @@ public final class LocalDisk implements Disk {
   private volatile @Nullable RocksPages pages;
 
   private LocalDisk(
-      Path root, StorageSettings settings, boolean readOnly, Consumer<Throwable> onFailure)
+      Path root, StorageSettings settings, int pageFiles, boolean readOnly, Consumer<Throwable> onFailure)
       throws IOException {
     this.root = root.toAbsolutePath();
     this.settings = settings;
+    this.pageFiles = pageFiles;
     this.readOnly = readOnly;
     this.store = Files.getFileStore(root);
     this.direct = settings.directWrites() && settings.blockBytes() % store.getBlockSize() == 0;
@@ -60,18 +65,24 @@ public final class LocalDisk implements Disk {
   /**
    * Opens a directory, and creates it if it is missing.
    *
+   * @param pageFiles how many files the page database may keep open
    * @param onFailure told once if a disk worker fails, as on a failed sync; it must stop the node
    * @throws IllegalStateException if a running node has the directory
    */
   public static LocalDisk open(
-      Path dataDir, StorageSettings settings, Consumer<Throwable> onFailure) {
+      Path dataDir, StorageSettings settings, int pageFiles, Consumer<Throwable> onFailure) {
     createDirectory(dataDir.toAbsolutePath());
-    return Io.get(dataDir, () -> new LocalDisk(dataDir, settings, false, onFailure));
+    return Io.get(dataDir, () -> new LocalDisk(dataDir, settings, pageFiles, false, onFailure));
+  }
+
+  public static LocalDisk open(
+      Path dataDir, StorageSettings settings, Consumer<Throwable> onFailure) {
+    return open(dataDir, settings, DEFAULT_PAGE_FILES, onFailure);
   }
 
   /** For an {@code Inspector}: the page database is opened in a way that changes none of it. */
   public static LocalDisk openToInspect(Path dataDir) {
-    return Io.get(dataDir, () -> new LocalDisk(dataDir, StorageSettings.of(0), true, _ -> {}));
+    return Io.get(dataDir, () -> new LocalDisk(dataDir, StorageSettings.of(0), DEFAULT_PAGE_FILES, true, _ -> {}));
   }
 
   @Override
@@ -196,7 +207,7 @@ public final class LocalDisk implements Disk {
             ? RocksPages.Mode.INSPECT
             : hasPages() ? RocksPages.Mode.OPEN : RocksPages.Mode.CREATE;
     var opened =
-        RocksPages.open(root.resolve(PageDatabase.DIRECTORY), mode, settings.pageCacheBytes());
+        RocksPages.open(root.resolve(PageDatabase.DIRECTORY), mode, settings.pageCacheBytes(), pageFiles);
     pages = opened;
     return opened;
   }

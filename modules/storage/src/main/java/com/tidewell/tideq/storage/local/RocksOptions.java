@@ -43,7 +43,7 @@ final class RocksOptions implements AutoCloseable {
 
   final FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
-  RocksOptions(long cacheBytes, boolean create) {
+  RocksOptions(long cacheBytes, int openFiles, boolean create) {
     cache = new LRUCache(cacheBytes);
     var tables =
         new BlockBasedTableConfig()
@@ -63,6 +63,7 @@ final class RocksOptions implements AutoCloseable {
             .setMaxBytesForLevelBase(64 * MIB)
             .setTargetFileSizeBase(16 * MIB)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setMaxOpenFiles(openFiles)
             .setMaxFileOpeningThreads(2)
             .setMaxManifestFileSize(4 * MIB)
             // Preallocation would cost a nearly empty node tens of megabytes.

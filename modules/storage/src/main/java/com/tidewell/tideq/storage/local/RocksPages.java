@@ -65,9 +65,9 @@ final class RocksPages implements PageDatabase {
     this.db = db;
   }
 
-  static RocksPages open(Path directory, Mode mode, long cacheBytes) {
+  static RocksPages open(Path directory, Mode mode, long cacheBytes, int openFiles) {
     if (mode != Mode.CREATE) checkFiles(directory);
-    var pages = openDatabase(directory, mode, new RocksOptions(cacheBytes, mode == Mode.CREATE));
+    var pages = openDatabase(directory, mode, new RocksOptions(cacheBytes, openFiles, mode == Mode.CREATE));
     try {
       if (pages.sizeBytes() <= VERIFY_UP_TO_BYTES) pages.run(pages.db::verifyChecksum);
       return pages;
