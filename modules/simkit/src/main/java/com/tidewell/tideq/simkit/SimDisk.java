@@ -181,6 +181,11 @@ public final class SimDisk {
     directory.get(file).flipBit(position, simulation.random().nextInt(Byte.SIZE));
   }
 
+  /** Every read that covers the position fails, as on a bad sector. */
+  public void failReadsOf(String file, int position) {
+    directory.get(file).failReadsOf(position);
+  }
+
   public void truncate(String file, int bytes) {
     directory.get(file).resize(bytes);
     directory.get(file).sync();

@@ -1,6 +1,8 @@
 package com.tidewell.tideq.simkit;
 
 import com.tidewell.tideq.base.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +21,7 @@ final class SimFile {
   private int usedBytes;
   private int size;
   private int syncedSize;
+  private int unreadablePosition = -1;
 
   SimFile(long inode) {
     this.inode = inode;
@@ -45,7 +48,13 @@ final class SimFile {
     unsynced.removeIf(write -> write.position + write.before.length() > bytes);
   }
 
+  void failReadsOf(int position) {
+    unreadablePosition = position;
+  }
+
   Bytes read(long position, int bytes) {
+    if (position <= unreadablePosition && unreadablePosition < position + bytes)
+      throw new UncheckedIOException(new IOException("simulated bad sector"));
     var result = new byte[Math.clamp(size - position, 0, bytes)];
     int stored = Math.clamp(usedBytes - position, 0, result.length);
     if (stored > 0) System.arraycopy(data, (int) position, result, 0, stored);

@@ -21,8 +21,6 @@ final class ColdReads {
   /** A read that has been asked for. */
   record Request(Location location, Consumer<@Nullable LogRecord> done) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(ColdReads.class);
-
   /** To copy a gap of this size costs about as much as another system call. */
   private static final int MAX_GAP_BYTES = 8 << 10;
 
@@ -110,12 +108,8 @@ final class ColdReads {
 
   private @Nullable LogRecord read(SegmentReader reader, int group, Location at, int runBytes) {
     reads.increment();
-    try {
-      var frame = reader.frame(at, runBytes);
-      if (frame != null && frame.group() == group) return frame.record();
-    } catch (UncheckedIOException e) {
-      LOG.warn("Cannot read {}: {}", Segments.name(reader.number()), e.getMessage());
-    }
+    var frame = reader.frame(at, runBytes);
+    if (frame != null && frame.group() == group) return frame.record();
     failures.increment();
     onBadSegment.accept(reader.number());
     return null;

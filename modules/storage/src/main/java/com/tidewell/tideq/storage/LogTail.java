@@ -27,6 +27,7 @@ final class LogTail {
   private final Map<Integer, SavedGroup> groups;
   private long end;
   private long lastCheckpoint;
+  private boolean endsAtBadSector;
 
   private LogTail(Disk disk, long logId, CheckpointHead head, Map<Integer, SavedGroup> groups) {
     this.disk = disk;
@@ -83,6 +84,8 @@ final class LogTail {
         if (isTruncated(reader)) return Segments.name(number) + " is truncated";
         if (hasLaterBatch(reader))
           return "the log is bad at %d, and goes on after it".formatted(end);
+        if (endsAtBadSector || reader.metBadSector())
+          return "the device cannot read all that may follow %d in the log".formatted(end);
       }
     }
     return null;
@@ -108,7 +111,10 @@ final class LogTail {
       for (long address = from; ; address = next()) {
         if (Addresses.segment(address) != reader.number()) return address;
         var header = reader.header(address);
-        if (header == null || !takeBatch(reader, header)) return 0;
+        if (header == null || !takeBatch(reader, header)) {
+          endsAtBadSector = reader.metBadSector();
+          return 0;
+        }
         end = header.end();
       }
     }

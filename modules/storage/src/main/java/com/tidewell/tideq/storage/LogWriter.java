@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
 import com.tidewell.tideq.base.disk.NoSpaceException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -139,7 +140,12 @@ final class LogWriter {
   }
 
   private void sync() {
-    file().sync();
+    try {
+      file().sync();
+    } catch (UncheckedIOException e) {
+      disown(e);
+      throw e;
+    }
     syncs.increment();
     // The turn that asked for a batch which overflowed has records in the next one too.
     boolean overflowed = Invariant.present(batch, "the batch").overflowed;
@@ -149,6 +155,19 @@ final class LogWriter {
     if (overflowed) begin();
     else if (apartMicros > 0) worker.executeApart(apartMicros, resume);
     else resume();
+  }
+
+  /**
+   * After a failed sync the kernel keeps the batch in its cache, and will never write it. The next
+   * start must not find it there and take it for durable.
+   */
+  private void disown(UncheckedIOException failure) {
+    int offset = Addresses.offset(Invariant.present(batch, "the batch").start);
+    try {
+      file().write(offset, zeros.clear().limit(settings.blockBytes()));
+    } catch (UncheckedIOException | NoSpaceException e) {
+      failure.addSuppressed(e);
+    }
   }
 
   private void resume() {

@@ -3,21 +3,29 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads and checks batches and records of one segment. A missing file reads as an empty one. */
 final class SegmentReader implements AutoCloseable {
   /** A record and its place. */
   record Found(Location location, Frame frame) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
+
   private static final int SCAN_BYTES = 256 << 10;
+  private static final int SECTOR_BYTES = 4 << 10;
 
   private final long logId;
   private final long number;
   private final @Nullable DiskFile file;
   private Bytes window = Bytes.EMPTY;
   private long windowStart;
+  private boolean metBadSector;
 
   SegmentReader(Disk disk, long logId, long number) {
     this(disk.openToRead(Segments.name(number)), logId, number);
@@ -39,6 +47,11 @@ final class SegmentReader implements AutoCloseable {
 
   long size() {
     return file == null ? 0 : file.size();
+  }
+
+  /** Whether the device has failed a read. What it would not give reads as zeros. */
+  boolean metBadSector() {
+    return metBadSector;
   }
 
   /** The segment's first header, whichever log it belongs to. */
@@ -87,10 +100,32 @@ final class SegmentReader implements AutoCloseable {
     if (file != null) file.close();
   }
 
+  private Bytes read(DiskFile from, int position, int bytes) {
+    try {
+      return from.read(position, bytes);
+    } catch (UncheckedIOException _) {
+      return readAroundBadSectors(from, position, bytes);
+    }
+  }
+
+  private Bytes readAroundBadSectors(DiskFile from, int position, int bytes) {
+    var result = ByteBuffer.allocate(Math.clamp(size() - position, 0, bytes));
+    for (int done = 0, count; done < result.capacity(); done += count) {
+      count = Math.min(result.capacity() - done, SECTOR_BYTES - (position + done) % SECTOR_BYTES);
+      try {
+        result.position(done).put(from.read(position + done, count).asBuffer());
+      } catch (UncheckedIOException e) {
+        if (!metBadSector) LOG.warn("Cannot read {}: {}", Segments.name(number), e.getMessage());
+        metBadSector = true;
+      }
+    }
+    return Bytes.wrap(result.array());
+  }
+
   private Bytes bytes(long address, int length, int aheadBytes) {
     if (address < windowStart || address + length > windowStart + window.length()) {
       if (file == null) return Bytes.EMPTY;
-      window = file.read(Addresses.offset(address), Math.max(length, aheadBytes));
+      window = read(file, Addresses.offset(address), Math.max(length, aheadBytes));
       windowStart = address;
     }
     int from = (int) (address - windowStart);

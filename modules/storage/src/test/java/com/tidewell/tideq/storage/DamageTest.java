@@ -2,6 +2,7 @@ package com.tidewell.tideq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
@@ -57,6 +58,36 @@ class DamageTest {
     node.cutPowerAndStart();
     assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
     assertThat(node.replay(1)).containsExactly("later");
+  }
+
+  @Test
+  void unreadableLastBatchIsDamageThatTheNodeLeavesBehind() {
+    node.commit(1, "a");
+    node.commit(1, "x".repeat(9_000));
+    var last = node.commit(1, "b");
+    node.disk.failReadsOf(TestNode.file(last), Addresses.offset(last.address()));
+
+    node.start();
+    assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
+    assertThat(node.replay(1)).startsWith("a").doesNotContain("b");
+    node.acknowledge();
+    node.commit(1, "later");
+
+    node.cutPowerAndStart();
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+    assertThat(node.replay(1)).containsExactly("later");
+  }
+
+  @Test
+  void batchWhoseSyncFailedIsNotTakenFromThePageCache() {
+    node.commit(1, "a");
+    node.disk.failNextSync();
+    assertThatThrownBy(() -> node.commit(1, "b")).hasMessageContaining("fsync");
+
+    node.start();
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+    assertThat(node.replay(1)).containsExactly("a");
   }
 
   @Test
