@@ -31,7 +31,8 @@ sealed interface Message extends Encodable {
   /** A replica that has just started asks for a {@link Present}, in whatever term. */
   record Hail(long term) implements Message {}
 
-  record Present(long term, long lastTerm, long lastIndex, Trust trust, LogClock.Reading time) implements Message {}
+  record Present(long term, long lastTerm, long lastIndex, Trust trust, LogClock.Reading time)
+      implements Message {}
 
   /** Tells a replica that its term is over. */
   record NewerTerm(long term) implements Message {}
@@ -127,7 +128,8 @@ sealed interface Message extends Encodable {
       case Digest m -> begin(out, 19).number(m.index).bytes(m.hash);
       case Vitals m -> begin(out, 20).bool(m.declines).value(m.delays);
       case Hail _ -> begin(out, 21);
-      case Present m -> begin(out, 22).number(m.lastTerm).number(m.lastIndex).choice(m.trust).value(m.time);
+      case Present m ->
+          begin(out, 22).number(m.lastTerm).number(m.lastIndex).choice(m.trust).value(m.time);
     }
   }
 
@@ -167,7 +169,9 @@ sealed interface Message extends Encodable {
       case 19 -> new Digest(term, in.number(), in.bytes());
       case 20 -> new Vitals(term, in.bool(), Delays.decode(in));
       case 21 -> new Hail(term);
-      case 22 -> new Present(term, in.number(), in.number(), Trust.decode(in), LogClock.Reading.decode(in));
+      case 22 ->
+          new Present(
+              term, in.number(), in.number(), Trust.decode(in), LogClock.Reading.decode(in));
       default -> throw new MalformedException("unknown Raft message " + kind);
     };
   }

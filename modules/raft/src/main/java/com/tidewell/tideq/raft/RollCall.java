@@ -60,7 +60,8 @@ final class RollCall {
     var log = core.log;
     var trust = core.suspicion.trust();
     group.sendUrgent(
-        node, new Present(core.term(), log.lastTerm(), log.lastIndex(), trust, core.clock.reading()));
+        node,
+        new Present(core.term(), log.lastTerm(), log.lastIndex(), trust, core.clock.reading()));
   }
 
   void onPresent(int node, Present present) {

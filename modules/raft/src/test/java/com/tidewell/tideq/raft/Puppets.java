@@ -107,7 +107,12 @@ final class Puppets {
   private void hear(SimulatedNodes.Node puppet, Message message) {
     heard.get(puppet.id()).add(message);
     if (message instanceof Message.Hail)
-      puppet.peers().send(REAL, Ports.raft(GROUP), new Message.Present(0, 0, 0, Trust.TRUSTED, LogClock.Reading.NONE));
+      puppet
+          .peers()
+          .send(
+              REAL,
+              Ports.raft(GROUP),
+              new Message.Present(0, 0, 0, Trust.TRUSTED, LogClock.Reading.NONE));
   }
 
   private static Scratch newScratch() {

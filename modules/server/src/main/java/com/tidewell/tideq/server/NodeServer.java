@@ -122,7 +122,11 @@ public final class NodeServer implements AutoCloseable {
 
   /** Opens and locks a node's data directory. */
   public static LocalDisk openDisk(Path nodeDir, NodeConfig config, Consumer<Throwable> onFailure) {
-    return LocalDisk.open(NodeConfig.dataDir(nodeDir), storageSettings(config), OpenFiles.ofThisProcess().forPages(), onFailure);
+    return LocalDisk.open(
+        NodeConfig.dataDir(nodeDir),
+        storageSettings(config),
+        OpenFiles.ofThisProcess().forPages(),
+        onFailure);
   }
 
   public Node node() {

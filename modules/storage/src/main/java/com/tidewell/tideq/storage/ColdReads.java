@@ -3,7 +3,6 @@ package com.tidewell.tideq.storage;
 import com.google.common.collect.Lists;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,8 +12,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads records that have left memory. Neighbours in the log share one read of the disk. */
 final class ColdReads {

@@ -165,7 +165,7 @@ final class LogWriter {
     int offset = Addresses.offset(Invariant.present(batch, "the batch").start);
     try {
       file().write(offset, zeros.clear().limit(settings.blockBytes()));
-    } catch (UncheckedIOException | NoSpaceException e) {
+    } catch (UncheckedIOException e) {
       failure.addSuppressed(e);
     }
   }

@@ -2,7 +2,6 @@ package com.tidewell.tideq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 /**
  * Lets a refill have the room of the log that recovery has set aside, but only while every group
  * that belongs here has a leader. That shows a sound majority. Each shard must also have a replica
- * that has read all its bodies and lacks none, so that the old log is no last copy of one. It belongs to the home loop.
+ * that has read all its bodies and lacks none, so that the old log is no last copy of one. It
+ * belongs to the home loop.
  */
 public final class SetAsideWatch {
   private static final long PAUSE_MILLIS = 500;
@@ -27,7 +28,8 @@ public final class SetAsideWatch {
   private final Storage storage;
   private long ticket;
 
-  public SetAsideWatch(int self, Loop home, Catalog catalog, Hosting hosting, Control control, Storage storage) {
+  public SetAsideWatch(
+      int self, Loop home, Catalog catalog, Hosting hosting, Control control, Storage storage) {
     this.control = control;
     this.self = self;
     this.home = home;
@@ -80,7 +82,9 @@ public final class SetAsideWatch {
                 ANSWER_MILLIS,
                 answer ->
                     whole.accept(
-                        answer != null && answer.checked() != null && answer.health().missing() == 0)),
+                        answer != null
+                            && answer.checked() != null
+                            && answer.health().missing() == 0)),
         whole -> done.accept(whole.contains(true)));
   }
 

@@ -50,7 +50,11 @@ public final class LocalDisk implements Disk {
   private volatile @Nullable RocksPages pages;
 
   private LocalDisk(
-      Path root, StorageSettings settings, int pageFiles, boolean readOnly, Consumer<Throwable> onFailure)
+      Path root,
+      StorageSettings settings,
+      int pageFiles,
+      boolean readOnly,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.root = root.toAbsolutePath();
     this.settings = settings;
@@ -82,7 +86,9 @@ public final class LocalDisk implements Disk {
 
   /** For an {@code Inspector}: the page database is opened in a way that changes none of it. */
   public static LocalDisk openToInspect(Path dataDir) {
-    return Io.get(dataDir, () -> new LocalDisk(dataDir, StorageSettings.of(0), DEFAULT_PAGE_FILES, true, _ -> {}));
+    return Io.get(
+        dataDir,
+        () -> new LocalDisk(dataDir, StorageSettings.of(0), DEFAULT_PAGE_FILES, true, _ -> {}));
   }
 
   @Override
@@ -207,7 +213,8 @@ public final class LocalDisk implements Disk {
             ? RocksPages.Mode.INSPECT
             : hasPages() ? RocksPages.Mode.OPEN : RocksPages.Mode.CREATE;
     var opened =
-        RocksPages.open(root.resolve(PageDatabase.DIRECTORY), mode, settings.pageCacheBytes(), pageFiles);
+        RocksPages.open(
+            root.resolve(PageDatabase.DIRECTORY), mode, settings.pageCacheBytes(), pageFiles);
     pages = opened;
     return opened;
   }

@@ -67,7 +67,8 @@ final class RocksPages implements PageDatabase {
 
   static RocksPages open(Path directory, Mode mode, long cacheBytes, int openFiles) {
     if (mode != Mode.CREATE) checkFiles(directory);
-    var pages = openDatabase(directory, mode, new RocksOptions(cacheBytes, openFiles, mode == Mode.CREATE));
+    var pages =
+        openDatabase(directory, mode, new RocksOptions(cacheBytes, openFiles, mode == Mode.CREATE));
     try {
       if (pages.sizeBytes() <= VERIFY_UP_TO_BYTES) pages.run(pages.db::verifyChecksum);
       return pages;
