@@ -29,6 +29,8 @@ final class Ack implements Message.ToLeader {
   /** Whether half of that disk's reserve is gone too. */
   boolean exhausted;
 
+  boolean spent;
+
   @Override
   public long term() {
     return term;
@@ -37,7 +39,7 @@ final class Ack implements Message.ToLeader {
   @Override
   public void encode(Encoder out) {
     out.u8(KIND).number(term).fixed64(incarnation).choice(trust).number(round);
-    out.number(agreed).number(synced).number(roomBytes).bool(exhausted);
+    out.number(agreed).number(synced).number(roomBytes).bool(exhausted).bool(spent);
   }
 
   Ack read(long term, Decoder in) {
@@ -49,6 +51,7 @@ final class Ack implements Message.ToLeader {
     synced = in.number();
     roomBytes = in.number();
     exhausted = in.bool();
+    spent = in.bool();
     return this;
   }
 }

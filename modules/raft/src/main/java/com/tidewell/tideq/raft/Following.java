@@ -143,6 +143,7 @@ final class Following {
     ack.synced = syncedIndex();
     ack.roomBytes = group.storage.roomBytes();
     ack.exhausted = group.storage.isExhausted();
+    ack.spent = group.storage.isSpent();
     return ack;
   }
 

@@ -38,6 +38,7 @@ final class Progress {
   int silentTicks;
   long roomBytes;
   boolean exhausted;
+  boolean spent;
 
   /** For how long it has lacked committed entries for want of room. */
   int starvedTicks;
@@ -95,6 +96,7 @@ final class Progress {
     if (ack.round >= round) {
       roomBytes = ack.roomBytes;
       exhausted = ack.exhausted;
+      spent = ack.spent;
     }
     round = Math.max(round, ack.round);
     syncedIndex = Math.max(syncedIndex, ack.synced);

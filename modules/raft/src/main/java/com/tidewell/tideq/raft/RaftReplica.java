@@ -104,6 +104,11 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public boolean hasRoomForSnapshot() {
+    return core.puller.hasRoom();
+  }
+
+  @Override
   public boolean hasRoomFor(int commandBytes) {
     var leadership = core.leadership();
     if (leadership != null) return leadership.hasRoomFor(commandBytes);

@@ -62,6 +62,9 @@ public interface Replica<W extends Waiter> {
    */
   void catchUp(Runnable step);
 
+  /** Whether a snapshot's bodies may be stored. One that commits wait for may take more room. */
+  boolean hasRoomForSnapshot();
+
   /** Whether a command of that size would not fail as BUSY now, as far as this replica knows. */
   boolean hasRoomFor(int commandBytes);
 

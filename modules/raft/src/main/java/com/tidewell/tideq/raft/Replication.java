@@ -109,12 +109,15 @@ final class Replication {
 
   /**
    * Whether the follower's disk has no room for what it lacks. While the majority has none either,
-   * new entries are small and may need this follower, so it gets those unless it is behind.
+   * new entries are small and may need this follower, so it gets those unless it is behind. If
+   * nothing can commit without it, it also gets what it lacks, until its disk is spent.
    */
   boolean isLeftOut(Progress follower) {
     return follower.exhausted
         && retainsCommands
-        && (follower.nextIndex <= log.appliedIndex() || followers.roomOfMajority() > 0);
+        && (follower.nextIndex <= log.appliedIndex()
+            ? follower.spent || !isUrgent()
+            : followers.roomOfMajority() > 0);
   }
 
   void end() {

@@ -65,6 +65,11 @@ final class SnapshotPuller {
     return urgent && holdsSlot();
   }
 
+  /** See {@link Replica#hasRoomForSnapshot}. */
+  boolean hasRoom() {
+    return !(urgent ? group.storage.isSpent() : group.storage.isExhausted());
+  }
+
   void onOffer(Offer offer) {
     if (core.following.agreedIndex() >= offer.neededIndex()) return;
     ticksSinceOffer = 0;
@@ -95,7 +100,7 @@ final class SnapshotPuller {
   }
 
   void tick() {
-    boolean exhausted = group.storage.isExhausted();
+    boolean exhausted = !hasRoom();
     restTicks = exhausted ? Math.max(0, restTicks - 1) : 0;
     starvedTicks = exhausted && stage == Stage.PREPARING ? starvedTicks + 1 : 0;
     if (!holdsSlot()) return;

@@ -196,6 +196,11 @@ final class Group implements GroupStorage {
   }
 
   @Override
+  public boolean isSpent() {
+    return node.room.isSpent();
+  }
+
+  @Override
   public long retainedBytes() {
     return liveBytes.total();
   }

@@ -124,8 +124,11 @@ public interface GroupStorage {
   /** What new messages may still take: 0 once it is full. */
   long roomBytes();
 
-  /** Whether half the reserve is gone too. The rest is not for bodies, even if peers have them. */
+  /** Whether half the reserve is gone too. Only a group that is stuck without them takes bodies. */
   boolean isExhausted();
+
+  /** Whether three quarters of the reserve are gone. The rest is never for bodies. */
+  boolean isSpent();
 
   /** How long the oldest unsynced record of the node has waited. */
   long stalledMillis();

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * How much more the node may store. As that shrinks, the node is first <i>short</i>, then
- * <i>full</i> and then <i>exhausted</i>. Safe for any thread.
+ * <i>full</i>, <i>exhausted</i> and <i>spent</i>. Safe for any thread.
  */
 final class Room {
   private static final long RETRY_MILLIS = 100;
@@ -86,6 +86,10 @@ final class Room {
 
   boolean isExhausted() {
     return bytes() < settings.reserveBytes() / 2;
+  }
+
+  boolean isSpent() {
+    return bytes() < settings.reserveBytes() / 4;
   }
 
   /** Whether the log or a checkpoint waits for room on the device. */

@@ -127,7 +127,7 @@ final class SnapshotBodies {
 
   private void fetch(List<BodyRef> batch, long timeoutMillis, int earlierDenials) {
     if (ended) return;
-    if (context.storage().isExhausted()) {
+    if (!context.hasRoomForSnapshot()) {
       context.later(PAUSE_MILLIS, () -> fetch(batch, timeoutMillis, earlierDenials));
       return;
     }

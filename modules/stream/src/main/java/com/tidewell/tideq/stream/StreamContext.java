@@ -153,6 +153,10 @@ final class StreamContext {
                 }));
   }
 
+  boolean hasRoomForSnapshot() {
+    return Invariant.present(replica, "the replica").hasRoomForSnapshot();
+  }
+
   /** See {@link Replica#catchUp}. */
   void catchUp(Runnable step) {
     Invariant.present(replica, "the replica").catchUp(step);

@@ -108,6 +108,11 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
+  public boolean isSpent() {
+    return real.isSpent();
+  }
+
+  @Override
   public long roomBytes() {
     return real.roomBytes();
   }

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamWritesTest {
   private static final long ORDERS = 7;
@@ -252,6 +254,28 @@ class StreamWritesTest {
     cluster.thinOut(ORDERS, 1, name - 1, 2);
     cluster.simulation.runFor(60_000);
     assertThat(cluster.appendAll(ORDERS, name, name)).containsExactly(new Done(name, false));
+  }
+
+  /** After 5 s behind it is offered snapshots, and no longer entries. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 8_000, 20_000})
+  void anExhaustedReplicaTakesTheLittleThatItLacksOnceNothingCommitsWithoutIt(long behindMillis) {
+    int small = cluster.follower();
+    int leader = cluster.leader();
+    cluster.appendAll(ORDERS, 1, 5);
+    cluster.simulation.runFor(3_000);
+    cluster.nodes.disk(small).leaveFree(170 << 10);
+    cluster.simulation.runFor(1_000);
+    cluster.appendAll(ORDERS, 6, 10);
+    cluster.simulation.runFor(behindMillis);
+    assertThat(cluster.on(small).last(ORDERS)).isEqualTo(5);
+
+    cluster.nodes.crash(leader);
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.on(small).last(ORDERS)).isEqualTo(10);
+    cluster.release(ORDERS, 1, 10);
+    assertThat(cluster.on(cluster.leader()).releasedThrough(ORDERS)).isEqualTo(10);
   }
 
   @Test
