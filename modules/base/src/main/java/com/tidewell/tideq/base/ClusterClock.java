@@ -137,16 +137,17 @@ public final class ClusterClock {
   }
 
   /**
-   * The nodes of one count may have run a shard while a node of the other was suspended. That is
-   * ruled out if their count has only just begun, or if the two still agree on the time of day.
+   * The nodes of one count may have run a shard while a node of the other was suspended. Only their
+   * agreeing on the time of day rules that out. A count that has just begun does not, since its
+   * node's earlier process may have run the shard.
    */
   private Count merge(Count known, Reading peer, long own) {
     boolean differ = Math.abs(own + offsetMillis - peer.sendersMillis) > CallLimits.SLACK_MILLIS;
-    boolean mayHaveSlept = differ && peer.millis > CallLimits.SLACK_MILLIS;
-    if (known.origin < peer.origin) return mayHaveSlept ? withGap(known, own) : known;
-    if (mayHaveSlept) markGap(own);
-    var taken = new Count(peer.origin, own - peer.millis, peer.gapMillis);
-    return differ && known.at(own) > CallLimits.SLACK_MILLIS ? withGap(taken, own) : taken;
+    var older =
+        known.origin < peer.origin
+            ? known
+            : new Count(peer.origin, own - peer.millis, peer.gapMillis);
+    return differ ? withGap(older, own) : older;
   }
 
   private static Count withGap(Count count, long own) {

@@ -104,8 +104,25 @@ class ClusterClockTest {
     assertThat(newcomer.doubts(arrived)).isTrue();
   }
 
+  @Test
+  void aNodeThatHasOnlyJustRestartedCannotVouchForASleeper() {
+    var sleeperToo = new Machine(0);
+    talk(5_000, gateway, sleeperToo, leader);
+    long arrived = gateway.clock.nowMillis();
+    long arrivedToo = sleeperToo.clock.nowMillis();
+    sleeperToo.suspended = true;
+    sleep(gateway, leader);
+    var restarted = new Machine(0);
+
+    talk(100, restarted, gateway);
+    sleeperToo.clock.hear(restarted.clock.reading());
+
+    assertThat(gateway.doubts(arrived)).isTrue();
+    assertThat(sleeperToo.doubts(arrivedToo)).isTrue();
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {0, 600_000})
+  @ValueSource(longs = {0, 900, -900})
   void aRestartCostsTheOthersNothing(long skewMillis) {
     talk(5_000, gateway, leader);
     var restarted = new Machine(skewMillis);
