@@ -3,7 +3,9 @@ package com.tidewell.tideq.raft;
 import static com.tidewell.tideq.raft.Trio.numbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Replicas that start together, while the one that knows better is up but far away. */
 class RollCallTest {
@@ -62,6 +64,24 @@ class RollCallTest {
       }
     });
     assertAllHold(trio, numbers(1, 10));
+  }
+
+  @Test
+  @KnownBug("Nodes named in accept-loss --gone that start with their data can lose sends")
+  void replicasThatWereGivenUpAcknowledgeNothingWhileTheSurvivorIsDown() {
+    var trio = new Trio(1);
+    trio.write(1, 5);
+    trio.read(3);
+    List.of(1, 2).forEach(trio.nodes::crash);
+    trio.simulation.runFor(2_000);
+    trio.replica(3).acceptLoss();
+    trio.write(6, 10);
+    trio.nodes.crash(3);
+
+    List.of(1, 2).forEach(trio.nodes::restart);
+    trio.simulation.runFor(30_000);
+
+    assertThat(trio.hasLeader()).isFalse();
   }
 
   @Story

@@ -2,6 +2,9 @@ package com.tidewell.tideq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,22 @@ class FullDeviceTest {
 
     assertThat(node.replay(1)).containsExactly("kept");
     node.commit(1, "a delete");
+  }
+
+  @Test
+  @KnownBug("A program that keeps taking every free byte of a device stalls its node")
+  void smallRecordIsSyncedBesideAProgramThatTakesEachByteAsItIsFreed() {
+    var synced = new AtomicInteger();
+    for (int record = 0; record < 500; record++) {
+      node.group(1).append(Bytes.utf8("a delete"), Bytes.EMPTY);
+      node.group(1).whenSynced(synced::incrementAndGet);
+      for (int millis = 0; millis < 20; millis++) {
+        node.disk.leaveFree(0);
+        node.simulation.runFor(1);
+      }
+    }
+
+    assertThat(synced).hasValue(500);
   }
 
   @Test
