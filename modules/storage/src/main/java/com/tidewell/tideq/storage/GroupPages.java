@@ -68,7 +68,7 @@ final class GroupPages {
   }
 
   long unsavedBytes() {
-    return open.rows().sizeBytes() + (sealed == null ? 0 : sealed.rows().sizeBytes());
+    return open.rows().sizeBytes() + (sealed == null ? 0L : sealed.rows().sizeBytes());
   }
 
   void written() {
