@@ -88,6 +88,20 @@ const stories = {
     await sees(page, "No messages.");
   },
 
+  async purgeAgain(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "jobs" }).click();
+    const loseAnswer = (route) => route.fetch().then(() => route.abort());
+    const mend = await intercept(page, /PurgeQueue/, loseAnswer);
+    await button(page, "Purge…").click();
+    await confirm(page, "Purge", "jobs");
+    await sees(page, "may have taken effect");
+    await mend();
+    await call(page, "SendMessage", { QueueUrl: "jobs", MessageBody: "newer" });
+    await confirm(page, "Purge", "jobs");
+    await sees(page, /Purging “jobs” failed.*its effect/);
+  },
+
   async redrive(page) {
     await signIn(page, SECRET_KEY);
     await page.getByRole("link", { name: "jobs" }).click();
@@ -98,10 +112,20 @@ const stories = {
     await page.getByLabel("Message ID").fill(await page.locator("tbody button").textContent());
     await button(page, "Find").click();
     assert.equal(await page.locator("dialog pre").textContent(), "load 7");
+    await page.getByRole("row", { name: /^Source queue jobs$/ }).waitFor();
+    await page.getByRole("row", { name: /^State at \d\d:\d\d:\d\d Visible$/ }).waitFor();
     await button(page, "Close").click();
     await button(page, "Redrive…").click();
     await confirm(page, "Redrive", "failed");
     await sees(page, "completed, 1 of 1 moved");
+  },
+
+  async redriveSome(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "failed" }).click();
+    await button(page, "Redrive…").click();
+    await confirm(page, "Redrive", "failed");
+    await sees(page, "completed, 1 of 1 moved. Still in this queue: 1.");
   },
 
   async redriveElsewhere(page) {
@@ -187,6 +211,17 @@ const stories = {
     const isStatus = (answer) => answer.request().headers()["x-amz-target"] === "TideqAdmin.Status";
     for (let i = 0; i < 2; i++) await page.waitForResponse(isStatus);
     assert.equal(await page.evaluate(() => getSelection().toString().trim()), "Send latency, ms");
+
+    const loseLeaders = async (route) => {
+      const status = await (await route.fetch()).json();
+      status.shards.forEach((shard) => (shard.condition = "leaderless"));
+      await route.fulfill({ json: status });
+    };
+    const mend = await intercept(page, /Admin.Status/, loseLeaders);
+    await sees(page, /^Shards with no leader4$/);
+    await sees(page, /^Shards short of a replica4$/);
+    await mend();
+    await sees(page, /^Shards with no leader0$/);
 
     process.kill(Number(SERVING_PID), "SIGKILL");
     await sees(page, "Out of date");

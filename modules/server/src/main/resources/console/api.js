@@ -36,8 +36,13 @@ export async function signIn(accessKey, secretKey) {
   const secret = await hmacKey(utf8(`AWS4${secretKey}`));
   const isOperator = accessKey.startsWith("TQAD");
 
-  async function call(action, request = {}) {
+  /** A caller who passes the same map again repeats those of its calls whose outcome is unknown. */
+  async function call(action, request = {}, unsettled = new Map()) {
     const body = JSON.stringify(request);
+    // With no ID, a second purge within a minute would be taken for a retry.
+    const invocation = unsettled.get(action + body) ?? { id: crypto.randomUUID(), attempt: 0 };
+    invocation.attempt++;
+    unsettled.set(action + body, invocation);
     const headers = await signedHeaders(
       accessKey,
       secret,
@@ -46,8 +51,11 @@ export async function signIn(accessKey, secretKey) {
     );
     const response = await fetch("/", {
       method: "POST",
-      // With no ID, a second purge within a minute would be taken for a retry.
-      headers: { ...headers, "amz-sdk-invocation-id": crypto.randomUUID(), "amz-sdk-request": "attempt=1" },
+      headers: {
+        ...headers,
+        "amz-sdk-invocation-id": invocation.id,
+        "amz-sdk-request": `attempt=${invocation.attempt}`,
+      },
       body,
       signal: AbortSignal.timeout(TIMEOUT_MILLIS),
     }).catch(() => {
@@ -55,6 +63,10 @@ export async function signIn(accessKey, secretKey) {
       throw new Error(`The node did not answer${doubt}. If this lasts, open the console on another node.`);
     });
     const answer = await response.json().catch(() => null);
+    // The ID is ours alone, so the purge that stands in the way of a retry is an earlier attempt.
+    if (invocation.attempt > 1 && answer?.__type?.endsWith("PurgeQueueInProgress"))
+      throw new Error("An earlier press has had its effect, or the queue was created again. Nothing more was taken.");
+    if (answer && response.status < 500) unsettled.delete(action + body);
     if (!response.ok || !answer)
       throw new Error(answer?.message ?? `${action} failed with status ${response.status}.`);
     return answer;

@@ -52,6 +52,8 @@ function render(status, roster, samples) {
   const down = new Set(status.nodes.filter((node) => !node.up).map((node) => node.id));
   const catalog = { ...status.catalog, shard: "catalog", state: status.catalog };
   const { shards } = status;
+  const isShort = ({ condition, state }) =>
+    SHORT_OF_A_REPLICA.includes(condition) || state.replicas.some(({ node }) => down.has(node));
   const troubleTile = (label, matches, tone) => {
     const found = shards.filter(matches).length;
     return tile(label, count(found), found ? tone : "");
@@ -67,7 +69,7 @@ function render(status, roster, samples) {
         down.size ? "bad" : "good",
       ),
       troubleTile("Shards with no leader", (shard) => shard.condition === "leaderless", "bad"),
-      troubleTile("Shards short of a replica", (shard) => SHORT_OF_A_REPLICA.includes(shard.condition), "warn"),
+      troubleTile("Shards short of a replica", isShort, "warn"),
       troubleTile("Moves under way", (shard) => shard.joining || shard.leaving, ""),
     ),
     h(

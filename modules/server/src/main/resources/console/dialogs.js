@@ -1,11 +1,15 @@
 import { announce, field, form, h, row, showDialog, table } from "./dom.js";
 
-/** Typing the queue's name shows that it is the one meant. */
+/**
+ * Typing the queue's name shows that it is the one meant. `run` gets the dialog's unsettled calls, so that
+ * a second press after a lost answer is a retry.
+ */
 export function confirmDialog(action, name, consequence, run, ...fields) {
   const typed = h("input", { autofocus: "", autocomplete: "off", spellcheck: "false" });
+  const unsettled = new Map();
   async function submit() {
     if (typed.value !== name) throw new Error("That is not the queue's name. Nothing was changed.");
-    await run();
+    await run(unsettled);
     dialog.close();
   }
   const dialog = showDialog(
@@ -42,15 +46,18 @@ export function sendDialog(queue, sent) {
 
 export function messageDialog(message) {
   if (!message) throw new Error("That message is not in this queue. A dead letter keeps its ID.");
-  const facts = Object.entries(message.Attributes).map(([name, value]) =>
-    row(name, name.endsWith("Timestamp") ? new Date(Number(value)).toISOString() : value),
-  );
+  const facts = Object.entries(message.Attributes).map(([name, value]) => {
+    // An ARN's region is the caller's own, and the console has none.
+    if (name === "DeadLetterQueueSourceArn") return row("Source queue", value.split(":").at(-1));
+    return row(name, name.endsWith("Timestamp") ? new Date(Number(value)).toISOString() : value);
+  });
+  const state = row(`State at ${new Date().toLocaleTimeString("sv")}`, message.State);
   const own = Object.entries(message.MessageAttributes ?? {}).map(([name, value]) =>
     row(`@${name}`, value.StringValue ?? value.BinaryValue),
   );
   showDialog(
     message.MessageId,
     h("pre", {}, message.Body),
-    table(["Attribute", "Value"], [row("State", message.State), ...facts, ...own]),
+    table(["Attribute", "Value"], [state, ...facts, ...own]),
   );
 }

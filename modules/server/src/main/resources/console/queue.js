@@ -24,7 +24,7 @@ const REDRIVE_FAILURES = {
 
 export function queueView(session, signal, name) {
   // A bare name stands for the caller's own queue, so nothing needs to succeed before the page is drawn.
-  const call = (action, request) => session.call(action, { QueueUrl: name, ...request });
+  const call = (action, request, unsettled) => session.call(action, { QueueUrl: name, ...request }, unsettled);
   return h("div", { class: "stack" }, h("a", { href: "#/" }, "← Queues"), ...sections({ name, call }, signal));
 }
 
@@ -47,7 +47,7 @@ function sections(queue, signal) {
     update(
       figures,
       h("p", { class: "quiet" }, describe(all)),
-      h("p", { role: "status" }, Results.map(describeRedrive)),
+      h("p", { role: "status" }, Results.map((task) => describeRedrive(task, all))),
       h("div", { class: "tiles" }, tiles),
     );
   }
@@ -58,21 +58,22 @@ function sections(queue, signal) {
   }
 
   const purge = () =>
-    confirmDialog("Purge", queue.name, PURGE, async () => {
-      await announce(`Purging ${quoted}`, () => queue.call("PurgeQueue").then(() => `Purged ${quoted}.`));
+    confirmDialog("Purge", queue.name, PURGE, async (unsettled) => {
+      const run = () => queue.call("PurgeQueue", {}, unsettled).then(() => `Purged ${quoted}.`);
+      await announce(`Purging ${quoted}`, run);
       changed();
     });
 
   function redrive() {
     const destination = h("input", { autocomplete: "off", spellcheck: "false" });
-    async function start() {
+    async function start(unsettled) {
       const { QueueArn } = await attributes("QueueArn");
       const to = destination.value.trim();
       const DestinationArn = to ? QueueArn.slice(0, -queue.name.length) + to : undefined;
-      await queue.call("StartMessageMoveTask", { SourceArn: QueueArn, DestinationArn });
+      await queue.call("StartMessageMoveTask", { SourceArn: QueueArn, DestinationArn }, unsettled);
       return `Began to redrive ${quoted}.`;
     }
-    const run = () => announce(`Redriving ${quoted}`, start).then(changed);
+    const run = (unsettled) => announce(`Redriving ${quoted}`, () => start(unsettled)).then(changed);
     confirmDialog("Redrive", queue.name, REDRIVE, run, field("Destination queue (optional)", destination));
   }
   const redriveButton = h("button", { onclick: redrive, hidden: "" }, "Redrive…");
@@ -110,8 +111,13 @@ function describe({ VisibilityTimeout, MessageRetentionPeriod, RedrivePolicy }) 
   return [`${text} After delivery ${maxReceiveCount} they go to `, target, "."];
 }
 
-function describeRedrive(task) {
+function describeRedrive(task, attributes) {
   const moved = `${count(task.ApproximateNumberOfMessagesMoved)} of ${count(task.ApproximateNumberOfMessagesToMove)} moved`;
   const reason = REDRIVE_FAILURES[task.FailureReason] ?? task.FailureReason ?? "";
-  return `Last redrive: ${task.Status.toLowerCase()}, ${moved}. ${reason}`;
+  const held = ["", "NotVisible", "Delayed"].reduce(
+    (sum, state) => sum + Number(attributes[`ApproximateNumberOfMessages${state}`]),
+    0,
+  );
+  const left = task.Status === "COMPLETED" && held > 0 ? `Still in this queue: ${count(held)}.` : "";
+  return `Last redrive: ${task.Status.toLowerCase()}, ${moved}. ${reason}${left}`;
 }

@@ -48,6 +48,27 @@ class ConsoleTest {
   }
 
   @Test
+  void pressingPurgeAgainAfterALostAnswerSparesNewerMessages(Tenant tenant) throws Exception {
+    String url = tenant.createQueue("jobs");
+    tenant.send(url, "older");
+    play("purgeAgain", tenant);
+    assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
+    assertThat(tenant.take(url).body()).isEqualTo("newer");
+  }
+
+  @Test
+  void aRedriveThatLeavesMessagesSaysSo(Tenant tenant) throws Exception {
+    String failed = tenant.createQueue("failed");
+    String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));
+    tenant.deadLetter(url, failed, "load 7");
+    tenant
+        .sqs(1)
+        .receiveMessage(r -> r.queueUrl(failed).visibilityTimeout(600).waitTimeSeconds(10));
+    tenant.deadLetter(url, failed, "load 8");
+    play("redriveSome", tenant);
+  }
+
+  @Test
   void aDeadLetterIsSeenAndRedriven(Tenant tenant) throws Exception {
     String failed = tenant.createQueue("failed");
     String url = tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("failed", 1));
