@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.tidewell.tideq.client.ClusterFile;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -253,5 +255,30 @@ class CommandLineTest {
         "TIDEQ_ENDPOINT", tenant.endpoints().getFirst().toString(),
         "TIDEQ_ACCESS_KEY", tenant.credentials().accessKey(),
         "TIDEQ_SECRET_KEY", tenant.credentials().secretKey());
+  }
+
+  @Test
+  void joinsAndRotationsThatOverlapAllStayInTheClusterFile() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1");
+        var terminals = Executors.newVirtualThreadPerTaskExecutor()) {
+      var commands = new ArrayList<Callable<Program>>();
+      for (int id = 2; id <= 5; id++) {
+        String[] join = {
+          "join",
+          "127.0.0.1",
+          "--port",
+          "" + (id + 10),
+          "--dir",
+          cluster.clusterFile().resolveSibling("node" + id).toString()
+        };
+        commands.add(() -> cluster.run(join));
+      }
+      for (int i = 0; i < 2; i++) commands.add(() -> cluster.run("admin-key", "rotate"));
+
+      for (var command : terminals.invokeAll(commands)) command.get().succeeds();
+
+      assertThat(ClusterFile.read(cluster.clusterFile()).nodes()).hasSize(5);
+      cluster.run("admin-key", "rotate", "--grace-seconds", "0").succeeds();
+    }
   }
 }

@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonReadFeature;
@@ -112,6 +114,18 @@ public record ClusterFile(
   public ClusterFile withNodes(List<Node> newNodes) {
     return new ClusterFile(
         accessKey, secretKey, accountId, adminKey, adminSecret, caCertificate, newNodes);
+  }
+
+  /** Adds the node, or replaces the one with its ID. */
+  public ClusterFile withNode(Node node) {
+    return withNodes(
+        Stream.concat(withoutNode(node.id()).nodes.stream(), Stream.of(node))
+            .sorted(Comparator.comparingInt(Node::id))
+            .toList());
+  }
+
+  public ClusterFile withoutNode(int id) {
+    return withNodes(nodes.stream().filter(node -> node.id() != id).toList());
   }
 
   public ClusterFile withAuthority(String certificate) {

@@ -27,15 +27,19 @@ final class AdminKeyCommand extends Subcommand {
       @Mixin Output output)
       throws IOException {
     UserException.require(graceSeconds >= 0, "--grace-seconds must be 0 or more");
-    var issued = tideq().admin("CreateAdminKey", Map.of());
-    var key =
-        new Credentials(issued.path("accessKey").asString(), issued.path("secretKey").asString());
-    tideq().save(tideq().cluster().withAdmin(key));
-    output.print(
-        tideq().admin("ExpireOtherAdminKeys", Map.of("graceSeconds", graceSeconds)),
-        keys ->
-            "%s%nOnly %s holds the new key: back it up. The metrics token has changed too."
-                .formatted(table(keys), tideq().clusterFile()));
+    var _ = tideq().cluster().admin();
+    // Held to the end, or another rotation's key could be stored just as this one lets it expire.
+    try (var file = new ClusterFileLock(tideq().clusterFile())) {
+      var issued = tideq().admin("CreateAdminKey", Map.of());
+      var key =
+          new Credentials(issued.path("accessKey").asString(), issued.path("secretKey").asString());
+      file.update(cluster -> cluster.withAdmin(key));
+      output.print(
+          tideq().admin("ExpireOtherAdminKeys", Map.of("graceSeconds", graceSeconds)),
+          keys ->
+              "%s%nOnly %s holds the new key: back it up. The metrics token has changed too."
+                  .formatted(table(keys), tideq().clusterFile()));
+    }
   }
 
   private static Table table(JsonNode answer) {

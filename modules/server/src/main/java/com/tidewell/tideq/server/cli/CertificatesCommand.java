@@ -43,9 +43,10 @@ final class CertificatesCommand extends Subcommand {
     YamlFiles.create(dir.resolve("founding.yaml"), founding);
     Files.writeString(dir.resolve("ca.pem"), authority);
     Files.writeString(dir.resolve("both.pem"), old.authority().certificate() + authority);
-    var cluster = tideq().cluster();
-    String trusted = Objects.requireNonNullElse(cluster.caCertificate(), "");
-    tideq().save(cluster.withAuthority(trusted + "\n" + authority));
+    tideq()
+        .update(cluster ->
+            cluster.withAuthority(
+                Objects.requireNonNullElse(cluster.caCertificate(), "") + "\n" + authority));
     output.print(written, _ -> whatNext(dir));
   }
 

@@ -45,10 +45,15 @@ final class DevCommand implements Callable<Integer> {
     Readiness.await(cluster.endpoints(), cluster.trust(), children);
 
     try (var client = new BlockingClient(cluster)) {
-      if (cluster.tenant().isEmpty()) cluster = withFirstTenant(cluster, client);
       children.requireAlive();
-      cluster.withNodes(started).write(options.clusterFile());
-      carryOneMessage(client, cluster.tenant().orElseThrow());
+      ClusterFileLock.update(
+          options.clusterFile(),
+          current -> {
+            var changed = current.tenant().isEmpty() ? withFirstTenant(current, client) : current;
+            for (var node : started) changed = changed.withNode(node);
+            return changed;
+          });
+      carryOneMessage(client, ClusterFile.read(options.clusterFile()).tenant().orElseThrow());
     }
     System.out.printf(
         "ready: %s, with keys in %s and a console at %s/console. Ctrl-C stops the cluster.%n",

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,10 +85,10 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
             URI.create(added.path("endpoint").asString()),
             dir.toAbsolutePath().normalize().toString(),
             null);
-    record(cluster, node);
+    record(node);
     if (start) {
       var children = new NodeChildren();
-      record(cluster, node.withPid(children.start(dir.toAbsolutePath())));
+      record(node.withPid(children.start(dir.toAbsolutePath())));
       Readiness.await(List.of(node.endpoint()), cluster.trust(), children);
     }
     if (replaces != null) tideq().admin("DrainNode", Map.of("id", replaces));
@@ -136,9 +135,8 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
                 wanted.machine()));
   }
 
-  private void record(ClusterFile cluster, ClusterFile.Node node) throws IOException {
-    tideq()
-        .save(cluster.withNodes(Stream.concat(cluster.nodes().stream(), Stream.of(node)).toList()));
+  private void record(ClusterFile.Node node) throws IOException {
+    tideq().update(cluster -> cluster.withNode(node));
   }
 
   private String whatNext(int id) {

@@ -76,9 +76,7 @@ final class NodesCommand extends Subcommand {
   @Command(description = "Forget a node that has been drained. Its ID is never used again.")
   void remove(@Parameters(paramLabel = "ID") int id, @Mixin Output output) throws IOException {
     var removed = tideq().admin("RemoveNode", Map.of("id", id));
-    var cluster = tideq().cluster();
-    tideq()
-        .save(cluster.withNodes(cluster.nodes().stream().filter(node -> node.id() != id).toList()));
+    tideq().update(cluster -> cluster.withoutNode(id));
     output.print(removed, NodesCommand::role);
   }
 

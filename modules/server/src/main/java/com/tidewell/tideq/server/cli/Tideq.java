@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -123,8 +124,8 @@ public final class Tideq implements ClusterSource {
     return Files.isDirectory(clusterFile) ? clusterFile.resolve("cluster.json") : clusterFile;
   }
 
-  void save(ClusterFile cluster) throws IOException {
-    cluster.write(clusterFile());
+  void update(UnaryOperator<ClusterFile> change) throws IOException {
+    ClusterFileLock.update(clusterFile(), change);
   }
 
   JsonNode admin(String action, Object request) {
