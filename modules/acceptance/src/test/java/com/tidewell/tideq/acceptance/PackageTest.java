@@ -59,6 +59,8 @@ class PackageTest {
         .content()
         .contains("/opt/tideq/bin/tideq node");
     assertThat(home.resolve("docs/deployment.md")).exists();
+    // An earlier release that is unpacked over this one loads every jar there.
+    assertThat(home.resolve("lib")).isDirectoryNotContaining("glob:**.jar");
   }
 
   private void gitOnWorkingTree(String... arguments) throws IOException, InterruptedException {
