@@ -1,14 +1,20 @@
 package com.tidewell.tideq.acceptance;
 
 import static com.tidewell.tideq.acceptance.StockClients.SCRIPTS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -64,6 +70,44 @@ class HaproxyTest {
       cluster.kill(cluster.leader());
       await.goal(json, "led");
     });
+  }
+
+  /** Handshakes that queue for longer than the timeouts are wasted, and bring ever more. */
+  @Test
+  void aBurstOfClientsIsLetInAtASteadyRateAndSharesConnectionsToNodes() throws Exception {
+    replace("balance leastconn", "balance leastconn\n    http-response set-header From-Port %bp");
+    int port = FreePorts.take(1);
+    int clients = 900;
+    try (var cluster = DevCluster.start(3, "--shards", "1", "--tls");
+        var threads = Executors.newFixedThreadPool(50)) {
+      var sockets = cluster.file().trust().sslContext().getSocketFactory();
+      Callable<String> visit =
+          () -> {
+            try (var socket = sockets.createSocket("127.0.0.1", port)) {
+              socket
+                  .getOutputStream()
+                  .write(
+                      "GET /health/ready HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n"
+                          .getBytes(UTF_8));
+              return new String(socket.getInputStream().readAllBytes(), UTF_8);
+            }
+          };
+      var haproxy = startHaproxy(cluster, port);
+      try {
+        DevCluster.await("it listens", () -> catchThrowable(visit::call) == null);
+        var burst = Stopwatch.createStarted();
+        var ports = new HashSet<String>();
+        for (var answer : threads.invokeAll(Collections.nCopies(clients, visit))) {
+          assertThat(answer.get()).startsWith("HTTP/1.1 200");
+          answer.get().lines().filter(line -> line.startsWith("from-port")).forEach(ports::add);
+        }
+
+        assertThat(burst.elapsed()).isGreaterThan(Duration.ofSeconds(2));
+        assertThat(ports).hasSizeBetween(1, clients / 2);
+      } finally {
+        haproxy.destroyForcibly().waitFor();
+      }
+    }
   }
 
   @Test
