@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class WidePolls {
   private static final int WATCH_MILLIS = 20_000;
 
+  /** What a router charges for a call with no payload. */
+  private static final long WATCH_BYTES = 512;
+
   /** Watches outlast the last poll by this much, since its worker is likely to be back at once. */
   private static final long LINGER_MILLIS = 100;
 
@@ -32,6 +35,14 @@ public final class WidePolls {
     }
   }
 
+  /** The memory that a tenant's watches take from the router. */
+  public interface Allowance {
+    /** Returns false, and takes nothing, if that is past the tenant's share. */
+    boolean tryPark(long account, long bytes);
+
+    void unpark(long account, long bytes);
+  }
+
   private record Route(Part firstPart, long version) {
     static Route of(Queue queue) {
       return new Route(queue.parts().getFirst(), queue.version());
@@ -44,18 +55,28 @@ public final class WidePolls {
 
   private final Loop loop;
   private final Queues via;
+  private final Allowance allowance;
   private final Map<Route, Room> rooms = new HashMap<>();
 
-  public WidePolls(Loop loop, Queues via) {
+  public WidePolls(Loop loop, Queues via, Allowance allowance) {
+    this.allowance = allowance;
     this.loop = loop;
     this.via = via;
   }
 
-  /** Gives a turn, or none once the wait is over. Cancel the future to leave. */
+  /**
+   * Gives a turn, or none once the wait is over. Cancel the future to leave. It fails if the
+   * queue's owner may have no more watches.
+   */
   public CompletableFuture<Optional<Turn>> await(Queue queue, long waitMillis) {
-    return rooms
-        .computeIfAbsent(Route.of(queue), route -> new Room(route, queue))
-        .enter(waitMillis);
+    var route = Route.of(queue);
+    if (!rooms.containsKey(route) && !allowance.tryPark(queue.account(), bytesFor(queue)))
+      return CompletableFuture.failedFuture(new RefusedException(Refusal.OVERLOADED, false));
+    return rooms.computeIfAbsent(route, _ -> new Room(route, queue)).enter(waitMillis);
+  }
+
+  private static long bytesFor(Queue queue) {
+    return WATCH_BYTES * queue.parts().size();
   }
 
   /** How many polls wait here for a turn at this queue. */
@@ -101,6 +122,7 @@ public final class WidePolls {
               LINGER_MILLIS,
               () -> {
                 rooms.remove(route);
+                allowance.unpark(queue.account(), bytesFor(queue));
                 lookouts.forEach(Lookout::stop);
               });
     }

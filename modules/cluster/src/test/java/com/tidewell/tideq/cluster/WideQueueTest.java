@@ -35,7 +35,7 @@ class WideQueueTest {
   /** Polls that wait on one node, as a gateway's do. */
   private List<CompletableFuture<Optional<WidePolls.Turn>>> waitOn(int id, int polls) {
     var backend = cluster.node(id).backend(1);
-    var room = new WidePolls(backend.loop(), backend.queues());
+    var room = new WidePolls(backend.loop(), backend.queues(), new Unlimited());
     var waiting =
         IntStream.range(0, polls)
             .mapToObj(_ -> cluster.begin(id, _ -> room.await(wide, 15_000)))
@@ -209,5 +209,15 @@ class WideQueueTest {
     cluster.simulation.runFor(315_000);
     assertThat(cluster.drain(1, target)).isEmpty();
     assertThat(startRedrive(new WideRedrives.Order(9, 99, target, 0))).isTrue();
+  }
+
+  private static final class Unlimited implements WidePolls.Allowance {
+    @Override
+    public boolean tryPark(long account, long bytes) {
+      return true;
+    }
+
+    @Override
+    public void unpark(long account, long bytes) {}
   }
 }

@@ -7,6 +7,7 @@ import com.tidewell.tideq.gateway.auth.SignatureChecker;
 import com.tidewell.tideq.gateway.auth.SignatureReader;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.HttpService;
+import com.tidewell.tideq.gateway.http.MemoryBudget;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.http.Response;
 import com.tidewell.tideq.gateway.tenancy.Caller;
@@ -48,13 +49,19 @@ final class Dispatcher implements HttpService {
   @SuppressWarnings("UnusedVariable") // Without it the compiler would drop the reads.
   private long sum;
 
-  Dispatcher(GatewaySettings settings, Backend backend, Usage usage, Pages pages, Traffic traffic) {
+  Dispatcher(
+      GatewaySettings settings,
+      Backend backend,
+      MemoryBudget budget,
+      Usage usage,
+      Pages pages,
+      Traffic traffic) {
     this.pages = pages;
     this.traffic = traffic;
     failures = new Failures(backend.loop(), traffic);
     this.backend = backend;
     routes = new RoutePrefetcher(backend.directory(), RUN);
-    context = Context.of(backend, settings.clusterSecret(), settings.publicUrl());
+    context = Context.of(backend, settings.clusterSecret(), settings.publicUrl(), budget);
     callers = new Callers(backend.tenants(), settings.clusterSecret(), usage);
     gate = new QuotaGate(backend.loop(), callers, backend.calls());
   }

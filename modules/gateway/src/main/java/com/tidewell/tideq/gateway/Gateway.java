@@ -91,7 +91,7 @@ public final class Gateway {
               budget,
               footprints,
               answers,
-              new Dispatcher(settings, backend, usage, pages, traffic));
+              new Dispatcher(settings, backend, budget, usage, pages, traffic));
         });
   }
 }

@@ -184,4 +184,32 @@ class WideQueueTest {
         .extracting(Call.Receive::hurried)
         .containsExactly(false, false, true);
   }
+
+  @Test
+  void aTenantsWatchesKeepToItsShareOfLongPollsAndAreGivenBack() {
+    var small = new TestNode(1 << 20);
+    var sockets = IntStream.range(0, 20).mapToObj(i -> pollWide(small, "wide" + i)).toList();
+
+    small.loop.runFor(3_000);
+    var answers = sockets.stream().map(TestNode.Socket::read).toList();
+    assertThat(answers.subList(0, 10)).containsOnlyNulls();
+    assertThat(answers.getLast()).isNotNull();
+    assertThat(answers.getLast().status()).isEqualTo(503);
+    assertThat(small.shards.watches).hasSizeLessThan(1_024);
+    assertThat(pollWide(small, "wide0").read()).as("a poll that shares watches").isNull();
+
+    sockets.forEach(TestNode.Socket::close);
+    small.loop.runFor(200);
+    assertThat(pollWide(small, "wide19").read()).isNull();
+  }
+
+  private static TestNode.Socket pollWide(TestNode node, String name) {
+    node.call("CreateQueue", "{'QueueName':'" + name + "','Attributes':{'Width':'64'}}");
+    var socket =
+        node.connect()
+            .write(
+                node.request("ReceiveMessage", "{'QueueUrl':'" + name + "','WaitTimeSeconds':20}"));
+    node.loop.runFor(100);
+    return socket;
+  }
 }

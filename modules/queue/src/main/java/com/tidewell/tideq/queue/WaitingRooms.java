@@ -65,6 +65,7 @@ final class WaitingRooms {
       if (!receive.isWatch()) lastClaimer = receive;
       receive.room = this;
       if (++count > 1) recharge();
+      else receive.shard().openReceives().giveBack(1);
     }
 
     @SuppressWarnings("ReferenceEquality") // A receive is equal only to itself.
@@ -75,6 +76,7 @@ final class WaitingRooms {
       receive.next = null;
       receive.room = null;
       if (--count > 0) recharge();
+      else receive.shard().openReceives().take(1);
     }
 
     private void link(@Nullable Receive previous, @Nullable Receive next) {
@@ -84,7 +86,7 @@ final class WaitingRooms {
       else next.previous = previous;
     }
 
-    /** The first is not charged, so that every queue can have one. */
+    /** The catalog has paid for the first, so that counts neither here nor against its shard. */
     private void recharge() {
       view().chargeWaiting((count - 1L) * EngineLimits.WAITING_RECEIVE_BYTES);
     }

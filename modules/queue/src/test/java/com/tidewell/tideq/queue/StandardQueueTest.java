@@ -242,7 +242,7 @@ class StandardQueueTest {
 
   @Test
   void tooManyWaitingReceivesAreRefusedAndSendsGoOn() {
-    var small = new SimulatedShards(1, new SimulatedShards.Sizes(3, 8192, _ -> 1 << 20));
+    var small = new SimulatedShards(1, new SimulatedShards.Sizes(2, 8192, _ -> 1 << 20));
     var crowded = small.queue(STANDARD);
     var replies = new ArrayList<Reply>();
     for (int i = 0; i < 4; i++) crowded.start(crowded.receiveCall(1, 30, 20_000), replies::add);
@@ -253,6 +253,21 @@ class StandardQueueTest {
     small.simulation.runFor(100);
     assertThat(replies).hasSize(4);
     assertThat(crowded.drain()).containsExactly("d");
+  }
+
+  @Test
+  void theFirstWaitingReceiveOfEachQueueLeavesItsShardsTableFree() {
+    var small = new SimulatedShards(1, new SimulatedShards.Sizes(2, 8192, _ -> 1 << 20));
+    var replies = new ArrayList<Reply>();
+    for (int i = 0; i < 10; i++) {
+      small.queue(STANDARD).start(Call.Receive.watch(20_000), replies::add);
+      small.simulation.runFor(100);
+    }
+    var neighbour = small.queue(STANDARD);
+    neighbour.send("job");
+
+    assertThat(replies).isEmpty();
+    assertThat(neighbour.drain()).containsExactly("job");
   }
 
   @Test

@@ -25,7 +25,11 @@ public record Context(
     AnswerLine answerLine,
     Workspace workspace) {
 
-  public static Context of(Backend backend, Bytes clusterSecret, @Nullable String publicUrl) {
+  public static Context of(
+      Backend backend,
+      Bytes clusterSecret,
+      @Nullable String publicUrl,
+      WidePolls.Allowance watches) {
     return new Context(
         backend,
         publicUrl == null ? null : CharMatcher.is('/').trimTrailingFrom(publicUrl),
@@ -34,7 +38,7 @@ public record Context(
         new DedupKeys(clusterSecret),
         new Vault(clusterSecret),
         new Admins(backend.tenants().adminKeys(), clusterSecret),
-        new WidePolls(backend.loop(), backend.queues()),
+        new WidePolls(backend.loop(), backend.queues(), watches),
         new AnswerLine(backend.loop()),
         new Workspace(backend.loop()));
   }

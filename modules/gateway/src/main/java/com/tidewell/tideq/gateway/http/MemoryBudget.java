@@ -1,10 +1,11 @@
 package com.tidewell.tideq.gateway.http;
 
+import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.base.Shares;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that a node's unanswered calls hold. Safe for any thread. */
-public final class MemoryBudget {
+public final class MemoryBudget implements WidePolls.Allowance {
   private static final int SMALL_BYTES = 5 << 10;
   private static final int MOST_SLICE_BYTES = 256 << 10;
 
@@ -54,13 +55,15 @@ public final class MemoryBudget {
     return uploads;
   }
 
-  synchronized boolean tryPark(long account, long bytes) {
+  @Override
+  public synchronized boolean tryPark(long account, long bytes) {
     if (!parked.admits(account, bytes)) return false;
     parked.add(account, bytes);
     return true;
   }
 
-  synchronized void unpark(long account, long bytes) {
+  @Override
+  public synchronized void unpark(long account, long bytes) {
     parked.add(account, -bytes);
   }
 
