@@ -263,7 +263,7 @@ class CommandLineTest {
         var terminals = Executors.newVirtualThreadPerTaskExecutor()) {
       var commands = new ArrayList<Callable<Program>>();
       for (int id = 2; id <= 5; id++) {
-        String[] join = {
+        Object[] join = {
           "join",
           "127.0.0.1",
           "--port",
