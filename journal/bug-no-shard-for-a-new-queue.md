@@ -10,6 +10,9 @@
 
 **A wrong guess.** The first form gave the slow shards' parts to the one that had answered, so a wide queue lay on one shard. A shard now gets a second part only once no trial is overdue.
 
-**Test.** `ShardPickerTest`, whose three cases failed before.
+**The same mistake elsewhere.** The catalog's barriers and writes had a fixed 1.5 s, and a timeout moved the node to another replica, which is further away still. They now get twice the last round's time, up to 4 s, and a node returns to its own replica when that answers late.
+From about half a second a hop, a change's four commits outlast a call's 10 s.
+
+**Test.** `ShardPickerTest`, whose four cases failed before.
 
 **Cost.** A queue that is wider than the shards that serve can wait 3 s for the others.

@@ -6,7 +6,7 @@
 
 **Cause.** [We had decided](late-retries.md) that a call which destroys nothing need not be noted, and that a change in doubt is made again. Both assumed that attempts arrive in order.
 
-**Fix.** Every change of a queue, tenant or key goes through `Attempt`. It is noted in the same write, and an answer that changes nothing, a refusal too, waits for a note.
+**Fix.** Every change of a queue, tenant or key, and every drain, goes through `Attempt`. It is noted in the same write, and an answer that changes nothing, a refusal too, waits for a note.
 An attempt that may have been overtaken by a noted one does nothing and gets 503, so a live caller tries again. Creations have rows of their own, so that they push out no deletion.
 
 The simulator then failed 2 seeds of 300 for an older fault: a note expired by its client's clock, so the next note in its row could drop it at once. It now expires by the clock of the node that wrote it.

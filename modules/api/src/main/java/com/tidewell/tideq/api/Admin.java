@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What operators can ask, from one loop. Futures behave as those of {@link Directory}. */
 public interface Admin {
@@ -79,7 +80,11 @@ public interface Admin {
   /**
    * Starts or stops moving every replica off a node, alive or dead. {@link #nodes} shows progress.
    */
-  CompletableFuture<Member> setDraining(int node, boolean draining);
+  CompletableFuture<Member> setDraining(int node, boolean draining, @Nullable CallStamp call);
+
+  default CompletableFuture<Member> setDraining(int node, boolean draining) {
+    return setDraining(node, draining, null);
+  }
 
   /** Forgets a node that has been drained. */
   CompletableFuture<Member> removeNode(int node);

@@ -47,7 +47,9 @@ public interface Directory {
   /** Whether the queue with this subject is another's dead-letter queue, by this node's copy. */
   boolean takesDeadLetters(long subject);
 
-  CompletableFuture<Queue> create(long account, String name, QueueSettings settings);
+  default CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
+    return create(account, name, settings, _ -> {}, null);
+  }
 
   /**
    * Gives the new queue, or the one that has the name already. A retry brings back no queue that
@@ -55,18 +57,12 @@ public interface Directory {
    *
    * @param checkExisting may throw, to refuse a queue that this call has not made
    */
-  default CompletableFuture<Queue> create(
+  CompletableFuture<Queue> create(
       long account,
       String name,
       QueueSettings settings,
       Consumer<QueueSettings> checkExisting,
-      @Nullable CallStamp call) {
-    return create(account, name, settings)
-        .thenApply(queue -> {
-          checkExisting.accept(queue.settings());
-          return queue;
-        });
-  }
+      @Nullable CallStamp call);
 
   default CompletableFuture<Queue> update(
       long account, String name, UnaryOperator<QueueSettings> change) {

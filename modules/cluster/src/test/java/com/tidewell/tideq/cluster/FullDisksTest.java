@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +158,24 @@ class FullDisksTest {
 
     for (int node = 1; node <= 3; node++) cluster.disk(node).freeUp();
     cluster.eventually(5_000, this::tryTemporaryQueue);
+  }
+
+  @Test
+  @KnownBug("Markers of deleted queues are never removed")
+  void queuesThatWereDeletedLongAgoCostTheirTenantNothing() {
+    start(1, 3);
+    var invoices =
+        cluster.on(1, node -> node.directory().create(ACCOUNT + 1, "invoices", SETTINGS));
+    for (int i = 0; i < 400; i++) tryTemporaryQueue();
+    cluster.simulation.runFor(600_000);
+
+    for (long freeBytes = DISK_BYTES / 4;
+        trySend(invoices, "invoice");
+        freeBytes -= freeBytes / 8) {
+      assertThat(tryTemporaryQueue()).isTrue();
+      for (int node = 1; node <= 3; node++) cluster.disk(node).leaveFree(freeBytes);
+      cluster.simulation.runFor(2_000);
+    }
   }
 
   /** It is wide, so that few of them leave many markers. */

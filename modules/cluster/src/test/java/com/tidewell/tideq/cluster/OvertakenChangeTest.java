@@ -5,6 +5,7 @@ import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
@@ -115,6 +116,19 @@ class OvertakenChangeTest {
 
     Tenants.Details details = cluster.on(1, node -> node.tenants().describe("acme"));
     assertThat(details.tenant().state()).isEqualTo(Tenant.State.SUSPENDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anUndrainDoesNotUndoTheNextDrain(Id id) {
+    cluster.join(1, 4, "");
+    cluster.on(1, node -> node.admin().setDraining(4, false, id.retry()));
+    cluster.on(1, node -> node.admin().setDraining(4, true));
+
+    settle(cluster.begin(1, node -> node.admin().setDraining(4, false, id.first())));
+
+    assertThat(cluster.node(1).backend(0).admin().nodes().getLast().member().role())
+        .isEqualTo(Member.Role.DRAINING);
   }
 
   @Test

@@ -18,15 +18,36 @@ class ShardPickerTest {
   void onSlowLinks(int width) {
     var cluster = new TestCluster(1, 3, 8);
     cluster.create(1, "first");
-    for (int from : cluster.running())
-      for (int to : cluster.running()) if (from != to) cluster.network.delay(from, to, 300);
-    cluster.simulation.runFor(5_000);
+    slowDown(cluster, 300);
 
     for (int node : cluster.running())
       assertThat(create(cluster, node, width).parts())
           .extracting(Part::shard)
           .hasSize(width)
           .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void andChangedWhenARoundTripThroughAFollowerOutlastsItsUsualTime() {
+    var cluster = new TestCluster(1, 3, 1);
+    cluster.create(1, "jobs");
+    slowDown(cluster, 400);
+
+    for (int node : cluster.running()) {
+      var _ = cluster.begin(node, backend -> backend.tenants().awaitCurrent(0));
+      cluster.simulation.runFor(3_000);
+      Queue changed =
+          cluster.on(
+              node,
+              backend ->
+                  backend
+                      .directory()
+                      .update(
+                          ACCOUNT,
+                          "jobs",
+                          old -> old.with(draft -> draft.tags.put("by", "" + node))));
+      assertThat(changed.settings().tags()).containsEntry("by", "" + node);
+    }
   }
 
   @Test
@@ -42,6 +63,12 @@ class ShardPickerTest {
           .hasSize(8)
           .doesNotHaveDuplicates()
           .noneMatch(shard -> cluster.hosts(shard).containsAll(List.of(4, 5)));
+  }
+
+  private static void slowDown(TestCluster cluster, long millis) {
+    for (int from : cluster.running())
+      for (int to : cluster.running()) if (from != to) cluster.network.delay(from, to, millis);
+    cluster.simulation.runFor(5_000);
   }
 
   private static Queue create(TestCluster cluster, int id, int width) {

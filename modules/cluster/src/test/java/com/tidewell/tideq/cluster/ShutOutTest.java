@@ -86,6 +86,48 @@ class ShutOutTest {
   }
 
   @Test
+  void nodeThatIsCutOffFromABusyCatalogLearnsOfARevocationFromItsPeers() {
+    var large = TestCluster.SETTINGS.with(draft -> draft.tags.put("large", "x".repeat(20_000)));
+    cluster.network.isolate(6);
+    cluster.on(1, node -> node.tenants().revokeKey(LEAKED));
+    for (int i = 0; i < 100; i++) {
+      String name = "large" + i;
+      cluster.on(1, node -> node.directory().create(ACCOUNT, name, large));
+    }
+    cluster.network.heal();
+    for (int replica : List.of(1, 2, 3)) cluster.network.cut(replica, 6);
+    for (int peer : List.of(4, 5)) cluster.network.delay(peer, 6, 50);
+
+    long endMillis = cluster.simulation.nowMillis() + 10_000;
+    int made = 0;
+    while (knows(6, LEAKED) && cluster.simulation.nowMillis() < endMillis) {
+      cluster.create(1, "a" + made++);
+      cluster.simulation.runFor(10);
+    }
+
+    assertThat(knows(6, LEAKED)).isFalse();
+    for (int i = 0; i < made - 20; i++) assertThat(cluster.lookUp(6, "a" + i)).isNotNull();
+  }
+
+  @Test
+  void nodeThatMissedAQueuesChangeServesItWithoutTheCatalog() {
+    cluster.kill(6);
+    cluster.on(
+        1,
+        node ->
+            node.directory()
+                .update(ACCOUNT, queue.name(), old -> old.with(draft -> draft.tags.put("a", "b"))));
+    cluster.simulation.runFor(1_000);
+    cluster.kill(1, 2, 3);
+    cluster.start(6);
+
+    cluster.simulation.runFor(6_000);
+
+    cluster.send(6, cluster.lookUp(6, queue.name()), "an order");
+    assertThat(cluster.drain(4, cluster.lookUp(4, queue.name()))).containsExactly("an order");
+  }
+
+  @Test
   void shardRefusesTheFirstCallOfANodeThatMissedARevocation() {
     int gateway = cluster.leader(1) == 6 ? 5 : 6;
     cluster.send(gateway, queue, "finds the leader");

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +112,14 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
+  public CompletableFuture<Queue> create(
+      long account,
+      String name,
+      QueueSettings settings,
+      Consumer<QueueSettings> checkExisting,
+      @Nullable CallStamp call) {
+    var existing = current.get(new QueueName(account, name));
+    if (existing != null) checkExisting.accept(existing.settings());
     var parts =
         IntStream.range(0, settings.width())
             .mapToObj(shard -> new Part(shard, ++lastSubject))
@@ -205,7 +213,8 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public CompletableFuture<Member> setDraining(int node, boolean draining) {
+  public CompletableFuture<Member> setDraining(
+      int node, boolean draining, @Nullable CallStamp call) {
     return found(null, Refusal.UNAVAILABLE);
   }
 

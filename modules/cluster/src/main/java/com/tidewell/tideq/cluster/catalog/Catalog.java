@@ -101,7 +101,7 @@ public final class Catalog {
 
   /** Loads the copy, and keeps it current from then on. Call it first, on the home loop. */
   public void start(Storage storage) {
-    copy = new CatalogCopy(storage, home, tables);
+    copy = new CatalogCopy(storage, home, tables, sizes.pageBytes());
     copy().checkFounding(topology.fingerprint());
     copy().load();
     var borrowing =
@@ -126,7 +126,7 @@ public final class Catalog {
               measure();
               if (copy().wholeRevision() > 0) borrowing.caughtUp();
             });
-    gossip = new Gossip(self, home, exchange, topology, copy(), borrowing);
+    gossip = new Gossip(self, home, exchange, topology, copy(), contact, borrowing);
     revocations.start(copy(), gossip());
     gossip().start();
     exchange.serve(Contact.METHOD, this::handle);
@@ -278,8 +278,8 @@ public final class Catalog {
   }
 
   private void handle(int from, Question question, Consumer<Answer> answer) {
-    if (question instanceof Question.Dump(var afterKey)) {
-      answer.accept(copy().dump(afterKey, sizes.pageBytes()));
+    if (question instanceof Question.Dump dump) {
+      answer.accept(copy().dump(dump));
     } else if (server == null) {
       answer.accept(elsewhere());
     } else {
@@ -349,7 +349,7 @@ public final class Catalog {
     }
 
     void begin() {
-      if (deadlines.areCurrent()) send();
+      if (deadlines.suit(job)) send();
       else afterBarrier(new Waiter(job, () -> false, _ -> home.execute(this::send)));
     }
 

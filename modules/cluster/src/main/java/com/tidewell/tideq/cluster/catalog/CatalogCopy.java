@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.google.common.collect.Iterables;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -27,7 +28,12 @@ final class CatalogCopy {
 
   private static final Bytes REMOVED_KEY = Bytes.wrap(new byte[] {2});
 
+  /** The removals in one record of the log, which has a limit. */
+  private static final int REMOVALS_PER_RECORD = 10_000;
+
   private final Tables tables;
+  private final int pageBytes;
+  private final RecentChanges recent;
   private final GroupStorage storage;
   private final Pages entries;
   private final Pages position;
@@ -58,7 +64,9 @@ final class CatalogCopy {
   /** During a reload, the keys that it has not brought yet. They stay readable until it ends. */
   private final SortedSet<Bytes> unseen = new TreeSet<>();
 
-  CatalogCopy(Storage nodeStorage, Loop loop, Tables tables) {
+  CatalogCopy(Storage nodeStorage, Loop loop, Tables tables, int pageBytes) {
+    this.pageBytes = pageBytes;
+    recent = new RecentChanges(pageBytes);
     this.tables = tables;
     storage = nodeStorage.attach(GROUP, loop);
     entries = storage.pages(ENTRIES_TABLE);
@@ -101,6 +109,7 @@ final class CatalogCopy {
       if (changes.since() == saved) apply(changes);
     });
     cursor = saved;
+    recent.startAt(saved);
     // Removals leave no trace here, so any revision may have been one.
     accessChanged = true;
     settle();
@@ -137,10 +146,14 @@ final class CatalogCopy {
     return revision > wholeThrough && revision >= Math.max(newestShown, reloadAt);
   }
 
-  /** The changes that would make this copy's keys after that one match a page of another's dump. */
+  /** The changes that would make this copy match a page of another's dump. */
   List<Entry> differencesFrom(Bytes afterKey, Answer.Changes page) {
     var theirs = new TreeMap<Bytes, Entry>();
-    page.entries().forEach(entry -> theirs.put(entry.key(), entry));
+    var differences = new ArrayList<Entry>();
+    for (var entry : page.entries()) {
+      if (entry.key().compareTo(afterKey) <= 0) differences.add(entry);
+      else theirs.put(entry.key(), entry);
+    }
     var last = page.complete() ? null : theirs.lastKey();
     entries.scanFrom(
         afterKey,
@@ -152,7 +165,8 @@ final class CatalogCopy {
             theirs.putIfAbsent(own.key(), new Entry(own.key(), page.through(), Bytes.EMPTY));
           return true;
         });
-    return List.copyOf(theirs.values());
+    differences.addAll(theirs.values());
+    return differences;
   }
 
   /** Takes all the differences from a whole copy at that revision. It ends any reload. */
@@ -162,6 +176,7 @@ final class CatalogCopy {
     differences.forEach(some -> take(new Answer.Changes(saved, 0, saved, false, some)));
     accessChanged = true;
     take(new Answer.Changes(saved, 0, revision, true, List.of()));
+    recent.startAt(revision);
   }
 
   /** Whether it holds nothing, and nothing has begun to arrive. */
@@ -182,17 +197,25 @@ final class CatalogCopy {
     return whole ? saved : 0;
   }
 
-  /** A page of entries in the order of their keys. It is empty after the last. */
-  Answer.Changes dump(Bytes afterKey, int pageBytes) {
+  /**
+   * What has changed since the asker's last page, and then a page of entries in the order of their
+   * keys, which is empty after the last. Its revision is 0 if this copy cannot give both.
+   */
+  Answer.Changes dump(Question.Dump asked) {
+    var afterKey = asked.afterKey();
+    var changed = asked.since() == 0 ? List.<Entry>of() : recent.since(asked.since(), afterKey);
+    if (changed == null) return new Answer.Changes(0, 0, 0, true, List.of());
     var page = new ArrayList<Entry>();
-    var bytes = new AtomicLong();
+    var bytes = new AtomicLong(changed.stream().mapToLong(Entry::sizeBytes).sum());
     entries.scanFrom(
         afterKey,
         (key, value) -> {
           if (!key.equals(afterKey)) page.add(Entry.decode(new Decoder(value)));
           return page.isEmpty() || bytes.addAndGet(value.length()) < pageBytes;
         });
-    return new Answer.Changes(0, 0, wholeRevision(), page.isEmpty(), page);
+    boolean last = page.isEmpty();
+    page.addAll(0, changed);
+    return new Answer.Changes(0, 0, wholeRevision(), last, page);
   }
 
   Question.Poll nextPoll(boolean park) {
@@ -202,17 +225,24 @@ final class CatalogCopy {
   /** Takes the answer to the latest poll. */
   void take(Answer.Changes page) {
     if (page.since() == 0 && page.reloadAt() != 0) beginReload(page.reloadAt());
-    var changed = new ArrayList<>(page.entries());
+    var changed = page.entries();
     page.entries().forEach(entry -> unseen.remove(entry.key()));
+    if (reloadAt == 0) changed.forEach(recent::add);
+    else recent.startAt(Math.max(reloadAt, page.through()));
     if (page.complete()) {
-      unseen.forEach(key -> changed.add(new Entry(key, page.through(), Bytes.EMPTY)));
+      for (var keys : Iterables.partition(unseen, REMOVALS_PER_RECORD)) {
+        var removals = keys.stream().map(key -> new Entry(key, page.through(), Bytes.EMPTY));
+        store(new Answer.Changes(saved, 0, saved, false, removals.toList()));
+      }
       unseen.clear();
       reloadAt = 0;
     }
     cursor = page.through();
     if (changed.isEmpty() && cursor == saved && (whole || !page.complete())) return;
-    var record =
-        new Answer.Changes(saved, 0, reloadAt == 0 ? cursor : saved, page.complete(), changed);
+    store(new Answer.Changes(saved, 0, reloadAt == 0 ? cursor : saved, page.complete(), changed));
+  }
+
+  private void store(Answer.Changes record) {
     storage.append(Bytes.EMPTY, record.toBytes());
     apply(record);
   }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +22,12 @@ final class Contact {
       new Exchange.Method<>(1, Question::decode, Answer::decode);
 
   private static final long RETRY_MILLIS = 50;
+
+  /** The most that a barrier or a write is waited for, on slow links. */
+  private static final long LONGEST_MILLIS = 4_000;
+
+  /** Longer than an election. */
+  private static final long AWAY_MILLIS = 2_000;
 
   interface Listener {
     /** Another node has become the contact. */
@@ -42,6 +49,14 @@ final class Contact {
 
   private int node;
 
+  /** How long the last barrier or write took. */
+  private long roundMillis;
+
+  /** Whether one has failed since any last answered, and when the first did. */
+  private boolean failing;
+
+  private long failedMillis;
+
   Contact(int self, Loop loop, Exchange exchange, Topology topology, Listener listener) {
     this.self = self;
     this.loop = loop;
@@ -56,29 +71,53 @@ final class Contact {
   void ask(Question question, long timeoutMillis, Consumer<Answer> answered, Runnable failed) {
     if (node == 0) node = next();
     int asked = node;
+    long askedMillis = loop.nowMillis();
+    boolean timed = !(question instanceof Question.Poll);
+    long patienceMillis =
+        timed ? Math.clamp(2 * roundMillis, timeoutMillis, LONGEST_MILLIS) : timeoutMillis;
+    var open = new AtomicBoolean(true);
+    Runnable giveUp =
+        () -> {
+          if (!open.getAndSet(false)) return;
+          loop.schedule(
+              RETRY_MILLIS,
+              () -> {
+                leave(asked);
+                failed.run();
+              });
+        };
+    var timer = loop.schedule(patienceMillis, giveUp);
     exchange.ask(
         asked,
         METHOD,
         question,
-        timeoutMillis,
+        Math.max(patienceMillis, LONGEST_MILLIS),
         answer -> {
+          timer.cancel();
+          // An answer that comes too late still says how long to wait for the next.
+          if (timed && answer instanceof Answer.Timed) roundMillis = loop.nowMillis() - askedMillis;
+          if (!open.get()) {
+            if (asked == self && answer instanceof Answer.Timed) returnHome();
+            return;
+          }
           if (answer == null || answer instanceof Answer.Elsewhere) {
             if (answer instanceof Answer.Elsewhere(var replicas, long copyRevision)) {
               hearOf(replicas);
               listener.offered(asked, copyRevision);
             }
-            loop.schedule(
-                RETRY_MILLIS,
-                () -> {
-                  leave(asked);
-                  failed.run();
-                });
+            giveUp.run();
           } else {
+            failing = false;
             untried.clear();
             tried.clear();
             answered.accept(answer);
           }
         });
+  }
+
+  /** Whether no replica has helped for a while. */
+  boolean isAway() {
+    return failing && loop.nowMillis() - failedMillis > AWAY_MILLIS;
   }
 
   private void hearOf(List<Member> replicas) {
@@ -89,8 +128,17 @@ final class Contact {
     }
   }
 
+  /** This node's own replica was only slow, and any other is two hops further. */
+  private void returnHome() {
+    if (node == self) return;
+    node = self;
+    listener.changed();
+  }
+
   private void leave(int failed) {
     if (node != failed) return;
+    if (!failing) failedMillis = loop.nowMillis();
+    failing = true;
     tried.add(failed);
     node = next();
     listener.changed();

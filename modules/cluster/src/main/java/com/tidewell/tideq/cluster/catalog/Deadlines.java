@@ -31,8 +31,8 @@ final class Deadlines {
     usable = false;
   }
 
-  boolean areCurrent() {
-    return usable && !loop.clusterClock().isOlderThan(heardMillis, FRESH_MILLIS);
+  boolean suit(Job<?> job) {
+    return usable && job.startMillis() - heardMillis <= FRESH_MILLIS;
   }
 
   LogTime of(Job<?> job) {

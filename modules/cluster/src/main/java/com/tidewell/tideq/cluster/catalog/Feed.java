@@ -55,7 +55,8 @@ final class Feed {
   void poll() {
     long number = ++polls;
     resting = false;
-    var poll = copy.nextPoll(revision >= 0 && !isWanted());
+    // A copy that was borrowed is ahead of what the catalog has confirmed.
+    var poll = copy.nextPoll(revision >= copy.revision() && !isWanted());
     contact.ask(
         poll,
         ANSWER_MILLIS + (poll.park() ? CatalogServer.PARK_MILLIS : 0),

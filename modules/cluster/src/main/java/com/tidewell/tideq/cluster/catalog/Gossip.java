@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads changes of keys, tenants and nodes without the catalog. Nodes tell each other the latest
- * that they know of, and one that has missed it borrows the other's copy.
+ * that they know of, and one that has missed it borrows the other's copy. While the catalog is away
+ * it does so for any change, since shards refuse its old routes.
  */
 final class Gossip {
   private static final long ROUND_MILLIS = 1_000;
@@ -34,14 +35,14 @@ final class Gossip {
   /** Besides its neighbours and the catalog's replicas. */
   private static final int OTHERS_CANVASSED = 16;
 
-  private record News(long accessRevision) implements Encodable {
+  private record News(long accessRevision, long wholeRevision) implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.number(accessRevision);
+      out.number(accessRevision).number(wholeRevision);
     }
 
     static News decode(Decoder in) {
-      return new News(in.number());
+      return new News(in.number(), in.number());
     }
   }
 
@@ -53,6 +54,7 @@ final class Gossip {
   private final Exchange exchange;
   private final Topology topology;
   private final CatalogCopy copy;
+  private final Contact contact;
   private final Borrowing borrowing;
   private final ArrayDeque<Integer> turns = new ArrayDeque<>();
 
@@ -74,7 +76,9 @@ final class Gossip {
       Exchange exchange,
       Topology topology,
       CatalogCopy copy,
+      Contact contact,
       Borrowing borrowing) {
+    this.contact = contact;
     this.self = self;
     this.loop = loop;
     this.exchange = exchange;
@@ -87,10 +91,19 @@ final class Gossip {
     exchange.serve(
         METHOD,
         (node, news, answer) -> {
-          answer.accept(new News(copy.accessRevision()));
-          hear(node, news.accessRevision);
+          answer.accept(news());
+          hear(node, news);
         });
     loop.onNextBeat(ROUND_MILLIS, this::round);
+  }
+
+  private News news() {
+    return new News(copy.accessRevision(), copy.wholeRevision());
+  }
+
+  private void hear(int node, News news) {
+    hear(node, news.accessRevision);
+    if (contact.isAway() && copy.isOlderThan(news.wholeRevision)) borrowing.borrowFrom(node);
   }
 
   /** That node's copy is whole, and its latest change of access has that revision. */
@@ -117,11 +130,11 @@ final class Gossip {
     exchange.ask(
         node,
         METHOD,
-        new News(copy.accessRevision()),
+        news(),
         ANSWER_MILLIS,
         news -> {
           silent.remove(node);
-          if (news != null) hear(node, news.accessRevision);
+          if (news != null) hear(node, news);
         });
   }
 

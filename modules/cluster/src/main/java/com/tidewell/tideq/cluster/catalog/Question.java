@@ -31,7 +31,12 @@ sealed interface Question extends Encodable {
   record Poll(long since, long reloadAt, boolean park) implements Question {}
 
   /** Asks any node for a page of its copy, from the first key after this one. */
-  record Dump(Bytes afterKey) implements Question {}
+  record Dump(Bytes afterKey, long since) implements Question {
+    /** For no changes of the keys before. */
+    Dump(Bytes afterKey) {
+      this(afterKey, 0);
+    }
+  }
 
   @Override
   default void encode(Encoder out) {
@@ -40,7 +45,7 @@ sealed interface Question extends Encodable {
       case Write write -> write.command.encodeFields(out.u8(2).value(write.deadline));
       case Poll poll -> out.u8(3).number(poll.since).number(poll.reloadAt).bool(poll.park);
       case Leap leap -> out.u8(5).number(leap.command.backupRevision()).value(leap.deadline);
-      case Dump dump -> out.u8(4).bytes(dump.afterKey);
+      case Dump dump -> out.u8(4).bytes(dump.afterKey).number(dump.since);
     }
   }
 
@@ -53,7 +58,7 @@ sealed interface Question extends Encodable {
       }
       case 5 -> new Leap(new Command.Leap(in.number()), LogTime.decode(in));
       case 3 -> new Poll(in.number(), in.number(), in.bool());
-      case 4 -> new Dump(in.bytes());
+      case 4 -> new Dump(in.bytes(), in.number());
       default -> throw new MalformedException("unknown catalog question");
     };
   }

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.Backups;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Queue;
@@ -12,11 +14,13 @@ import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.directory.RecentCalls;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What operators can ask, for one loop. */
 public final class LaneAdmin implements Admin {
@@ -26,6 +30,7 @@ public final class LaneAdmin implements Admin {
   private final Topology topology;
   private final Control control;
   private final Roster roster;
+  private final RecentCalls recent;
   private final Repairs repairs;
   private final LastResort lastResort;
   private final BusyQueues busyQueues;
@@ -39,6 +44,7 @@ public final class LaneAdmin implements Admin {
     this.topology = catalog.topology();
     this.control = control;
     busyQueues = new BusyQueues(tables, index);
+    recent = new RecentCalls(loop, catalog);
     roster = new Roster(catalog);
     repairs = new Repairs(loop, catalog, control);
     lastResort = new LastResort(catalog, control);
@@ -107,9 +113,17 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
-  public CompletableFuture<Member> setDraining(int node, boolean draining) {
+  public CompletableFuture<Member> setDraining(
+      int node, boolean draining, @Nullable CallStamp call) {
     var role = draining ? Member.Role.DRAINING : Member.Role.ACTIVE;
-    return Job.start(loop, job -> catalog.sync(job, () -> roster.assign(job, node, role)));
+    return Job.start(
+        loop,
+        job ->
+            recent.attempt(
+                job,
+                AdminKeys.ACCOUNT,
+                call,
+                (part, attempt) -> roster.assign(part, node, role, attempt)));
   }
 
   @Override
@@ -123,7 +137,11 @@ public final class LaneAdmin implements Admin {
             var removed = member.withRole(Member.Role.REMOVED);
             catalog.revocations().whenRemoved(() -> job.resume(() -> job.succeed(removed)));
           }
-          catalog.sync(job, () -> roster.assign(job, node, Member.Role.REMOVED));
+          recent.attempt(
+              job,
+              AdminKeys.ACCOUNT,
+              null,
+              (part, attempt) -> roster.assign(part, node, Member.Role.REMOVED, attempt));
         });
   }
 

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Topology;
+import com.tidewell.tideq.cluster.directory.Attempt;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
@@ -87,7 +88,7 @@ final class Roster {
     }
   }
 
-  void assign(Job<Member> job, int id, Member.Role role) {
+  void assign(Job<Member> job, int id, Member.Role role, Attempt attempt) {
     long asOf = catalog.revision();
     var member = topology.member(id);
     int held = topology.shardsOn(id).size();
@@ -95,7 +96,7 @@ final class Roster {
         topology.members().stream()
             .filter(other -> other.id() != id && other.role() == Member.Role.ACTIVE)
             .count();
-    if (member != null && member.role() == role) {
+    if (member != null && (member.role() == role || attempt.hasSucceeded())) {
       job.succeed(member);
     } else if (member == null || member.role() == Member.Role.REMOVED) {
       job.reject("There is no node %d.", id);
@@ -108,11 +109,11 @@ final class Roster {
       job.reject(
           "Only %d other nodes could take the replicas of node %d. Add a node first.", others, id);
     } else {
-      catalog.write(
+      attempt.write(
           job,
           asOf,
           List.of(catalog.tables().members.put(id, member.withRole(role))),
-          _ -> assign(job, id, role));
+          _ -> assign(job, id, role, attempt));
     }
   }
 }

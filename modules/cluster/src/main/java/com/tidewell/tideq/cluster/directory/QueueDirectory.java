@@ -64,11 +64,6 @@ record QueueDirectory(
   }
 
   @Override
-  public CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
-    return create(account, name, settings, _ -> {}, null);
-  }
-
-  @Override
   public CompletableFuture<Queue> create(
       long account,
       String name,

@@ -100,6 +100,11 @@ public final class Job<T> {
           Math.min(patienceMillis, CallLimits.LIFE_MILLIS - (startMillis - arrivedMillis));
   }
 
+  /** By the cluster clock. */
+  public long startMillis() {
+    return startMillis;
+  }
+
   public long millisLeft() {
     return millisLeftAt(loop.clusterClock().nowMillis());
   }

@@ -11,6 +11,7 @@ import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A machine and a copy joined directly, to reach pages and horizons that need many writes. */
@@ -39,7 +40,10 @@ class CatalogCopyTest {
     tables = new Tables();
     copy =
         new CatalogCopy(
-            NodeStorage.open(mounted, StorageSettings.tiny()), process.newLoop(), tables);
+            NodeStorage.open(mounted, StorageSettings.tiny()),
+            process.newLoop(),
+            tables,
+            PAGE_BYTES);
     copy.load();
   }
 
@@ -109,6 +113,18 @@ class CatalogCopyTest {
 
     assertThat(tables.accounts.sorted())
         .isEqualTo(Map.of(1L, new Tenant("kept", 1), 3L, new Tenant("new", 3)));
+  }
+
+  @Test
+  void reloadRemovesMoreThanFitsOneRecordOfTheLog() {
+    var names = IntStream.range(0, 45_000).mapToObj(i -> "x".repeat(1_000) + i).toList();
+    names.forEach(name -> write(machine.revision(), tables.tenants.put(name, 1L)));
+    catchUp();
+    names.forEach(name -> write(machine.revision(), tables.tenants.remove(name)));
+
+    catchUp();
+
+    assertThat(tables.tenants.sorted()).isEmpty();
   }
 
   @Test

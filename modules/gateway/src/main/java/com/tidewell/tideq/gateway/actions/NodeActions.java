@@ -39,11 +39,19 @@ final class NodeActions {
   }
 
   static CompletableFuture<Result> drain(Exchange exchange) {
-    return exchange.admin().setDraining(id(exchange), true).thenApply(NodeActions::member);
+    return setDraining(exchange, true);
   }
 
   static CompletableFuture<Result> undrain(Exchange exchange) {
-    return exchange.admin().setDraining(id(exchange), false).thenApply(NodeActions::member);
+    return setDraining(exchange, false);
+  }
+
+  private static CompletableFuture<Result> setDraining(Exchange exchange, boolean draining) {
+    int id = id(exchange);
+    return exchange
+        .admin()
+        .setDraining(id, draining, exchange.stamp(Integer.toString(id), ""))
+        .thenApply(NodeActions::member);
   }
 
   static CompletableFuture<Result> remove(Exchange exchange) {
