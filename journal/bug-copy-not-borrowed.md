@@ -11,6 +11,8 @@ A reload or a loan empties that list, since the borrower's revision may be of a 
 
 **A mistake on the way.** The first form showed each of a key's recent values in turn. A replaced node then took the steps of a past move for a live one, and dropped the last good copy of a body. `MoveSafetyTest` caught it before it landed.
 
+The changed timing also failed `BalancingTest.tradesFollowAGrowthWithoutARest`: a survey fell into the handover of a lead, and no trade was planned until the next. Such a survey is now repeated soon.
+
 **Test.** `ShutOutTest.nodeThatMissedAQueuesChangeServesItWithoutTheCatalog` and `nodeThatIsCutOffFromABusyCatalogLearnsOfARevocationFromItsPeers`. Both failed before.
 
 **Cost.** One page of heap on each node. The peer protocol changed.

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -130,10 +131,14 @@ public final class Steward {
 
   private void review(Job<Boolean> round, Survey survey) {
     long now = home.nowMillis();
+    var leaderless = findings == null ? Set.<Integer>of() : findings.health().leaderless();
     findings =
         new Findings(watch.assess(survey, topology, now), survey.heldBytes(), survey.roomBytes());
-    surveyDueMillis =
-        now + Math.max(LEAST_SURVEY_MILLIS, SURVEY_MILLIS_PER_NODE * topology.members().size());
+    long restMillis =
+        Math.max(LEAST_SURVEY_MILLIS, SURVEY_MILLIS_PER_NODE * topology.members().size());
+    // A lead that was only being handed over must not hold up the plan for a whole rest.
+    boolean mayPass = leaderless.isEmpty() && !findings.health().leaderless().isEmpty();
+    surveyDueMillis = now + (mayPass ? restMillis / 8 : restMillis);
 
     widener.review(survey, now);
     var weights = scales.weigh(survey, topology, now);
