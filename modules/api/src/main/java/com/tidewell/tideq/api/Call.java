@@ -40,6 +40,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * @param attempt not 0, and the same for every attempt at this call
    * @param replay whether an earlier attempt may have claimed messages, to be returned again
    * @param hurried whether it must not stay past its wait for a move or for another call
+   * @param number of the client's attempt, or 0 if its attempts have no known order
    */
   record Receive(
       int max,
@@ -48,7 +49,8 @@ public sealed interface Call<R extends Reply> extends Encodable {
       long attempt,
       boolean replay,
       Allowance allowance,
-      boolean hurried)
+      boolean hurried,
+      int number)
       implements Fetch {
     /**
      * How long past its wait a receive stays for a search or a move that it has begun, and for
@@ -63,7 +65,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
         long attempt,
         boolean replay,
         Allowance allowance) {
-      this(max, visibilitySeconds, waitMillis, attempt, replay, allowance, false);
+      this(max, visibilitySeconds, waitMillis, attempt, replay, allowance, false, replay ? 2 : 1);
     }
 
     public Receive(int max, int visibilitySeconds, int waitMillis, long attempt, boolean replay) {
@@ -81,7 +83,8 @@ public sealed interface Call<R extends Reply> extends Encodable {
 
     @Override
     public Receive within(Allowance other) {
-      return new Receive(max, visibilitySeconds, waitMillis, attempt, replay, other, hurried);
+      return new Receive(
+          max, visibilitySeconds, waitMillis, attempt, replay, other, hurried, number);
     }
 
     /** The same receive, asked once more. */
@@ -93,13 +96,19 @@ public sealed interface Call<R extends Reply> extends Encodable {
           attempt,
           replay || mayHaveClaimed,
           allowance,
-          hurried);
+          hurried,
+          number);
     }
   }
 
   record Delete(List<Receipt> receipts) implements Call<Reply.Verdicts> {}
 
-  record ChangeVisibility(List<Change> changes) implements Call<Reply.Verdicts> {}
+  /** The stamp is a {@link ChangeStamp}. */
+  record ChangeVisibility(List<Change> changes, int stamp) implements Call<Reply.Verdicts> {
+    public ChangeVisibility(List<Change> changes) {
+      this(changes, ChangeStamp.NONE);
+    }
+  }
 
   record Change(Receipt receipt, int visibilitySeconds) {}
 
@@ -132,12 +141,21 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
   }
 
-  record Purge(DedupKey key) implements Call<Reply.Done> {}
+  /**
+   * Purges a part, or finishes the purge that this call may be a retry of.
+   *
+   * @param mayBegin if not, it is barred unless it has begun here
+   */
+  record Purge(DedupKey key, boolean mayBegin) implements Call<Reply.Purged> {
+    public Purge(DedupKey key) {
+      this(key, true);
+    }
+  }
 
   /** Looks for earlier sends with these keys, and stores nothing. */
   record FindSends(List<DedupKey> keys) implements Call<Reply.Found> {}
 
-  /** Looks for an earlier purge with this key, and purges nothing. */
+  /** Looks for an earlier purge that has this key or bars it, and purges nothing. */
   record FindPurge(DedupKey key) implements Call<Reply.Found> {}
 
   /** Looks for the first message that a receive's earlier attempts hold, and claims nothing. */

@@ -3,7 +3,6 @@ package com.tidewell.tideq.api;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
-import java.util.List;
 
 /** Turns {@link Call} records into the wire form and back: a {@link CallHead}, then the rest. */
 final class CallCodec {
@@ -20,6 +19,7 @@ final class CallCodec {
             receive.visibilitySeconds(),
             receive.waitMillis(),
             receive.attempt(),
+            receive.number(),
             receive.replay(),
             receive.allowance().bytes(),
             receive.allowance().takesFewer());
@@ -37,7 +37,8 @@ final class CallCodec {
           CallHead.write(out, CallKind.FIND_DEAD_LETTER, find.allowance())
               .number(find.idSubject())
               .number(find.idSequence());
-      case Call.Purge purge -> CallHead.write(out, CallKind.PURGE).value(purge.key());
+      case Call.Purge purge ->
+          CallHead.write(out, CallKind.PURGE).value(purge.key()).bool(purge.mayBegin());
       case Call.FindSends find -> CallHead.write(out, CallKind.FIND_SENDS).list(find.keys());
       case Call.FindPurge find -> CallHead.write(out, CallKind.FIND_PURGE).value(find.key());
       case Call.FindClaim find -> CallHead.write(out, CallKind.FIND_CLAIM).fixed64(find.attempt());
@@ -83,14 +84,16 @@ final class CallCodec {
               head.attempt(),
               head.isReplay(),
               head.allowance(),
-              head.isHurried());
-      case DELETE -> new Call.Delete(changes(head, in).stream().map(Call.Change::receipt).toList());
-      case CHANGE_VISIBILITY -> new Call.ChangeVisibility(changes(head, in));
+              head.isHurried(),
+              head.number());
+      case DELETE ->
+          new Call.Delete(changes(head, in).changes().stream().map(Call.Change::receipt).toList());
+      case CHANGE_VISIBILITY -> changes(head, in);
       case COUNT -> new Call.Count();
       case LIST_MESSAGES -> new Call.ListMessages(in.number(), in.smallNumber());
       case GET -> new Call.Get(in.number(), head.allowance());
       case FIND_DEAD_LETTER -> new Call.FindDeadLetter(in.number(), in.number(), head.allowance());
-      case PURGE -> new Call.Purge(DedupKey.decode(in));
+      case PURGE -> new Call.Purge(DedupKey.decode(in), in.bool());
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
       case FIND_CLAIM -> new Call.FindClaim(in.fixed64());
@@ -144,21 +147,21 @@ final class CallCodec {
 
   private static void change(Encoder out, Call.ChangeVisibility call) {
     var writer = new ReceiptsFrame.Writer();
-    writer.beginChange(out);
+    writer.beginChange(out, call.stamp());
     for (var change : call.changes()) {
       var receipt = change.receipt();
       writer.addChange(out, receipt.sequence(), receipt.claim(), change.visibilitySeconds());
     }
   }
 
-  private static List<Call.Change> changes(CallHead head, Decoder in) {
+  private static Call.ChangeVisibility changes(CallHead head, Decoder in) {
     var changes = new ArrayList<Call.Change>();
-    var reader = new ReceiptsFrame.Reader().open(head);
+    var reader = new ReceiptsFrame.Reader().open(head, in);
     while (reader.next(in)) {
       var receipt = new Receipt(reader.sequence(), reader.claim());
       changes.add(new Call.Change(receipt, reader.visibilitySeconds()));
     }
-    return changes;
+    return new Call.ChangeVisibility(changes, reader.stamp());
   }
 
   private static void moved(Encoder out, Call.Moved message) {

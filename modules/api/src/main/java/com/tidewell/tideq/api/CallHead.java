@@ -11,13 +11,15 @@ import java.nio.ByteBuffer;
  * call after another. A field that a kind has no use for is 0.
  *
  * <pre>
- * | kind 1 | flags 1 | count 4 | wait 4 | allowance 4 | a receive's attempt 8 |
+ * | kind 1 | flags 1 | count 4 | wait 4 | allowance 4 | a receive's attempt, or a dated call's arrival, 8 |
+ * | a receive's number |
  * </pre>
  */
 public final class CallHead {
   private static final int FLAGS_AT = 1;
   private static final int COUNT_AT = 2;
   private static final int WAIT_AT = 6;
+  private static final int ARRIVAL_AT = 14;
   private static final int REPLAY = 1;
   private static final int TAKES_FEWER = 2;
   private static final int HURRIED = 4;
@@ -29,6 +31,8 @@ public final class CallHead {
   private int waitMillis;
   private int allowanceBytes;
   private long attempt;
+  private int number;
+  private long arrivedMillis;
 
   /** Reads the head, and leaves the decoder where it was. */
   @CanIgnoreReturnValue
@@ -47,6 +51,8 @@ public final class CallHead {
     waitMillis = call.fixed32();
     allowanceBytes = call.fixed32();
     attempt = kind == CallKind.RECEIVE ? call.fixed64() : 0;
+    number = kind == CallKind.RECEIVE ? call.smallNumber() : 0;
+    arrivedMillis = kind.isDated() ? call.fixed64() : 0;
     if (count < 0) throw new MalformedException("a call with " + count + " items");
     return this;
   }
@@ -70,6 +76,11 @@ public final class CallHead {
   }
 
   /** See {@link Call.Receive}. */
+  public int number() {
+    return number;
+  }
+
+  /** See {@link Call.Receive}. */
   public boolean isReplay() {
     return (flags & REPLAY) != 0;
   }
@@ -77,6 +88,14 @@ public final class CallHead {
   /** See {@link Call.Receive}. */
   public boolean isHurried() {
     return (flags & HURRIED) != 0;
+  }
+
+  /**
+   * About the earliest that a dated call's request can have reached the cluster, in the log time of
+   * the store that judges it. {@link Long#MAX_VALUE} unless a router has said.
+   */
+  public long arrivedMillis() {
+    return arrivedMillis;
   }
 
   /** See {@link Call.Receive#watch}. */
@@ -112,12 +131,18 @@ public final class CallHead {
     if (mayHaveClaimed) call[start + FLAGS_AT] |= REPLAY;
   }
 
+  /** Sets {@link #arrivedMillis} in an encoded call. */
+  public static void date(byte[] call, int start, long arrivedMillis) {
+    ByteBuffer.wrap(call).putLong(start + ARRIVAL_AT, arrivedMillis);
+  }
+
   Allowance allowance() {
     return new Allowance(allowanceBytes, takesFewer());
   }
 
   static Encoder write(Encoder out, CallKind kind) {
-    return write(out, kind, 0, 0, false, 0, false);
+    var head = write(out, kind, 0, 0, false, 0, false);
+    return kind.isDated() ? head.fixed64(Long.MAX_VALUE) : head;
   }
 
   static Encoder write(Encoder out, CallKind kind, Allowance allowance) {

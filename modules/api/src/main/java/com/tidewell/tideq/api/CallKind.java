@@ -26,6 +26,11 @@ public enum CallKind {
 
   static final CallKind[] ALL = values();
 
+  /** Whether its shard must know when its request arrived. See {@link CallHead#arrivedMillis}. */
+  public boolean isDated() {
+    return this == CHANGE_VISIBILITY || this == PURGE;
+  }
+
   /** Whether it carries messages to be stored. */
   public boolean hasPayload() {
     return this == SEND || this == ADMIT;

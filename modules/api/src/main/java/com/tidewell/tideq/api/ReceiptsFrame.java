@@ -6,7 +6,7 @@ import com.tidewell.tideq.base.Encoder;
 
 /**
  * A delete or a change of visibility: a {@link CallHead}, and then each {@link Receipt}, in a
- * change with its new timeout.
+ * change with its new timeout. A change has its {@link ChangeStamp} before those.
  */
 public final class ReceiptsFrame {
   private ReceiptsFrame() {}
@@ -24,8 +24,9 @@ public final class ReceiptsFrame {
       addReceipt(out, sequence, claim);
     }
 
-    public void beginChange(Encoder out) {
+    public void beginChange(Encoder out, int stamp) {
       begin(out, CallKind.CHANGE_VISIBILITY);
+      out.fixed32(stamp);
     }
 
     public void addChange(Encoder out, long sequence, long claim, int visibilitySeconds) {
@@ -49,14 +50,16 @@ public final class ReceiptsFrame {
   public static final class Reader {
     private boolean changes;
     private int left;
+    private int stamp;
     private long sequence;
     private long claim;
     private int visibilitySeconds;
 
     @CanIgnoreReturnValue
-    public Reader open(CallHead head) {
+    public Reader open(CallHead head, Decoder in) {
       changes = head.kind() == CallKind.CHANGE_VISIBILITY;
       left = head.count();
+      stamp = changes ? in.fixed32() : ChangeStamp.NONE;
       return this;
     }
 
@@ -68,6 +71,10 @@ public final class ReceiptsFrame {
       claim = in.number();
       visibilitySeconds = changes ? in.smallNumber() : 0;
       return true;
+    }
+
+    public int stamp() {
+      return stamp;
     }
 
     public long sequence() {

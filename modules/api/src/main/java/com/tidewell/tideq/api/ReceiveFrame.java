@@ -13,11 +13,12 @@ public final class ReceiveFrame {
       int visibilitySeconds,
       int waitMillis,
       long attempt,
+      int number,
       boolean replay,
       int allowanceBytes,
       boolean takesFewer) {
     CallHead.write(out, CallKind.RECEIVE, max, waitMillis, replay, allowanceBytes, takesFewer);
-    out.fixed64(attempt).number(visibilitySeconds);
+    out.fixed64(attempt).number(number).number(visibilitySeconds);
   }
 
   /** Reads what follows the head. */

@@ -66,14 +66,16 @@ public sealed interface Reply extends Encodable {
     /** The message is gone, and so is the record of which receipt deleted it, if any did. */
     FORGOTTEN,
     /** The receipt is of no use now, but an earlier attempt at this call may have used it. */
-    UNKNOWN;
+    UNKNOWN,
+    /** The change may be older than one that was made. It has done nothing. */
+    OVERTAKEN;
 
     /**
      * What the verdict proves if an earlier attempt went unanswered. The record shows whether a
      * delete won, but a change of visibility leaves no trace of who made it.
      */
     public Verdict afterUnansweredAttempt(boolean deletes) {
-      return this == OK || (deletes && this != FORGOTTEN) ? this : UNKNOWN;
+      return this == OK || this == OVERTAKEN || (deletes && this != FORGOTTEN) ? this : UNKNOWN;
     }
   }
 
@@ -129,6 +131,22 @@ public sealed interface Reply extends Encodable {
 
     public Listed withSerial(long number) {
       return new Listed(sequence, state, hiddenMillis, receiveCount, payloadBytes, origin, number);
+    }
+  }
+
+  /**
+   * What has become of a purge at one part.
+   *
+   * @param attempt the {@link com.tidewell.tideq.base.AttemptTag} of the request that began it
+   */
+  record Purged(Standing standing, long attempt) implements Reply {
+    public enum Standing {
+      /** This call's purge is done here. */
+      OWN,
+      /** So is a recent one that it cannot be told from, which other parts may still lack. */
+      POSSIBLY_OWN,
+      /** It has begun nothing, and never will. */
+      BARRED
     }
   }
 

@@ -39,6 +39,8 @@ final class ReplyCodec {
               .number(page.resumeAfter())
               .number(page.lastSequence());
       case Reply.Redrives redrives -> out.choice(ReplyKind.REDRIVES).list(redrives.tasks());
+      case Reply.Purged purged ->
+          out.choice(ReplyKind.PURGED).choice(purged.standing()).fixed64(purged.attempt());
       case Reply.Admitted admitted -> out.choice(ReplyKind.ADMITTED).number(admitted.count());
       case Reply.Arrivals arrivals ->
           out.choice(ReplyKind.ARRIVALS)
@@ -64,6 +66,7 @@ final class ReplyCodec {
           new Reply.Counts(in.number(), in.number(), in.number(), in.number(), in.number());
       case LISTING -> new Reply.Listing(in.list(ReplyCodec::listed), in.number(), in.number());
       case REDRIVES -> new Reply.Redrives(in.list(Redrive::decode));
+      case PURGED -> new Reply.Purged(in.choice(Reply.Purged.Standing.values()), in.fixed64());
       case ADMITTED -> new Reply.Admitted(in.smallNumber());
       case ARRIVALS -> new Reply.Arrivals(in.number(), in.number());
       case REFUSED -> new Reply.Refused(in.choice(REFUSALS));

@@ -16,6 +16,7 @@ public enum ReplyKind {
   REFUSED,
   RETRY,
   FOUND,
+  PURGED,
   ARRIVALS;
 
   static final ReplyKind[] ALL = values();

@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ContiguousSet;
+import com.tidewell.tideq.api.Reply.Purged.Standing;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Invariant;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -124,66 +124,64 @@ public final class WideCalls {
    * Purges every part. A repeat of a purge that began before a widening keeps to the parts that
    * there were then, or a late copy of it would take newer sends from the others.
    */
-  public static CompletableFuture<List<Reply.Done>> purge(Queues via, Queue queue, DedupKey key) {
-    return widthOfPurge(via, queue, queue.formerWidths(), key)
-        .thenCompose(begun -> purge(via, queue, begun.orElse(queue.parts().size()), key));
-  }
-
-  /** Like {@link #purge}, but refused as MAY_BE_RETRY unless it has begun on this queue. */
-  public static CompletableFuture<List<Reply.Done>> finishPurge(
-      Queues via, Queue queue, DedupKey key) {
-    var widths = new ArrayList<>(queue.formerWidths());
-    widths.add(queue.parts().size());
-    return widthOfPurge(via, queue, widths, key)
-        .thenCompose(begun ->
-            purge(
-                via,
-                queue,
-                begun.orElseThrow(() -> new RefusedException(Refusal.MAY_BE_RETRY)),
-                key));
-  }
-
-  private static CompletableFuture<OptionalInt> widthOfPurge(
-      Queues via, Queue queue, List<Integer> widths, DedupKey key) {
-    var first = queue.parts().getFirst();
-    return all(widths.stream()
-            .map(width -> via.call(queue, first, new Call.FindPurge(atWidth(key, width))))
-            .toList())
-        .thenApply(found ->
-            IntStream.range(0, widths.size())
-                .filter(i -> found.get(i).has(0))
-                .map(widths::get)
-                .max());
+  public static CompletableFuture<Reply.Done> purge(Queues via, Queue queue, DedupKey key) {
+    return purge(via, queue, key, true);
   }
 
   /**
-   * The first part alone judges a doubtful purge, so that one which is refused has done nothing.
+   * Like {@link #purge}, but unless it has begun on this queue it is refused as MAY_BE_RETRY, and
+   * so are its other attempts.
    */
-  private static CompletableFuture<List<Reply.Done>> purge(
-      Queues via, Queue queue, int width, DedupKey callKey) {
-    var key = atWidth(callKey, width);
-    if (!AttemptTag.isDoubtful(key.attempt()))
-      return onParts(via, queue, width, new Call.Purge(key));
-    var admitted =
-        new Call.Purge(new DedupKey(key.high() ^ key.attempt(), key.low(), AttemptTag.ANY));
-    return via.call(queue, queue.parts().getFirst(), new Call.Purge(key))
-        .thenCompose(_ ->
-            all(
-                queue.parts().subList(1, width).stream()
-                    .map(part -> via.call(queue, part, admitted))
-                    .toList()));
+  public static CompletableFuture<Reply.Done> finishPurge(Queues via, Queue queue, DedupKey key) {
+    return purge(via, queue, key, false);
+  }
+
+  private static CompletableFuture<Reply.Done> purge(
+      Queues via, Queue queue, DedupKey key, boolean mayBegin) {
+    var first = queue.parts().getFirst();
+    var widths = queue.formerWidths();
+    return all(widths.stream()
+            .map(width -> via.call(queue, first, new Call.FindPurge(atWidth(key, width))))
+            .toList())
+        .thenCompose(found -> {
+          int width =
+              IntStream.range(0, widths.size())
+                  .filter(i -> found.get(i).has(0))
+                  .map(widths::get)
+                  .max()
+                  .orElse(queue.parts().size());
+          return purge(via, queue, width, new Call.Purge(atWidth(key, width), mayBegin));
+        });
+  }
+
+  /**
+   * The first part alone judges a purge. Whoever may be its retry finishes it in the others before
+   * it answers, under the key of the request that began it, so that this request can take no more.
+   */
+  private static CompletableFuture<Reply.Done> purge(
+      Queues via, Queue queue, int width, Call.Purge call) {
+    return via.call(queue, queue.parts().getFirst(), call)
+        .thenCompose(first -> {
+          var rest = new Call.Purge(admitted(call.key(), first.attempt()));
+          var others = queue.parts().subList(1, first.standing() == Standing.BARRED ? 1 : width);
+          return all(others.stream().map(part -> via.call(queue, part, rest)).toList())
+              .thenApply(_ -> {
+                if (first.standing() == Standing.OWN) return new Reply.Done();
+                throw new RefusedException(Refusal.MAY_BE_RETRY);
+              });
+        });
+  }
+
+  private static DedupKey admitted(DedupKey key, long attempt) {
+    return AttemptTag.isDoubtful(attempt)
+        ? new DedupKey(key.high() ^ attempt, key.low(), AttemptTag.ANY)
+        : key;
   }
 
   /** Succeeds on every part or fails. The replies are in the order of the parts. */
   public static <R extends Reply> CompletableFuture<List<R>> onEveryPart(
       Queues via, Queue queue, Call<R> call) {
-    return onParts(via, queue, queue.parts().size(), call);
-  }
-
-  private static <R extends Reply> CompletableFuture<List<R>> onParts(
-      Queues via, Queue queue, int width, Call<R> call) {
-    return all(
-        queue.parts().stream().limit(width).map(part -> via.call(queue, part, call)).toList());
+    return all(queue.parts().stream().map(part -> via.call(queue, part, call)).toList());
   }
 
   /** For each other part, the indexes of the keys that picked it at some former width. */

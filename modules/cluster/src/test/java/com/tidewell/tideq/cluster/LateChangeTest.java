@@ -3,8 +3,10 @@ package com.tidewell.tideq.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.ChangeStamp;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import java.util.List;
@@ -80,6 +82,50 @@ class LateChangeTest {
     cluster.simulation.runFor(10_000);
 
     assertThat(cluster.drain(leader, queue)).isEmpty();
+  }
+
+  @Test
+  void changeThatWasHeldUpDoesNotUndoOneThatCameThroughAnotherNode() {
+    var receipt = receiveOne();
+    cluster.network.delay(gateway, leader, 4_000);
+    cluster.network.delay(gateway, gateway % 3 + 1, 4_000);
+    var _ = change(gateway, receipt, 0);
+    cluster.simulation.runFor(2_000);
+
+    cluster.finish(change(leader, receipt, 600));
+    cluster.simulation.runFor(15_000);
+
+    assertThat(cluster.drain(leader, queue)).isEmpty();
+  }
+
+  @Test
+  void promptChangesThroughIdleNodesAreAllMade() {
+    var receipt = receiveOne();
+    for (int i = 0; i < 30; i++) {
+      var call = new Call.ChangeVisibility(List.of(new Call.Change(receipt, 60)));
+      assertThat(cluster.finish(cluster.call(i % 3 + 1, queue, call)).verdicts())
+          .containsExactly(Reply.Verdict.OK);
+      cluster.simulation.runFor(100L * i);
+    }
+  }
+
+  /** With no time between them, only the stamps can tell. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void attemptThatItsRetryOrAProxysRepeatHasOvertakenDoesNotUndoTheNextChange(int answered) {
+    var receipt = receiveOne();
+    assertThat(change(receipt, 0, ChangeStamp.of(1 << 10, answered))).isEqualTo(Reply.Verdict.OK);
+    assertThat(change(receipt, 600, ChangeStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+
+    assertThat(change(receipt, 0, ChangeStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OVERTAKEN);
+
+    assertThat(cluster.drain(leader, queue)).isEmpty();
+    assertThat(change(receipt, 600, ChangeStamp.of(2 << 10, 2))).isEqualTo(Reply.Verdict.OK);
+  }
+
+  private Reply.Verdict change(Receipt receipt, int seconds, int stamp) {
+    var call = new Call.ChangeVisibility(List.of(new Call.Change(receipt, seconds)), stamp);
+    return cluster.finish(cluster.call(gateway, queue, call)).verdicts().getFirst();
   }
 
   private Receipt receiveOne() {

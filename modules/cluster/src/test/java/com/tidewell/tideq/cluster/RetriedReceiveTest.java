@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
@@ -102,6 +103,23 @@ class RetriedReceiveTest {
     cluster.send(leader, queue, "job");
 
     assertThat(bodies(cluster.finish(retry.reply))).containsExactly("job");
+  }
+
+  @Test
+  void lateAttemptClaimsNothingThoughItMayBeARepeatAndOthersHavePolledMeanwhile() {
+    start(1);
+    cluster.finish(numbered(7, 2));
+    for (int i = 0; i < 1_200; i++) cluster.finish(numbered(100 + i, 1));
+    cluster.send(leader, queue, "job");
+
+    assertThat(cluster.refusal(numbered(7, 1))).isEqualTo(Refusal.UNAVAILABLE);
+
+    assertThat(bodies(cluster.finish(numbered(7, 3)))).containsExactly("job");
+  }
+
+  private CompletableFuture<Reply.Messages> numbered(long attempt, int number) {
+    return cluster.call(
+        leader, queue, new Call.Receive(1, 600, 0, attempt, true, Allowance.ANY, false, number));
   }
 
   @Test

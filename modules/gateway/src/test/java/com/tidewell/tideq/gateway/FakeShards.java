@@ -133,6 +133,10 @@ final class FakeShards implements Queues {
               find.keys().stream()
                   .map(key -> sequences.getOrDefault(key, Reply.Found.NOTHING))
                   .toList());
+      case Call.Purge purge ->
+          new Reply.Purged(
+              purge.mayBegin() ? Reply.Purged.Standing.OWN : Reply.Purged.Standing.BARRED,
+              purge.key().attempt());
       case Call.FindPurge _ -> new Reply.Found(List.of(Reply.Found.NOTHING));
       case Call.FindClaim _ ->
           new Reply.Found(List.of(part.equals(claimedAt) ? 1 : Reply.Found.NOTHING));

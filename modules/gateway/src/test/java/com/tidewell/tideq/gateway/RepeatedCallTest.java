@@ -140,7 +140,8 @@ class RepeatedCallTest {
   void aPurgeThatOnePartHasDoneIsNotRefusedForAnother() {
     node.call("CreateQueue", "{'QueueName':'wide','Attributes':{'Width':'2'}}");
     var socket = hold("PurgeQueue", "{'QueueUrl':'wide'}", 1);
-    node.shards.held.getFirst().complete(new Reply.Done());
+    node.shards.holding = true;
+    node.shards.held.getFirst().complete(new Reply.Purged(Reply.Purged.Standing.OWN, 0));
     node.call("DeleteQueue", "{'QueueUrl':'wide'}");
 
     refuseRoute(1, false);

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.ChangeStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -103,6 +104,21 @@ class RetriesTest {
   }
 
   @ParameterizedTest
+  @MethodSource("clients")
+  void aRetriedChangeOfVisibilityNamesItsCallAndANewOneAnother(Client client) {
+    node.call("SendMessage", SEND);
+    String handle = node.call("ReceiveMessage", JOBS).text("/Messages/0/ReceiptHandle");
+    String change = "{'QueueUrl':'jobs','VisibilityTimeout':5,'ReceiptHandle':'" + handle + "'}";
+    client.attempts.forEach(headers -> node.call("ChangeMessageVisibility", change, headers));
+    node.call("ChangeMessageVisibility", change, "amz-sdk-invocation-id", "id-2");
+
+    var changes = node.shards.callsOf(Call.ChangeVisibility.class);
+    assertThat(changes)
+        .extracting(each -> ChangeStamp.areOfOneCall(each.stamp(), changes.getFirst().stamp()))
+        .containsExactly(true, true, false);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {DOTNET, PHP, KOTLIN})
   void aSendThatItsHttpClientRepeatsAsAFirstAttemptIsOneSend(String agent) {
     for (int i = 0; i < 2; i++) node.call("SendMessage", SEND, attempt(agent, 1));
@@ -126,6 +142,7 @@ class RetriesTest {
 
     var receives = node.shards.callsOf(Call.Receive.class);
     assertThat(receives.getLast().replay()).isTrue();
+    assertThat(receives.getLast().number()).isEqualTo(1);
     assertThat(receives.getLast().attempt()).isEqualTo(receives.getFirst().attempt());
   }
 
@@ -201,7 +218,7 @@ class RetriesTest {
                 node.call("PurgeQueue", JOBS, NO_ID)))
         .extracting(Answer::code)
         .containsOnly("AWS.SimpleQueueService.PurgeQueueInProgress");
-    assertThat(node.shards.callsOf(Call.Purge.class)).isEmpty();
+    assertThat(node.shards.callsOf(Call.Purge.class)).hasSize(4).noneMatch(Call.Purge::mayBegin);
 
     assertThat(node.call("PurgeQueue", JOBS, attempt(BOTO, 1)).status()).isEqualTo(200);
     node.loop.runFor(61_000);

@@ -8,10 +8,17 @@ import java.util.function.LongConsumer;
 /** A rare call. It is used once, and its steps are closures that take and give records. */
 final class Exchange extends Operation {
   private final Consumer<Exchange> firstStep;
+  private final long arrivedMillis;
   private Consumer<QueueView> nextStep = _ -> {};
 
-  Exchange(Consumer<Exchange> firstStep) {
+  Exchange(long arrivedMillis, Consumer<Exchange> firstStep) {
+    this.arrivedMillis = arrivedMillis;
     this.firstStep = firstStep;
+  }
+
+  /** See {@link com.tidewell.tideq.api.CallHead#arrivedMillis}. */
+  long arrivedMillis() {
+    return arrivedMillis;
   }
 
   /** The hold is never released, so that closures need none of their own. */

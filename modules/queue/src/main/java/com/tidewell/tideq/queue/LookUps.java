@@ -20,6 +20,8 @@ final class LookUps {
   static final long BELOW_EVERY_FENCE = 0;
   private static final Stream.Draft NO_MESSAGE = new Stream.Draft(0, Bytes.EMPTY);
 
+  private static final StreamOutcome BARRED = new StreamOutcome.Done(0, true);
+
   private final Stream stream;
 
   LookUps(Stream stream) {
@@ -52,8 +54,13 @@ final class LookUps {
                 exchange.subject(),
                 BELOW_EVERY_FENCE,
                 streamKey(call.key()),
+                /* mayBegin= */ false,
+                Long.MAX_VALUE,
                 deadlineMillis,
-                outcome -> answer(exchange, List.of(outcome))));
+                outcome ->
+                    answer(
+                        exchange,
+                        List.of(outcome == StreamOutcome.Refused.LOCKED_OUT ? BARRED : outcome))));
   }
 
   /** A write, since a barrier would not wait for an earlier move that is still uncommitted. */

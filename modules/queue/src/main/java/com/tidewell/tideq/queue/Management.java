@@ -4,6 +4,9 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Reply.Purged.Standing;
+import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -56,18 +59,48 @@ final class Management {
 
   /** The mark is kept under the call's key, so that a late retry cannot take newer sends. */
   void purge(Exchange exchange, Call.Purge call) {
+    var key = LookUps.streamKey(call.key());
+    var marked =
+        exchange.ifDone(
+            last -> finishPurge(exchange, last, new Reply.Purged(Standing.OWN, key.attempt())));
     exchange.enterWithoutExpiry(_ ->
         stores.stream()
             .mark(
                 exchange.subject(),
                 exchange.version(),
-                LookUps.streamKey(call.key()),
+                key,
+                call.mayBegin(),
+                exchange.arrivedMillis(),
                 exchange.streamDeadlineMillis(),
-                exchange.ifDone(last ->
-                    stores.raiseFloor(
-                        exchange.subject(),
-                        last,
-                        exchange.ifSure(() -> awaitMoves(exchange, last, MOVES_POLLS))))));
+                outcome -> {
+                  if (outcome == StreamOutcome.Refused.LOCKED_OUT) finishEarlier(exchange, key);
+                  else marked.accept(outcome);
+                }));
+  }
+
+  /** A refusal says that the earlier purge has had its effect, and that may have been cut off. */
+  private void finishEarlier(Exchange exchange, Stream.Key key) {
+    var barred = new Reply.Purged(Standing.BARRED, key.attempt());
+    var earlier = stores.stream().lastMark(exchange.subject(), key);
+    if (earlier == null) {
+      exchange.answer(barred);
+      return;
+    }
+    exchange.markWritten();
+    // Later, the other parts could forget their marks before the call is over, and make new ones.
+    boolean isKnown =
+        earlier.ageMillis() < Stream.DEDUP_WINDOW_MILLIS - CallLimits.UNDER_WAY_MILLIS;
+    finishPurge(
+        exchange,
+        earlier.sequence(),
+        isKnown ? new Reply.Purged(Standing.POSSIBLY_OWN, earlier.attempt()) : barred);
+  }
+
+  private void finishPurge(Exchange exchange, long last, Reply reply) {
+    stores.raiseFloor(
+        exchange.subject(),
+        last,
+        exchange.ifSure(() -> awaitMoves(exchange, last, reply, MOVES_POLLS)));
   }
 
   void startRedrive(Exchange exchange, Call.StartRedrive call) {
@@ -108,15 +141,17 @@ final class Management {
    * Otherwise a purged message could reach its dead-letter queue after the purge was answered. The
    * purge has taken effect by now, so nothing here may refuse it.
    */
-  private void awaitMoves(Exchange exchange, long last, int pollsLeft) {
+  private void awaitMoves(Exchange exchange, long last, Reply reply, int pollsLeft) {
     var view = shard.leads() ? shard.views().get(exchange.subject()) : null;
     if (view != null && view.nextDeparture(1) > last) {
-      exchange.answer(new Reply.Done());
+      exchange.answer(reply);
     } else if (view == null || pollsLeft == 0) {
       exchange.retry();
     } else {
       shard.mover().purged(view, last);
-      stores.loop().schedule(MOVES_POLL_MILLIS, () -> awaitMoves(exchange, last, pollsLeft - 1));
+      stores
+          .loop()
+          .schedule(MOVES_POLL_MILLIS, () -> awaitMoves(exchange, last, reply, pollsLeft - 1));
     }
   }
 

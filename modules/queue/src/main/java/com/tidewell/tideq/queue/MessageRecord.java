@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * history:  | tag | receives | first receive's wall time | refused by |
  * leased:   | 0 | history | claim, or 0 for this revision | claimed | until | attempt, 8 bytes |
+ *           and then its {@link LeaseChanges}, if it has any
  * moving:   | 1 | history | target | redrive |
  * finished: | 2 | winning claim | finished |
  * </pre>
@@ -28,6 +29,7 @@ final class MessageRecord implements Encodable {
   private static final int ABSENT = -1;
 
   private final Decoder source = new Decoder();
+  private final LeaseChanges changes = new LeaseChanges();
   private int kind = ABSENT;
   private long revision;
   private long tag;
@@ -72,6 +74,8 @@ final class MessageRecord implements Encodable {
       sinceMillis = in.number();
       untilMillis = in.number();
       attempt = in.fixed64();
+      if (in.remaining() > 0) changes.decode(in);
+      else changes.clear();
     } else {
       Invariant.check(kind == MOVING, "a message's record is of no known kind");
       target = Part.decode(in);
@@ -91,6 +95,7 @@ final class MessageRecord implements Encodable {
     out.number(tag).number(receives).number(firstReceiveWallMillis).number(refusedBy);
     if (kind == LEASED) out.number(claim).number(sinceMillis).number(untilMillis).fixed64(attempt);
     else out.value(target()).bool(redrive);
+    if (kind == LEASED && !changes.isEmpty()) out.value(changes);
   }
 
   /** Stands for a message with that tag which was never received. */
@@ -223,6 +228,11 @@ final class MessageRecord implements Encodable {
     return attempt;
   }
 
+  /** Of a lease. They are written with it. */
+  LeaseChanges changes() {
+    return changes;
+  }
+
   long finishedMillis() {
     return sinceMillis;
   }
@@ -237,6 +247,7 @@ final class MessageRecord implements Encodable {
 
   private MessageRecord newClaim(long nowMillis) {
     kind = LEASED;
+    changes.clear();
     claim = 0;
     sinceMillis = nowMillis;
     return this;

@@ -69,7 +69,7 @@ public final class QueueEngine implements Engine {
           case DELETE, CHANGE_VISIBILITY -> work.receipts.take().read(head, call, work);
           default -> {
             var rare = Call.decode(head, call);
-            yield new Exchange(exchange -> dispatch(exchange, rare));
+            yield new Exchange(head.arrivedMillis(), exchange -> dispatch(exchange, rare));
           }
         };
     return operation.run(

@@ -45,6 +45,8 @@ final class ReceiptUse implements WriteListener {
       return visibilitySeconds == DELETE ? Verdict.OK : Verdict.ALREADY_DELETED;
     if (!record.isLeased() || sequence <= view.floor()) return Verdict.STALE_RECEIPT;
     if (record.claim() != claim) return Verdict.STALE_RECEIPT;
+    if (visibilitySeconds != DELETE && call().isOvertakenBy(record.changes(), nowMillis))
+      return Verdict.OVERTAKEN;
     if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
     boolean tooLong =
         visibilitySeconds > 0
@@ -58,6 +60,7 @@ final class ReceiptUse implements WriteListener {
    * yet, and must not win after all.
    */
   void applyTo(MessageRecord lease, long nowMillis) {
+    if (visibilitySeconds != DELETE) lease.changes().add(call().stamp(), nowMillis);
     if (verdict != Verdict.OK) lease.renew(lease.untilMillis(), 0);
     else if (visibilitySeconds == DELETE) lease.finish(nowMillis);
     else lease.renew(untilMillis(nowMillis), 0);

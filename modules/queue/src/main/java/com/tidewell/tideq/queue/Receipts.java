@@ -21,6 +21,10 @@ final class Receipts extends Operation implements Encodable {
   private int count;
   private int undecided;
 
+  // Of a change of visibility.
+  private int stamp;
+  private long arrivedMillis;
+
   /** Whether an earlier swap has committed, so that the call can no longer be refused. */
   private boolean tookEffect;
 
@@ -33,13 +37,15 @@ final class Receipts extends Operation implements Encodable {
   Receipts read(CallHead head, Decoder call, Workspace work) {
     boolean deletes = head.kind() == CallKind.DELETE;
     ReceiptUse last = null;
-    for (var reader = work.receiptsReader.open(head); reader.next(call); ) {
+    for (var reader = work.receiptsReader.open(head, call); reader.next(call); ) {
       int seconds = deletes ? ReceiptUse.DELETE : Math.max(0, reader.visibilitySeconds());
       var use = work.receiptUses.take().set(this, reader.sequence(), reader.claim(), seconds);
       if (last == null) first = use;
       else last.next = use;
       last = use;
     }
+    stamp = work.receiptsReader.stamp();
+    arrivedMillis = head.arrivedMillis();
     count = head.count();
     undecided = count;
     tookEffect = false;
@@ -61,6 +67,14 @@ final class Receipts extends Operation implements Encodable {
   @Override
   void confirmed(QueueView view) {
     decide(view, /* confirmed= */ true);
+  }
+
+  int stamp() {
+    return stamp;
+  }
+
+  boolean isOvertakenBy(LeaseChanges changes, long nowMillis) {
+    return changes.overtake(stamp, arrivedMillis, nowMillis);
   }
 
   void swapWritten(ReceiptUse use) {
@@ -110,7 +124,7 @@ final class Receipts extends Operation implements Encodable {
       if (use.verdict != null) continue;
       stores.read(subject(), use.sequence(), record);
       var verdict = use.judge(view, record, nowMillis);
-      if (verdict != Verdict.STALE_RECEIPT && record.isLeased()) {
+      if (verdict != Verdict.STALE_RECEIPT && verdict != Verdict.OVERTAKEN && record.isLeased()) {
         use.verdict = verdict;
         use.applyTo(record, nowMillis);
         swap(view, use, record);

@@ -117,7 +117,7 @@ class MoveTargetsTest {
     shards.silentShards.add(1);
     var replies = new ArrayList<Reply>();
 
-    source.start(new Call.Receive(1, 30, 0, 77, false, Allowance.ANY, true), replies::add);
+    source.start(new Call.Receive(1, 30, 0, 77, false, Allowance.ANY, true, 1), replies::add);
     shards.simulation.runFor(100);
 
     assertThat(replies).containsExactly(new Reply.Messages(List.of()));

@@ -6,12 +6,16 @@ import static com.tidewell.tideq.queue.TestQueue.receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.simkit.Simulation;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,6 +95,30 @@ class SweeperTest {
     assertThat(queue.heldBytes()).isEqualTo("survivor".length());
     assertThat(queue.recordKeys()).isEmpty();
     assertThat(queue.drain()).containsExactly("survivor");
+  }
+
+  @Test
+  void purgeThatWasCutOffAfterItsMarkIsFinishedByARetryInDoubt() {
+    queue.send("old");
+    var stream = shards.local(shards.leader(queue.part.shard()), queue.part.shard()).stream();
+    var first = new Stream.Key(1, 1, AttemptTag.doubtful(1, 1));
+    var _ =
+        shards.simulation.<StreamOutcome>await(done ->
+            stream.mark(
+                queue.part.subject(),
+                queue.version,
+                first,
+                true,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                done));
+    queue.send("new");
+
+    var retry = queue.call(new Call.Purge(new DedupKey(1, 1, AttemptTag.doubtful(2, 2))));
+
+    assertThat(retry)
+        .isEqualTo(new Reply.Purged(Reply.Purged.Standing.POSSIBLY_OWN, first.attempt()));
+    assertThat(queue.drain()).containsExactly("new");
   }
 
   @Test

@@ -13,6 +13,7 @@ sealed interface Command extends Encodable
     permits Append,
         Command.AppendOnce,
         Command.Mark,
+        Command.FormerMark,
         Command.Fence,
         Command.Seal,
         Command.Release,
@@ -22,13 +23,14 @@ sealed interface Command extends Encodable
     FORMER_APPEND,
     APPEND_ONCE,
     FORMER_PROBE,
-    MARK,
+    FORMER_MARK,
     FENCE,
     SEAL,
     RELEASE,
     TICK,
     APPEND,
-    PROBE;
+    PROBE,
+    MARK;
 
     private static final Kind[] ALL = values();
   }
@@ -56,10 +58,20 @@ sealed interface Command extends Encodable
     }
   }
 
-  record Mark(long subject, long version, Stream.Key key) implements Command {
+  /** See {@link Stream#mark}. */
+  record Mark(long subject, long version, Stream.Key key, boolean mayBegin, long arrivedMillis)
+      implements Command {
     @Override
     public void encode(Encoder out) {
       out.choice(Kind.MARK).number(subject).number(version).value(key);
+      out.bool(mayBegin).signed(arrivedMillis);
+    }
+  }
+
+  record FormerMark(long subject, long version, Stream.Key key) implements Command {
+    @Override
+    public void encode(Encoder out) {
+      out.choice(Kind.FORMER_MARK).number(subject).number(version).value(key);
     }
   }
 
@@ -102,7 +114,9 @@ sealed interface Command extends Encodable
     return switch (kind) {
       case APPEND, PROBE, FORMER_APPEND, FORMER_PROBE -> reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
-      case MARK -> new Mark(in.number(), in.number(), Stream.Key.decode(in));
+      case MARK ->
+          new Mark(in.number(), in.number(), Stream.Key.decode(in), in.bool(), in.signed());
+      case FORMER_MARK -> new FormerMark(in.number(), in.number(), Stream.Key.decode(in));
       case FENCE -> new Fence(in.number(), in.number());
       case SEAL -> new Seal(in.number());
       case RELEASE -> new Release(in.number(), in.list(Command::decodeRange));

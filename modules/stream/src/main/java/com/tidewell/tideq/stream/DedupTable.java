@@ -39,7 +39,12 @@ final class DedupTable {
 
     /** A key that only this one request has, for any tag but {@code ANY}. */
     Scoped ofRequest() {
-      return new Scoped(high, lowOfRequest(low, attempt), AttemptTag.ANY);
+      return apart(attempt);
+    }
+
+    /** Another key for each number. */
+    Scoped apart(long number) {
+      return new Scoped(high, lowOfRequest(low, number), AttemptTag.ANY);
     }
   }
 

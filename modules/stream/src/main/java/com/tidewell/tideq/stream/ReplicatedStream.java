@@ -116,12 +116,24 @@ public final class ReplicatedStream implements Stream {
 
   @Override
   public void mark(
-      long subject, long version, Key key, long deadlineMillis, Consumer<StreamOutcome> done) {
+      long subject,
+      long version,
+      Key key,
+      boolean mayBegin,
+      long arrivedMillis,
+      long deadlineMillis,
+      Consumer<StreamOutcome> done) {
     if (crowding.hasRoomForMarks(subject)) {
-      submit(new Command.Mark(subject, version, key), deadlineMillis, done);
+      submit(
+          new Command.Mark(subject, version, key, mayBegin, arrivedMillis), deadlineMillis, done);
     } else {
       context.loop().execute(() -> done.accept(BUSY));
     }
+  }
+
+  @Override
+  public @Nullable Marked lastMark(long subject, Key key) {
+    return context.state().marks().last(subject, key, replica.appliedTimeMillis());
   }
 
   @Override

@@ -60,6 +60,9 @@ public interface Stream {
     }
   }
 
+  /** A mark, with the {@link AttemptTag} of the request that made it. */
+  record Marked(long sequence, long attempt, long ageMillis) {}
+
   record Numbered(long number, Draft draft) {}
 
   /** The sequence numbers from {@code first} to {@code last}, both included. */
@@ -163,9 +166,22 @@ public interface Stream {
   /**
    * Gives the subject's last sequence number, and the same one to every retry of the key. A
    * doubtful key is refused during the {@linkplain AttemptTag#lockOutSeconds lock-out} that follows
-   * another mark with its hash.
+   * another mark with its hash. After a refusal, the call's other attempts are refused too.
+   *
+   * @param mayBegin if not, it is refused unless an earlier attempt has made the mark
+   * @param arrivedMillis the earliest that its request can have reached the cluster
    */
-  void mark(long subject, long version, Key key, long deadlineMillis, Consumer<StreamOutcome> done);
+  void mark(
+      long subject,
+      long version,
+      Key key,
+      boolean mayBegin,
+      long arrivedMillis,
+      long deadlineMillis,
+      Consumer<StreamOutcome> done);
+
+  /** The latest mark in the window that has this key's hash. */
+  @Nullable Marked lastMark(long subject, Key key);
 
   /** Refuses appends and marks with a lower version from now on. Gives the last sequence number. */
   void fence(long subject, long version, Consumer<StreamOutcome> done);

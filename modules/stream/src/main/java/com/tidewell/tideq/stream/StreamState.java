@@ -1,6 +1,5 @@
 package com.tidewell.tideq.stream;
 
-import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -20,6 +19,7 @@ final class StreamState {
   private final List<Stream.Listener> listeners;
   private final MessageIndex index;
   private final DedupTable dedup;
+  private final Marks marks;
   private final MessageIndex.ReleaseListener dropBodies;
   private final Prefetcher prefetcher;
 
@@ -44,6 +44,7 @@ final class StreamState {
     dropBodies = bodies::drop;
     index = new MessageIndex(table, cacheBytes);
     this.dedup = dedup;
+    marks = new Marks(dedup);
     prefetcher = new Prefetcher(index, bodies, dedup);
     var row = table.get(RowKind.RELIED_ON.key());
     reliedOn = row == null ? 0 : new Decoder(row).number();
@@ -64,6 +65,10 @@ final class StreamState {
     return dedup;
   }
 
+  Marks marks() {
+    return marks;
+  }
+
   Prefetcher prefetcher() {
     return prefetcher;
   }
@@ -78,7 +83,14 @@ final class StreamState {
     return switch (command) {
       case Append append -> append(append, timeMillis, address, length);
       case Command.AppendOnce append -> appendOnce(append, timeMillis, address, length);
-      case Command.Mark mark -> mark(mark, timeMillis);
+      case Command.Mark mark -> {
+        var subject = index.subject(mark.subject());
+        yield marks.apply(mark, subject.last, obstacle(subject, mark.version()), timeMillis);
+      }
+      case Command.FormerMark mark -> {
+        var subject = index.subject(mark.subject());
+        yield marks.apply(mark, subject.last, obstacle(subject, mark.version()), timeMillis);
+      }
       case Command.Fence(long id, long version) -> {
         var subject = index.subject(id);
         index.fence(subject, version);
@@ -113,13 +125,15 @@ final class StreamState {
 
   private @Nullable StreamOutcome append(Append append, long timeMillis, long address, int length) {
     var subject = index.subject(append.subject);
-    boolean mayStore = !append.isProbe && obstacle(subject, append.version) == null;
+    var obstacle = obstacle(subject, append.version);
+    boolean mayStore = !append.isProbe && obstacle == null;
     if (!mayStore || !dedup.addIfSurelyNew(append, subject.last + 1, timeMillis)) {
       var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, append.subject, append.key());
-      var settled = settledOutcome(subject, append.version, key, timeMillis);
-      if (settled instanceof Done) return settled;
+      // The key comes first: to refuse the retry of a stored message would say that it was not.
+      var original = dedup.find(key, timeMillis);
+      if (original.isPresent()) return new Done(original.getAsLong(), true);
       if (!append.isFormer && dedup.isOvertaken(key, timeMillis)) return Refused.OVERTAKEN;
-      if (settled != null) return settled;
+      if (obstacle != null) return obstacle;
       if (append.isProbe) return Refused.DISK_FULL;
       var place =
           append.isFormer ? dedup.formerPlaceFor(key, timeMillis) : dedup.placeFor(key, timeMillis);
@@ -129,48 +143,7 @@ final class StreamState {
     return null;
   }
 
-  private StreamOutcome mark(Command.Mark mark, long timeMillis) {
-    var key = DedupTable.Scoped.of(DedupTable.Use.MARK, mark.subject(), mark.key());
-    var subject = index.subject(mark.subject());
-    var settled =
-        AttemptTag.isDoubtful(key.attempt())
-            ? settledDoubt(subject, mark.version(), key, timeMillis)
-            : settledOutcome(subject, mark.version(), key, timeMillis);
-    if (settled != null) return settled;
-    dedup.add(key, subject.last, timeMillis);
-    return new Done(subject.last, false);
-  }
-
-  /**
-   * Null if a keyed write is to go ahead. The key is looked at first: refusing the retry of a write
-   * that took effect would tell its sender that it did not.
-   */
-  private @Nullable StreamOutcome settledOutcome(
-      Subject subject, long version, DedupTable.Scoped key, long timeMillis) {
-    var original = dedup.find(key, timeMillis);
-    return original.isPresent() ? new Done(original.getAsLong(), true) : obstacle(subject, version);
-  }
-
-  /**
-   * The same for a doubtful mark. To take it for a retry could spare what a new call is meant to
-   * cover, and to take it for a new call could cover what came after the first.
-   */
-  private @Nullable StreamOutcome settledDoubt(
-      Subject subject, long version, DedupTable.Scoped key, long timeMillis) {
-    var earlier = dedup.withHash(key, timeMillis);
-    for (var entry : earlier) {
-      if (entry.key().equals(key)) return new Done(entry.sequence(), true);
-    }
-    if (dedup.find(key.ofRequest(), timeMillis).isPresent()) return Refused.LOCKED_OUT;
-    long lockOutMillis = 1000L * AttemptTag.lockOutSeconds(key.attempt());
-    if (earlier.isEmpty() || timeMillis - earlier.getFirst().timeMillis() >= lockOutMillis)
-      return obstacle(subject, version);
-    // The refusal is kept, or a late copy of this request could outlast the lock-out.
-    dedup.add(key.ofRequest(), 0, timeMillis);
-    return Refused.LOCKED_OUT;
-  }
-
-  private static @Nullable StreamOutcome obstacle(Subject subject, long version) {
+  private static @Nullable Refused obstacle(Subject subject, long version) {
     if (subject.sealed) return Refused.SEALED;
     return version < subject.fencedVersion ? Refused.STALE_VERSION : null;
   }

@@ -133,6 +133,22 @@ class SharedKeyTest {
     assertThat(mark(attempt(number))).isEqualTo(new Done(1, false));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 60", "2, 315"})
+  void aMarkThatWasUnderWayWhenAnotherWasRefusedDoesNotOutlastTheLockOut(int number, int seconds) {
+    assertThat(mark(attempt(number))).isEqualTo(new Done(0, false));
+    cluster.simulation.runFor(1000L * seconds - 5_000);
+    long arrivedMillis = now();
+    cluster.simulation.runFor(3_000);
+    assertThat(mark(attempt(number))).isEqualTo(StreamOutcome.Refused.LOCKED_OUT);
+
+    cluster.simulation.runFor(5_000);
+
+    assertThat(mark(attempt(number), true, arrivedMillis))
+        .isEqualTo(StreamOutcome.Refused.LOCKED_OUT);
+    assertThat(mark(attempt(number))).isEqualTo(new Done(0, false));
+  }
+
   private Stream.Key attempt(int number) {
     return new Stream.Key(1, 2, AttemptTag.doubtful(number, ++requests));
   }
@@ -147,13 +163,24 @@ class SharedKeyTest {
     return cluster.append(cluster.leader(), ORDERS, List.of(message)).getFirst();
   }
 
+  private long now() {
+    return cluster.on(cluster.leader()).replica().timeMillis();
+  }
+
   private StreamOutcome mark(Stream.Key key) {
+    return mark(key, true, now());
+  }
+
+  private StreamOutcome mark(Stream.Key key, boolean mayBegin, long arrivedMillis) {
     int leader = cluster.leader();
     return cluster.simulation.await(done ->
         cluster
             .nodes
             .get(leader)
             .loop()
-            .execute(() -> cluster.on(leader).mark(ORDERS, 1, key, Replica.NO_DEADLINE, done)));
+            .execute(() ->
+                cluster
+                    .on(leader)
+                    .mark(ORDERS, 1, key, mayBegin, arrivedMillis, Replica.NO_DEADLINE, done)));
   }
 }

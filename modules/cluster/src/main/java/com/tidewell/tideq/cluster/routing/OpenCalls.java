@@ -9,9 +9,9 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.queue.Engine;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -45,8 +45,8 @@ final class OpenCalls {
   /** The receives among them, by their attempt keys. */
   private final Long2ObjectMap<OpenCall> receives = new Long2ObjectOpenHashMap<>(USUAL_CALLS);
 
-  /** The attempt keys of the receives that clients have retried lately, the oldest first. */
-  private final LongLinkedOpenHashSet retried = new LongLinkedOpenHashSet();
+  /** The highest numbers of the receives that clients have retried lately, the oldest first. */
+  private final Long2IntLinkedOpenHashMap retried = new Long2IntLinkedOpenHashMap();
 
   OpenCalls(
       Engine engine,
@@ -126,23 +126,28 @@ final class OpenCalls {
   }
 
   /**
-   * A client's retry through another gateway ends its first attempt, whichever comes first. That
-   * one could otherwise claim messages that nobody gets.
+   * A client's retry through another gateway ends its earlier attempts, whichever comes first. They
+   * could otherwise claim messages that nobody gets.
    */
   private boolean admit(OpenCall call, long subject, CallHead head) {
     long key = head.attempt() ^ HashCommon.mix(subject);
     call.attemptKey = key;
     call.isRetry = call.number == 1 && head.isReplay();
     if (head.isWatch()) return true;
-    if (!head.isReplay() && !retried.isEmpty() && retried.contains(key)) return false;
+    int number = head.number();
+    call.clientsNumber = number;
+    if (!retried.isEmpty() && number < retried.get(key)) return false;
     var twin = receives.put(key, call);
-    if (twin != null && twin.isRetry && !call.isRetry) {
+    if (twin != null
+        && (number == twin.clientsNumber
+            ? twin.isRetry && !call.isRetry
+            : number < twin.clientsNumber)) {
       receives.put(key, twin);
       return false;
     }
     if (twin != null && head.isReplay()) dismiss(twin, UNAVAILABLE);
-    if (call.isRetry && retried.add(key) && retried.size() > MOST_RETRIED)
-      retried.removeFirstLong();
+    if (number > 1) retried.put(key, number);
+    if (retried.size() > MOST_RETRIED) retried.removeFirstInt();
     return true;
   }
 

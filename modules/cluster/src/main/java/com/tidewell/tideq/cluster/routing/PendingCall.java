@@ -201,6 +201,10 @@ final class PendingCall implements Calls.Ticket {
     int waitMillis = waitLeftMillis(nowMillis);
     if (kind == CallKind.RECEIVE && (attempts > 0 || waitMillis != fullWaitMillis))
       CallHead.again(encoded, keyBytes, waitMillis, attempts > 0);
+    if (kind.isDated()) {
+      long heardAt = kind == CallKind.PURGE ? lead.streamMillis : lead.stateMillis;
+      CallHead.date(encoded, keyBytes, heardAt + arrivedMillis - lead.heardMillis);
+    }
     attempts++;
     sentMillis = nowMillis;
     int waitedMillis = fullWaitMillis - waitMillis;

@@ -30,6 +30,7 @@ final class Receive extends MessageAction {
   /** These are set anew for each route. */
   private long attempt;
 
+  private int number;
   private boolean replay;
   private int firstWaitMillis;
   private long firstWaitEndMillis;
@@ -67,9 +68,11 @@ final class Receive extends MessageAction {
     var keys = exchange.context().keys();
     if (hasAttemptId && route.isFifo()) {
       attempt = keys.namedReceive(route.subject(0), exchange.account(), workspace.attemptId);
+      number = 0;
       replay = true;
     } else {
       attempt = keys.unnamedReceive(route.subject(0), exchange.invocation());
+      number = exchange.invocation().mayReplay() ? exchange.invocation().attempt() : 1;
       replay = exchange.invocation().mayReplay() || triedBefore;
     }
     triedBefore = true;
@@ -96,7 +99,7 @@ final class Receive extends MessageAction {
   @Override
   public void encode(Encoder out) {
     ReceiveFrame.write(
-        out, max, hideSeconds(), firstWaitMillis, attempt, replay, promisedBytes, false);
+        out, max, hideSeconds(), firstWaitMillis, attempt, number, replay, promisedBytes, false);
   }
 
   @Override
@@ -168,7 +171,7 @@ final class Receive extends MessageAction {
     boolean hurried =
         exchange().elapsedMillis() >= wholeWaitMillis() + Call.Receive.OVERTIME_MILLIS;
     return new Call.Receive(
-        max, hideSeconds(), waitMillis, attempt, replay, Allowance.ANY, hurried);
+        max, hideSeconds(), waitMillis, attempt, replay, Allowance.ANY, hurried, number);
   }
 
   /** The attempt picks the part that is asked first, so that none of them starves. */

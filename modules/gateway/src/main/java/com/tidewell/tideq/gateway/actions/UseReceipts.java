@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.VerdictsFrame;
 import com.tidewell.tideq.base.Decoder;
@@ -55,7 +56,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
   public void encode(Encoder out) {
     var writer = workspace.receiptsWriter;
     if (deletes()) writer.beginDelete(out);
-    else writer.beginChange(out);
+    else writer.beginChange(out, exchange().invocation().changeStamp());
     for (int i = 0; i < count(); i++) {
       var entry = entry(i);
       if (entry.failure != null) continue;
@@ -85,7 +86,8 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
             : new Call.ChangeVisibility(
                 some.stream()
                     .map(entry -> new Call.Change(receipt(entry), entry.visibilitySeconds))
-                    .toList());
+                    .toList(),
+                exchange().invocation().changeStamp());
     return exchange()
         .call(route().queue(), part, call)
         .thenAccept(verdicts -> {
@@ -119,6 +121,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
   private SqsException explain(Reply.Verdict verdict) {
     return switch (verdict) {
       case OK -> throw Invariant.broken("a success needs no explaining");
+      case OVERTAKEN -> Refusals.explain(Refusal.OVERTAKEN);
       case UNKNOWN ->
           SqsError.INVALID_RECEIPT
               .because("The receipt handle is no longer valid.")

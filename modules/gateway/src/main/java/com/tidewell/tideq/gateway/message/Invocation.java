@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.message;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.api.ChangeStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Header;
@@ -12,6 +13,7 @@ import com.tidewell.tideq.gateway.wire.Slice;
 /** A reusable view of what a request says about the call that it is an attempt at. */
 public final class Invocation {
   private static final String ATTEMPT = "attempt=";
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   /** The SDK's invocation ID, or empty. */
   private final Slice id = new Slice();
@@ -79,6 +81,14 @@ public final class Invocation {
   /** Whether it has an ID, and need not be its call's first attempt. */
   public boolean mayBeRepeat() {
     return hasId() && !isSurelyFirst();
+  }
+
+  /** See {@link ChangeStamp}. With no ID, a request is a call of its own. */
+  public int changeStamp() {
+    long hash = hasId() ? 0 : request;
+    for (int at = id.start(); at < id.end(); at++)
+      hash = (hash ^ id.array()[at]) * GOLDEN_RATIO + 1;
+    return ChangeStamp.of((int) ((hash * GOLDEN_RATIO) >>> Integer.SIZE), attempt);
   }
 
   /** The {@link AttemptTag} for a hash that covers the ID. */

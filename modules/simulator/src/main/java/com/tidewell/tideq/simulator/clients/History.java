@@ -122,7 +122,7 @@ public final class History {
     if (!answer.ok()) return call;
     return switch (answer.get().verdicts().get(position)) {
       case OK -> call;
-      case UNKNOWN -> call.with(Outcome.REFUSED_IN_DOUBT);
+      case UNKNOWN, OVERTAKEN -> call.with(Outcome.REFUSED_IN_DOUBT);
       default -> call.with(Outcome.REFUSED);
     };
   }

@@ -102,7 +102,7 @@ final class Inspectors {
 
   /** Retries until it is answered, since an unanswered purge would excuse any later loss. */
   private void purge(TestQueue queue, DedupKey key, long firstNanos) {
-    BiFunction<Queues, Queue, CompletableFuture<List<Reply.Done>>> step =
+    BiFunction<Queues, Queue, CompletableFuture<Reply.Done>> step =
         (via, route) -> WideCalls.purge(via, route, key);
     client
         .wire()

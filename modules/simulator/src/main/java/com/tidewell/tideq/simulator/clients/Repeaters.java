@@ -105,7 +105,7 @@ final class Repeaters {
             });
   }
 
-  private void purge(Consumer<Answer<List<Reply.Done>>> done) {
+  private void purge(Consumer<Answer<Reply.Done>> done) {
     var key = attempt(new DedupKey(0, 0, AttemptTag.ANY), AttemptTag.ANONYMOUS);
     client.wire().onRoute(PURGED, (via, route) -> WideCalls.purge(via, route, key), done);
   }

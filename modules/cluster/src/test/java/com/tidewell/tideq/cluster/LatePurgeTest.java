@@ -1,0 +1,76 @@
+package com.tidewell.tideq.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.AttemptTag;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Once one attempt at a purge has had its answer, the purge is whole, and takes nothing more. */
+class LatePurgeTest {
+  private final TestCluster cluster = new TestCluster(1, 3, 3);
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void aRefusedRetryBarsItsFirstAttempt(int width, boolean doubtful) {
+    var queue = create(width);
+    var first = new DedupKey(1, 1, doubtful ? AttemptTag.doubtful(1, 1) : AttemptTag.first(17));
+    var retry = new DedupKey(1, 1, doubtful ? AttemptTag.doubtful(2, 2) : AttemptTag.ANY);
+    assertRefused(cluster.begin(2, node -> WideCalls.finishPurge(node.queues(), queue, retry)));
+    fill(queue);
+
+    assertRefused(purge(queue, first));
+
+    assertThat(visible(queue)).isEqualTo(width);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {AttemptTag.ANONYMOUS, 1})
+  void aRetryInDoubtFinishesTheOtherPartsAndTheFirstAttemptThenSparesThem(int number) {
+    var queue = create(2);
+    fill(queue);
+    var first = new DedupKey(1, 1, AttemptTag.doubtful(number, 1));
+    var atItsWidth = new Call.Purge(new DedupKey(1, 2, first.attempt()));
+    cluster.on(1, node -> node.queues().call(queue, queue.parts().getFirst(), atItsWidth));
+
+    assertRefused(purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(2 * number, 2))));
+    assertThat(visible(queue)).isZero();
+
+    fill(queue);
+    cluster.finish(purge(queue, first));
+    assertThat(visible(queue)).isEqualTo(2);
+  }
+
+  private Queue create(int width) {
+    cluster.create(1, "jobs");
+    return cluster.on(
+        1,
+        node ->
+            node.directory()
+                .update(TestCluster.ACCOUNT, "jobs", settings -> settings.withWidth(width), null));
+  }
+
+  private void fill(Queue queue) {
+    for (var part : queue.parts())
+      cluster.on(2, node -> node.queues().call(queue, part, cluster.sendOf("job")));
+  }
+
+  private CompletableFuture<?> purge(Queue queue, DedupKey key) {
+    return cluster.begin(3, node -> WideCalls.purge(node.queues(), queue, key));
+  }
+
+  private long visible(Queue queue) {
+    return cluster.on(1, node -> WideCalls.count(node.queues(), queue)).visible();
+  }
+
+  private void assertRefused(CompletableFuture<?> purge) {
+    assertThat(cluster.refusal(purge)).isEqualTo(Refusal.MAY_BE_RETRY);
+  }
+}
