@@ -123,6 +123,22 @@ class LateChangeTest {
     assertThat(change(receipt, 600, ChangeStamp.of(2 << 10, 2))).isEqualTo(Reply.Verdict.OK);
   }
 
+  @Test
+  void unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused() {
+    var receipt = receiveOne();
+    int release = ChangeStamp.of(1 << 10, 1);
+    assertThat(change(receipt, 0, release)).isEqualTo(Reply.Verdict.OK);
+    var next = cluster.finish(cluster.poll(leader, queue, 0)).messages().getFirst();
+
+    assertThat(change(receipt, 0, release)).isEqualTo(Reply.Verdict.UNKNOWN);
+    cluster.finish(
+        cluster.call(
+            leader, queue, new Call.Delete(List.of(new Receipt(next.sequence(), next.claim())))));
+    assertThat(change(receipt, 0, release)).isEqualTo(Reply.Verdict.UNKNOWN);
+    assertThat(change(receipt, 0, ChangeStamp.of(2 << 10, 1)))
+        .isEqualTo(Reply.Verdict.STALE_RECEIPT);
+  }
+
   private Reply.Verdict change(Receipt receipt, int seconds, int stamp) {
     var call = new Call.ChangeVisibility(List.of(new Call.Change(receipt, seconds)), stamp);
     return cluster.finish(cluster.call(gateway, queue, call)).verdicts().getFirst();

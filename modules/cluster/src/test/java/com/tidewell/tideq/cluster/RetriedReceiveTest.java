@@ -117,6 +117,20 @@ class RetriedReceiveTest {
     assertThat(bodies(cluster.finish(numbered(7, 3)))).containsExactly("job");
   }
 
+  @Test
+  void replayHidesNoLongerThanTwelveHoursFromTheReceive() {
+    start(1);
+    cluster.send(leader, queue, "job");
+    for (boolean replay : List.of(false, true)) {
+      var receive = new Call.Receive(1, 43_200, 0, 7, replay);
+      assertThat(bodies(cluster.finish(cluster.call(leader, queue, receive)))).hasSize(1);
+      cluster.simulation.runFor(60_000);
+    }
+
+    var listed = cluster.finish(cluster.call(leader, queue, new Call.ListMessages(0, 1)));
+    assertThat(listed.messages().getFirst().hiddenMillis()).isBetween(43_070_000L, 43_080_000L);
+  }
+
   private CompletableFuture<Reply.Messages> numbered(long attempt, int number) {
     return cluster.call(
         leader, queue, new Call.Receive(1, 600, 0, attempt, true, Allowance.ANY, false, number));

@@ -168,6 +168,24 @@ class RetriesTest {
     assertThat(lastSendRepeatsTheFirst()).isFalse();
   }
 
+  @Test
+  @KnownBug("A retry that is not marked can be refused though its first attempt took effect")
+  void anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue() {
+    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    node.call("DeleteQueue", JOBS);
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+  }
+
+  @Test
+  @KnownBug("With no invocation ID and no dedup ID, a retried send is stored twice")
+  void aRetriedSendWithNoIdIsOneSend() {
+    for (int i = 0; i < 2; i++) node.call("SendMessage", SEND, NO_ID);
+
+    assertThat(lastSendRepeatsTheFirst()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({RUBY + ", 0", NEW_RUBY + ", 1"})
   void rubysFirstAttemptGetsThePlainRefusalAndItsRetryDoesNot(String agent, int first) {

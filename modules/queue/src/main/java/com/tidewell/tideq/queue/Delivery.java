@@ -259,7 +259,8 @@ final class Delivery implements Encodable {
     awaited = 1;
     for (var claim = first; claim != null; claim = claim.next) {
       if (!claim.included) continue;
-      if (replay) claim.record.renew(untilMillis, call.attempt());
+      if (replay)
+        claim.record.renew(Math.min(untilMillis, claim.record.latestUntilMillis()), call.attempt());
       else claim.record.lease(nowMillis, untilMillis, call.attempt(), wallMillis);
       awaited++;
       stores.put(call.subject(), claim.sequence(), claim.record, call.stateDeadlineMillis(), claim);

@@ -7,7 +7,8 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 
 /**
- * What a lease keeps of its last changes of visibility, so that a late one cannot undo them.
+ * What a message keeps of its last changes of visibility, so that a late one cannot undo them, and
+ * a repeat is not told that its call did nothing.
  *
  * <pre>
  * | last changed | count | each {@link ChangeStamp}, 4 bytes, the newest first |
@@ -41,6 +42,10 @@ final class LeaseChanges implements Encodable {
       if (at == 0) return false;
     }
     return arrivedMillis <= changedMillis && nowMillis - arrivedMillis > CallLimits.PROMPT_MILLIS;
+  }
+
+  boolean include(int stamp) {
+    return indexOf(stamp) < count;
   }
 
   void add(int stamp, long nowMillis) {

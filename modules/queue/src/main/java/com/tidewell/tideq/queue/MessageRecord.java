@@ -17,16 +17,18 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * history:  | tag | receives | first receive's wall time | refused by |
  * leased:   | 0 | history | claim, or 0 for this revision | claimed | until | attempt, 8 bytes |
- *           and then its {@link LeaseChanges}, if it has any
  * moving:   | 1 | history | target | redrive |
  * finished: | 2 | winning claim | finished |
  * </pre>
+ *
+ * <p>Each ends with the message's {@link LeaseChanges}, if it has any.
  */
 final class MessageRecord implements Encodable {
   private static final int LEASED = 0;
   private static final int MOVING = 1;
   private static final int FINISHED = 2;
   private static final int ABSENT = -1;
+  private static final long MAX_HIDDEN_MILLIS = 43_200_000;
 
   private final Decoder source = new Decoder();
   private final LeaseChanges changes = new LeaseChanges();
@@ -62,8 +64,15 @@ final class MessageRecord implements Encodable {
     if (kind == FINISHED) {
       claim = in.number();
       sinceMillis = in.number();
-      return this;
+    } else {
+      decodeLive(storedRevision, in);
     }
+    if (in.remaining() > 0) changes.decode(in);
+    else changes.clear();
+    return this;
+  }
+
+  private void decodeLive(long storedRevision, Decoder in) {
     tag = in.number();
     receives = in.smallNumber();
     firstReceiveWallMillis = in.number();
@@ -74,34 +83,33 @@ final class MessageRecord implements Encodable {
       sinceMillis = in.number();
       untilMillis = in.number();
       attempt = in.fixed64();
-      if (in.remaining() > 0) changes.decode(in);
-      else changes.clear();
     } else {
       Invariant.check(kind == MOVING, "a message's record is of no known kind");
       target = Part.decode(in);
       redrive = in.bool();
     }
-    return this;
   }
 
   @Override
   public void encode(Encoder out) {
     Invariant.check(kind != ABSENT, "an absent record cannot be written");
     out.u8(kind);
-    if (kind == FINISHED) {
-      out.number(claim).number(sinceMillis);
-      return;
-    }
+    if (kind == FINISHED) out.number(claim).number(sinceMillis);
+    else encodeLive(out);
+    if (!changes.isEmpty()) out.value(changes);
+  }
+
+  private void encodeLive(Encoder out) {
     out.number(tag).number(receives).number(firstReceiveWallMillis).number(refusedBy);
     if (kind == LEASED) out.number(claim).number(sinceMillis).number(untilMillis).fixed64(attempt);
     else out.value(target()).bool(redrive);
-    if (kind == LEASED && !changes.isEmpty()) out.value(changes);
   }
 
   /** Stands for a message with that tag which was never received. */
   @CanIgnoreReturnValue
   MessageRecord clear(long messageTag) {
     kind = ABSENT;
+    changes.clear();
     revision = 0;
     tag = messageTag;
     receives = 0;
@@ -223,12 +231,17 @@ final class MessageRecord implements Encodable {
     return untilMillis;
   }
 
+  /** No lease is made to last beyond this. */
+  long latestUntilMillis() {
+    return sinceMillis + MAX_HIDDEN_MILLIS;
+  }
+
   /** The receive that may have the lease replayed, or 0. */
   long attempt() {
     return attempt;
   }
 
-  /** Of a lease. They are written with it. */
+  /** They outlast the lease, and are written with the record. */
   LeaseChanges changes() {
     return changes;
   }
@@ -247,7 +260,6 @@ final class MessageRecord implements Encodable {
 
   private MessageRecord newClaim(long nowMillis) {
     kind = LEASED;
-    changes.clear();
     claim = 0;
     sinceMillis = nowMillis;
     return this;

@@ -12,8 +12,6 @@ final class ReceiptUse implements WriteListener {
   /** Stands for a delete where a visibility timeout would be. */
   static final int DELETE = -1;
 
-  private static final long MAX_HIDDEN_MILLIS = 43_200_000;
-
   /** The call's next receipt. */
   @Nullable ReceiptUse next;
 
@@ -40,6 +38,17 @@ final class ReceiptUse implements WriteListener {
   }
 
   Verdict judge(QueueView view, MessageRecord record, long nowMillis) {
+    var verdict = judgeAttempt(view, record, nowMillis);
+    boolean mayHaveActed = visibilitySeconds != DELETE && record.changes().include(call().stamp());
+    return mayHaveActed && verdict == Verdict.STALE_RECEIPT ? Verdict.UNKNOWN : verdict;
+  }
+
+  /** Whether the verdict holds only once a swap has committed. */
+  static boolean swaps(Verdict verdict) {
+    return verdict == Verdict.OK || verdict == Verdict.LAPSED || verdict == Verdict.PAST_LIMIT;
+  }
+
+  private Verdict judgeAttempt(QueueView view, MessageRecord record, long nowMillis) {
     if (record.isAbsent()) return Verdict.FORGOTTEN;
     if (record.isFinished() && record.claim() != 0 && record.claim() == claim)
       return visibilitySeconds == DELETE ? Verdict.OK : Verdict.ALREADY_DELETED;
@@ -48,9 +57,7 @@ final class ReceiptUse implements WriteListener {
     if (visibilitySeconds != DELETE && call().isOvertakenBy(record.changes(), nowMillis))
       return Verdict.OVERTAKEN;
     if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
-    boolean tooLong =
-        visibilitySeconds > 0
-            && untilMillis(nowMillis) > record.claimedMillis() + MAX_HIDDEN_MILLIS;
+    boolean tooLong = visibilitySeconds > 0 && untilMillis(nowMillis) > record.latestUntilMillis();
     return tooLong ? Verdict.PAST_LIMIT : Verdict.OK;
   }
 

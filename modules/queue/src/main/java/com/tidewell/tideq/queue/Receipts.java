@@ -124,7 +124,7 @@ final class Receipts extends Operation implements Encodable {
       if (use.verdict != null) continue;
       stores.read(subject(), use.sequence(), record);
       var verdict = use.judge(view, record, nowMillis);
-      if (verdict != Verdict.STALE_RECEIPT && verdict != Verdict.OVERTAKEN && record.isLeased()) {
+      if (ReceiptUse.swaps(verdict) && record.isLeased()) {
         use.verdict = verdict;
         use.applyTo(record, nowMillis);
         swap(view, use, record);
@@ -153,6 +153,7 @@ final class Receipts extends Operation implements Encodable {
   private void settle(ReceiptUse use) {
     undecided--;
     if (use.verdict == Verdict.STALE_RECEIPT
+        || use.verdict == Verdict.UNKNOWN
         || use.verdict == Verdict.FORGOTTEN
         || use.verdict == Verdict.LAPSED)
       shard().stores().mishaps().refusedReceipts.count(subject());

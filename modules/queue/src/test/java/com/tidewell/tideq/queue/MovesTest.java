@@ -156,7 +156,7 @@ class MovesTest {
     shards.simulation.runFor(1_000);
     if (restarts) shards.restartAll();
     shards.simulation.runFor(8_000);
-    assertThat(purges).containsExactly(new Reply.Done());
+    assertThat(purges).containsExactly(new Reply.Purged(Reply.Purged.Standing.OWN, 0));
     assertThat(source.heldBytes()).isZero();
 
     exhaust(source, List.of("later"));
