@@ -31,9 +31,15 @@ public record ClusterStatus(
    * One shard.
    *
    * @param joining like {@code leaving}, a node in the move that is under way, or 0
+   * @param closedQueues those that an accepted loss has closed, and that are still to be copied
    */
   public record ShardStatus(
-      int shard, GroupStatus stream, GroupStatus state, int joining, int leaving) {}
+      int shard,
+      GroupStatus stream,
+      GroupStatus state,
+      int joining,
+      int leaving,
+      int closedQueues) {}
 
   /**
    * One Raft group.

@@ -296,6 +296,22 @@ class LossTest {
   }
 
   @Test
+  void nodeThatWasReplacedAndMissedItAcceptsNoLossOfTheCatalog() {
+    cluster.kill(3);
+    cluster.on(1, node -> node.admin().setDraining(3, true));
+    cluster.eventually(60_000, () -> cluster.hosts(Admin.CATALOG).size() == 3);
+    cluster.simulation.runFor(5_000);
+    cluster.kill(1, 2);
+    cluster.start(3);
+
+    assertThatThrownBy(
+            () -> cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2))))
+        .hasMessageContaining("out of date");
+    cluster.simulation.runFor(5_000);
+    assertThat(acceptLoss(Admin.CATALOG, 1, 2)).singleElement().isIn(4, 5);
+  }
+
+  @Test
   void wideQueueKeepsEveryPartThroughALoss() {
     Queue old =
         cluster.on(1, node -> node.directory().create(ACCOUNT, "wide", SETTINGS.withWidth(4)));

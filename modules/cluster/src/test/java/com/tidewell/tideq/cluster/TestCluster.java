@@ -179,6 +179,10 @@ final class TestCluster {
     starvePort(id, Ports.raft(group));
   }
 
+  void feedAll() {
+    starved.clear();
+  }
+
   void starvePort(int id, int port) {
     starved.add(List.of(id, port));
   }

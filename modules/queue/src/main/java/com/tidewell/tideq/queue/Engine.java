@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Decoder;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,6 +37,15 @@ public interface Engine {
      * @param neighbour a subject of the same account
      */
     Part successorOf(Part part, String name, long neighbour);
+
+    /** Whether an accepted loss lets nothing enter or leave it, except by a {@link Transfer}. */
+    boolean isClosed(Part part);
+
+    /**
+     * The part that a closed one's messages went to, or itself if it is open or they have yet to
+     * go. Null if it is closed and they went nowhere, since its queue was deleted.
+     */
+    @Nullable Part heirOf(Part part);
   }
 
   /** A call that has not been answered. It is another call's once this one has been. */
@@ -91,6 +101,11 @@ public interface Engine {
    * @param done takes how many, or null if that is not known
    */
   void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done);
+
+  /**
+   * Its steps take the messages of a closed subject to a fresh one, for a queue with these rules.
+   */
+  Transfer transfer(long from, long to, Rules rules);
 
   void close();
 }

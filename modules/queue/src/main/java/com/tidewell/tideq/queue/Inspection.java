@@ -11,7 +11,6 @@ import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +143,12 @@ final class Inspection {
         exchange,
         List.of(entry),
         bodies -> {
-          var envelope = Envelope.open(entry.tag(), bodies.getFirst());
+          var body = bodies.getFirst();
+          if (body == null) {
+            exchange.retry();
+            return;
+          }
+          var envelope = Envelope.open(entry.tag(), body);
           if (fits(exchange, allowance, Payloads.allowanceFor(envelope.payload())))
             done.accept(List.of(envelope.toMessage(entry.sequence(), state, record)));
         });
@@ -157,9 +161,9 @@ final class Inspection {
     return false;
   }
 
-  /** Ends the call if the shard has no room for them, or one is not to be had. */
+  /** Ends the call if the shard has no room for them. Gives null for one that is not to be had. */
   private void readBodies(
-      Exchange exchange, List<Stores.Entry> entries, Consumer<List<Bytes>> done) {
+      Exchange exchange, List<Stores.Entry> entries, Consumer<List<@Nullable Bytes>> done) {
     long subject = exchange.subject();
     long bytes = entries.stream().mapToLong(Stores.Entry::bodyBytes).sum();
     if (!budget.hasRoom(subject, bytes)) {
@@ -172,8 +176,7 @@ final class Inspection {
         entries,
         bodies -> {
           budget.giveBack(subject, bytes);
-          if (bodies.stream().anyMatch(Objects::isNull)) exchange.retry();
-          else done.accept(bodies.stream().map(Objects::requireNonNull).toList());
+          done.accept(bodies);
         });
   }
 
@@ -234,12 +237,13 @@ final class Inspection {
       return true;
     }
 
-    /** Takes the bodies of the page's dead letters. */
-    void answer(Exchange exchange, List<Bytes> bodies) {
+    /** Takes the bodies of the page's dead letters. One without is listed under its own number. */
+    void answer(Exchange exchange, List<@Nullable Bytes> bodies) {
       var envelopes = new HashMap<Long, Envelope>();
       for (int i = 0; i < bodies.size(); i++) {
         var entry = deadLetters.get(i);
-        envelopes.put(entry.sequence(), Envelope.open(entry.tag(), bodies.get(i)));
+        var body = bodies.get(i);
+        if (body != null) envelopes.put(entry.sequence(), Envelope.open(entry.tag(), body));
       }
       listed.replaceAll(each -> {
         var envelope = envelopes.get(each.sequence());

@@ -132,6 +132,11 @@ final class Mover {
       lane.term = term();
       lane.triedMillis = stores.loop().nowMillis();
     }
+    if (isSourceClosed(lane) || names.isClosed(lane.target)) {
+      var moves = closedBatch(lane, waiting);
+      askTarget(lane, moves, () -> reroute(lane, moves));
+      return;
+    }
     var purged =
         lane.failing && lane.purgedThrough > 0
             ? batch(lane, Iterables.filter(waiting, sequence -> sequence <= lane.purgedThrough))
@@ -154,13 +159,25 @@ final class Mover {
     for (long sequence : sequences) {
       var entry = stores.entry(lane.subject, sequence);
       if (entry == null || moves.size() == BATCH_MESSAGES || bytes >= memory.batchBytes()) break;
-      var record = new MessageRecord();
-      stores.read(lane.subject, sequence, record);
-      Invariant.check(record.isMoving(), "a departure has no move's record");
-      moves.add(new Move(entry, record));
+      moves.add(moveOf(lane, entry));
       bytes += entry.bodyBytes();
     }
     return moves;
+  }
+
+  /** It needs no bodies, which a loss may have left the stream without. */
+  private List<Move> closedBatch(Lane lane, Collection<Long> sequences) {
+    return sequences.stream()
+        .limit(BATCH_MESSAGES)
+        .map(sequence -> moveOf(lane, new Stores.Entry(sequence, 0, 0, 0)))
+        .toList();
+  }
+
+  private Move moveOf(Lane lane, Stores.Entry entry) {
+    var record = new MessageRecord();
+    stores.read(lane.subject, entry.sequence(), record);
+    Invariant.check(record.isMoving(), "a departure has no move's record");
+    return new Move(entry, record);
   }
 
   /** Bodies that waited for a target that is down would hold up the moves to all others. */
@@ -226,7 +243,7 @@ final class Mover {
       messages.add(pack(lane, moves.get(i), body));
     }
     if (messages.isEmpty()) {
-      askTarget(lane, moves, bodies);
+      askTarget(lane, moves, () -> undo(lane, moves, bodies));
       return;
     }
     lane.asked = null;
@@ -245,10 +262,10 @@ final class Mover {
   }
 
   /**
-   * The first move has no body, but an earlier attempt may have had. If the target has taken it, it
-   * is over. If not, and every such attempt is past its deadline, it goes back into its queue.
+   * The first move cannot be sent, but an earlier attempt may have been. If the target has taken
+   * it, it is over. If not, it is given up once every such attempt is past its deadline.
    */
-  private void askTarget(Lane lane, List<Move> moves, List<@Nullable Bytes> bodies) {
+  private void askTarget(Lane lane, List<Move> moves, Runnable giveUp) {
     long term = term();
     call(
         lane,
@@ -264,7 +281,7 @@ final class Mover {
           var taken = moves.stream().filter(move -> move.record.revision() <= lastNumber).toList();
           if (!taken.isEmpty()) end(lane, taken, taken.size());
           else if (targetMillis - lane.asked.targetMillis > CallLimits.UNDER_WAY_MILLIS)
-            undo(lane, moves, bodies);
+            giveUp.run();
           else retryLater(lane);
         });
   }
@@ -277,6 +294,22 @@ final class Mover {
             .toList();
     if (unreadable.isEmpty()) retryLater(lane);
     else replace(lane, unreadable, null, (record, _) -> record.undoMove(stores.stateMillis()));
+  }
+
+  /**
+   * Messages stay in a closed source, to be transferred, and follow a closed target to its heir.
+   */
+  private void reroute(Lane lane, List<Move> moves) {
+    var heir = names.heirOf(lane.target);
+    if (isSourceClosed(lane))
+      replace(lane, moves, null, (record, _) -> record.undoMove(stores.stateMillis()));
+    else if (heir == null) end(lane, moves, 0);
+    else if (heir.equals(lane.target)) retryLater(lane);
+    else replace(lane, moves, null, (record, _) -> record.move(heir, record.isRedrive()));
+  }
+
+  private boolean isSourceClosed(Lane lane) {
+    return names.isClosed(new Part(shard, lane.subject));
   }
 
   private long term() {

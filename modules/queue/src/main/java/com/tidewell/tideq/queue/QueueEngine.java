@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -108,6 +109,11 @@ public final class QueueEngine implements Engine {
   @Override
   public void discard(long subject, List<Long> sequences, Consumer<@Nullable Integer> done) {
     new Discards(shard).discard(subject, sequences, done);
+  }
+
+  @Override
+  public Transfer transfer(long from, long to, Rules rules) {
+    return new Transfer(shard, from, to, rules);
   }
 
   @Override

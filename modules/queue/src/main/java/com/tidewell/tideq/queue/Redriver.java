@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +106,7 @@ final class Redriver {
       running.remove(subject).releaseUnreadable();
     } else if (!current || view.departures() != null) {
       stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
-    } else if (task.status() == Status.CANCELLING) {
+    } else if (task.status() == Status.CANCELLING || names.isClosed(shard.part(subject))) {
       end(subject, task, Status.CANCELLED);
     } else if (pauseLeftMillis > 0 && task.moved() < task.toMove()) {
       stepAfter(pauseLeftMillis, subject);
@@ -262,7 +263,8 @@ final class Redriver {
   }
 
   private @Nullable Part target(QueueView view, Redrive task, Envelope envelope) {
-    if (task.destination() != null) return task.destination();
+    if (task.destination() != null)
+      return Objects.requireNonNullElse(names.heirOf(task.destination()), task.destination());
     var origin = envelope.origin();
     return origin == null
         ? null

@@ -1,7 +1,10 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Part;
+
 /** The parts of one shard's engine, and the wiring by which a committed change reaches them. */
 final class Shard implements Views.Observer {
+  private final int id;
   private final Stores stores;
   private final Quota openReceives;
   private final Quota openOtherCalls;
@@ -26,6 +29,7 @@ final class Shard implements Views.Observer {
       Engine.Names names,
       EngineLimits limits,
       Workspace workspace) {
+    this.id = id;
     this.workspace = workspace;
     openReceives = new Quota(limits.receives());
     openOtherCalls = limits.otherCalls().newPart();
@@ -57,6 +61,10 @@ final class Shard implements Views.Observer {
 
   boolean leads() {
     return !closed && stores.isLeader();
+  }
+
+  Part part(long subject) {
+    return new Part(id, subject);
   }
 
   Stores stores() {

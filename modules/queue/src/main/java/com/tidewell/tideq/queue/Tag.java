@@ -59,6 +59,10 @@ final class Tag {
     return isMoved(tag) ? 0 : (int) (tag & NUMBER_MASK);
   }
 
+  static long delayedAtMost(long tag, long seconds) {
+    return delaySeconds(tag) <= seconds ? tag : (tag & ~NUMBER_MASK) | seconds;
+  }
+
   static int earlierReceives(long tag) {
     return isMoved(tag) ? (int) (tag & NUMBER_MASK) : 0;
   }

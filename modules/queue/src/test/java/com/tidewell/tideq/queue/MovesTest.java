@@ -202,6 +202,21 @@ class MovesTest {
   }
 
   @Test
+  void deadLetterWithoutABodyStaysListed() {
+    shards = new SimulatedShards(1);
+    dead = shards.queueOn(0, STANDARD);
+    source = anotherSource(STANDARD, 1);
+    exhaust(source, List.of("lost", "sound"));
+    source.receive(10, 30);
+    shards.simulation.runFor(2_000);
+
+    shards.unreadable.add(1L);
+    shards.restartAll();
+
+    assertThat(dead.list()).map(listed -> listed.origin() != null).containsExactly(false, true);
+  }
+
+  @Test
   void moveThatLostItsBodyAfterItArrivedIsNotMadeAgain() {
     loseTheFirstOfTwoMoves(true);
     shards.simulation.runFor(25_000);

@@ -45,6 +45,16 @@ final class SimulatedShards {
         public Part successorOf(Part part, String name, long neighbour) {
           return part;
         }
+
+        @Override
+        public boolean isClosed(Part part) {
+          return false;
+        }
+
+        @Override
+        public Part heirOf(Part part) {
+          return part;
+        }
       };
 
   private static final long ATTEMPT_MILLIS = 3000;

@@ -53,6 +53,10 @@ public final class Tables {
   public final Table<Long, Salvage> salvages =
       new Table<>(8, NUMBER, Encoder::value, Salvage::decode);
 
+  /** The same rows, kept for good, since moves and dead letters may name an old subject. */
+  public final Table<Long, Salvage> heirs =
+      new Table<>(40, NUMBER, Encoder::value, Salvage::decode);
+
   /** The shards that have ever weighed other than the average. */
   public final Table<Integer, Weight> weights =
       new Table<>(10, ID, new Codec<>(Encoder::value, Weight::decode));
@@ -84,6 +88,7 @@ public final class Tables {
           losses,
           budgets,
           salvages,
+          heirs,
           adminKeys,
           recentCalls,
           markers,

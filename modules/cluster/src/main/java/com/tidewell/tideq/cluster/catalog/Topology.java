@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
@@ -100,6 +102,17 @@ public final class Topology implements Exchange.AddressBook {
 
   public boolean isClosed(Part part) {
     return isClosed(part.shard(), part.subject());
+  }
+
+  /** The shard of each closed part that a queue still has. */
+  public Multiset<Integer> closedParts() {
+    if (tables.losses.sorted().isEmpty()) return ImmutableMultiset.of();
+    return tables.queues.sorted().values().stream()
+        .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
+        .flatMap(entry -> entry.queue().parts().stream())
+        .filter(this::isClosed)
+        .map(Part::shard)
+        .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
   /** Removed nodes too. */

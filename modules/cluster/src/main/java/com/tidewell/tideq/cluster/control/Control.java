@@ -96,6 +96,9 @@ public final class Control {
                   found -> found.loop().execute(() -> found.stream().copies().acceptOffer(from)));
           checkBodies(order, answer);
         });
+    exchange.serve(
+        Orders.FIND_CATALOG,
+        (_, _, answer) -> answer.accept(catalog.topology().placement(Groups.CATALOG_SHARD)));
     exchange.serve(Orders.PING, (_, _, answer) -> answer.accept(Orders.NOTHING));
     exchange.serve(Orders.DELETE_LOST, (_, order, answer) -> deleteLost(order.group(), answer));
     exchange.start();

@@ -64,12 +64,52 @@ final class LastResort {
         lost -> {
           Runnable crown = () -> crownSurvivors(job, lost, survey);
           if (shard == Groups.CATALOG_SHARD) crown.run();
-          else catalog.sync(job, () -> closeSubjects(job, shard, crown));
+          else closeSubjects(job, shard, crown);
+        });
+  }
+
+  /** A node that has been away may look for the replicas where they no longer are. */
+  private void withLostGroups(
+      Job<?> job, int shard, Set<Integer> goneNodes, Survey survey, Consumer<List<Integer>> next) {
+    var surveyed = catalog.topology().placement(shard).hosts();
+    Consumer<List<Integer>> ifCurrent =
+        hosts -> {
+          if (hosts.equals(surveyed) && hosts.containsAll(survey.up()))
+            judge(job, shard, goneNodes, survey, next);
+          else
+            job.reject(
+                "This node's copy of the catalog is out of date: %s is on nodes %s. Ask one of them.",
+                Groups.describe(shard), hosts);
+        };
+    if (!catalog.hasCopy()) {
+      job.reject(
+          "This node has lost its copy of the catalog. Ask another node, or wait until it has one.");
+    } else if (shard == Groups.CATALOG_SHARD) {
+      control.surveyAll(
+          job,
+          all ->
+              findCatalog(
+                  job, all.newestCopy().map(Report::node).orElse(control.self()), ifCurrent));
+    } else {
+      catalog.sync(job, () -> ifCurrent.accept(catalog.topology().placement(shard).hosts()));
+    }
+  }
+
+  private void findCatalog(Job<?> job, int informant, Consumer<List<Integer>> hosts) {
+    control.order(
+        job,
+        informant,
+        Orders.FIND_CATALOG,
+        Orders.NOTHING,
+        ANSWER_MILLIS,
+        placement -> {
+          if (placement == null) job.refuse(Refusal.UNAVAILABLE);
+          else hosts.accept(placement.hosts());
         });
   }
 
   /** Rejects the job unless there is a loss, and all that can be left of it is in sight. */
-  private void withLostGroups(
+  private void judge(
       Job<?> job, int shard, Set<Integer> goneNodes, Survey survey, Consumer<List<Integer>> next) {
     var name = Groups.describe(shard);
     var hosts = catalog.topology().placement(shard).hosts();
@@ -79,10 +119,7 @@ final class LastResort {
         Groups.of(shard).stream()
             .filter(group -> survey.leader(group) == null && !canElect(survey, group))
             .toList();
-    if (!catalog.hasCopy()) {
-      job.reject(
-          "This node has lost its copy of the catalog. Ask another node, or wait until it has one.");
-    } else if (lost.isEmpty()) {
+    if (lost.isEmpty()) {
       job.reject("There is no loss to accept: %s has a majority of sound replicas.", name);
     } else if (!silent.isEmpty()) {
       job.reject(

@@ -43,6 +43,10 @@ final class Orders {
   static final Exchange.Method<Encodable, Encodable> PING =
       new Exchange.Method<>(10, _ -> NOTHING, _ -> NOTHING);
 
+  /** Where the asked node's copy has the catalog. */
+  static final Exchange.Method<Encodable, Placement> FIND_CATALOG =
+      new Exchange.Method<>(11, _ -> NOTHING, Placement::decode);
+
   private Orders() {}
 
   record ForNode(int node) implements Encodable {

@@ -165,6 +165,7 @@ final class Survey {
                   report == null ? Map.of() : report.vitals());
             })
             .toList();
+    var closed = topology.closedParts();
     var shards =
         IntStream.range(0, topology.shards())
             .mapToObj(shard ->
@@ -173,7 +174,8 @@ final class Survey {
                     status(Groups.stream(shard), topology),
                     status(Groups.state(shard), topology),
                     topology.placement(shard).joining(),
-                    topology.placement(shard).leaving()))
+                    topology.placement(shard).leaving(),
+                    closed.count(shard)))
             .toList();
     return new ClusterStatus(nodes, status(Groups.CATALOG, topology), shards, busyQueues);
   }

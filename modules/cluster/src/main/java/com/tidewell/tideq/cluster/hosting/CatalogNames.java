@@ -3,11 +3,13 @@ package com.tidewell.tideq.cluster.hosting;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
+import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.queue.Engine;
+import org.jspecify.annotations.Nullable;
 
-/** Gives an engine the names of queues, so that a redrive finds a source that was made again. */
-record CatalogNames(Tables tables, QueueIndex index) implements Engine.Names {
+/** Tells an engine where a queue has gone that was made again, or was salvaged after a loss. */
+record CatalogNames(Tables tables, Topology topology, QueueIndex index) implements Engine.Names {
   @Override
   public String nameOf(long subject) {
     var queue = index.withSubject(subject);
@@ -16,9 +18,22 @@ record CatalogNames(Tables tables, QueueIndex index) implements Engine.Names {
 
   @Override
   public Part successorOf(Part part, String name, long neighbour) {
-    if (index.withSubject(part.subject()) != null) return part;
+    var heir = heirOf(part);
+    if (heir != null && index.withSubject(heir.subject()) != null) return heir;
     var entry = tables.queues.get(new QueueName(index.accountOf(neighbour), name));
     // A copy that lags may have the part's predecessor.
     return entry != null && entry.isNewerThan(part) ? entry.queue().parts().getFirst() : part;
+  }
+
+  @Override
+  public boolean isClosed(Part part) {
+    return topology.isClosed(part);
+  }
+
+  @Override
+  public @Nullable Part heirOf(Part part) {
+    if (!isClosed(part) || index.withSubject(part.subject()) != null) return part;
+    var salvage = tables.heirs.get(part.subject());
+    return salvage == null ? null : heirOf(salvage.fresh());
   }
 }

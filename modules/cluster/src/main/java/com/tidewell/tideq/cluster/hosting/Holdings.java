@@ -110,9 +110,14 @@ public final class Holdings implements DiskRoom {
   private boolean admits(Stream stream, long subject, long roomBytes) {
     if (hasRoomForAll(roomBytes)) return true;
     var queue = index.withSubject(subject);
-    return queue == null
-        ? fits(stream.heldBytes(subject), storedBytes(), roomBytes)
-        : hasRoomFor(queue.account(), stream.heldBytes(subject), roomBytes);
+    if (queue != null) return hasRoomFor(queue.account(), stream.heldBytes(subject), roomBytes);
+    return fits(isBeingFilled(subject) ? 0 : stream.heldBytes(subject), storedBytes(), roomBytes);
+  }
+
+  /** A salvage gives up as much as it takes, and nobody can drain its queue until it is over. */
+  private boolean isBeingFilled(long subject) {
+    return catalog.tables().salvages.sorted().values().stream()
+        .anyMatch(salvage -> salvage.fresh().subject() == subject);
   }
 
   private boolean hasRoomForAll(long roomBytes) {

@@ -123,7 +123,7 @@ public final class LaneHost {
             stream,
             state,
             router.courier(),
-            new CatalogNames(catalog.tables(), index),
+            new CatalogNames(catalog.tables(), catalog.topology(), index),
             sizes.engine(),
             workspace);
     var door =

@@ -12,6 +12,7 @@ import com.tidewell.tideq.cluster.catalog.Salvage;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -42,6 +43,9 @@ final class Salvager {
   /** The latest loss of which nothing is left to salvage. */
   private long salvagedLoss;
 
+  /** Until when the subjects that could not go on leave their places in a round to others. */
+  private final Map<Long, Long> resting = new HashMap<>();
+
   private boolean closed;
 
   Salvager(LocalShard local, Catalog catalog, QueueIndex index) {
@@ -69,12 +73,13 @@ final class Salvager {
       return;
     }
     Job<Boolean> job = Job.detached(local.loop());
-    job.whenOver(() -> local.loop().schedule(10, this::round));
+    job.whenOver(() -> local.loop().schedule(resting.isEmpty() ? 10 : 100, this::round));
     catalog.sync(
         job,
         () -> {
+          resting.values().removeIf(untilMillis -> untilMillis <= local.loop().nowMillis());
           var subjects = unfinished();
-          if (subjects.isEmpty()) {
+          if (subjects.isEmpty() && resting.isEmpty()) {
             LOG.info("Every queue of shard {} is on a fresh subject", local.shard());
             salvagedLoss = loss;
           }
@@ -97,7 +102,11 @@ final class Salvager {
             .flatMap(entry -> entry.queue().parts().stream())
             .filter(part -> part.shard() == local.shard() && isClosed(part))
             .map(Part::subject);
-    return Streams.concat(begun, waiting).distinct().limit(SUBJECTS_AT_ONCE).toList();
+    return Streams.concat(begun, waiting)
+        .filter(subject -> !resting.containsKey(subject))
+        .distinct()
+        .limit(SUBJECTS_AT_ONCE)
+        .toList();
   }
 
   private void step(Job<?> job, long subject, Runnable done) {
@@ -107,7 +116,8 @@ final class Salvager {
     var queue = index.withSubject(subject);
     Consumer<List<Edit>> write = edits -> catalog.write(job, asOf, edits, _ -> done.run());
     if (salvage == null) {
-      write.accept(List.of(tables.salvages.put(subject, Salvage.on(local.shard()))));
+      var note = Salvage.on(local.shard());
+      write.accept(List.of(tables.salvages.put(subject, note), tables.heirs.put(subject, note)));
       return;
     }
     var fresh = salvage.fresh();
@@ -124,19 +134,25 @@ final class Salvager {
       }
     } else if (isBeingDeleted(queue)) {
       done.run();
-    } else if (isClosed(fresh)) {
-      // A second loss came first. The copy is left to retention, as a late switch may yet use it.
-      write.accept(List.of(tables.salvages.remove(subject)));
     } else {
+      // If a second loss has closed the fresh subject too, it is filled first and salvaged next.
       var parts = queue.parts().stream().map(part -> part.equals(old) ? fresh : part).toList();
+      var switchOver = tables.queues.put(QueueName.of(queue), QueueEntry.begin(queue, parts));
       survivors.copy(
           job,
           queue,
           subject,
           fresh.subject(),
-          () ->
-              write.accept(
-                  List.of(tables.queues.put(QueueName.of(queue), QueueEntry.begin(queue, parts)))));
+          outcome -> {
+            switch (outcome) {
+              case COMPLETE -> write.accept(List.of(switchOver));
+              case ADVANCED -> done.run();
+              case WAITING, UNREADABLE -> {
+                resting.put(subject, local.loop().nowMillis() + IDLE_MILLIS);
+                done.run();
+              }
+            }
+          });
     }
   }
 

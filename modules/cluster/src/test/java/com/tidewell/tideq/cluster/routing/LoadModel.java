@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -19,6 +20,7 @@ import com.tidewell.tideq.cluster.placement.Cells;
 import com.tidewell.tideq.queue.Census;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.queue.Responder;
+import com.tidewell.tideq.queue.Transfer;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.simkit.SimNetwork;
@@ -283,6 +285,11 @@ final class LoadModel {
     @Override
     public long stateMillis() {
       return simulation.nowMillis();
+    }
+
+    @Override
+    public Transfer transfer(long from, long to, Rules rules) {
+      throw new UnsupportedOperationException();
     }
 
     @Override

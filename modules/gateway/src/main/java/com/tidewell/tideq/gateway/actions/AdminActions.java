@@ -81,6 +81,7 @@ final class AdminActions {
       out.structure("state", group(shard.state()));
       out.number("joining", shard.joining());
       out.number("leaving", shard.leaving());
+      out.number("closedQueues", shard.closedQueues());
     };
   }
 

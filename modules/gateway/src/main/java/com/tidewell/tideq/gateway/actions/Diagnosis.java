@@ -49,13 +49,15 @@ final class Diagnosis {
   }
 
   /** A shard, or the catalog, which has one group. */
-  private record Shard(String name, List<GroupStatus> groups, int joining, int leaving) {
+  private record Shard(
+      String name, List<GroupStatus> groups, int joining, int leaving, int closedQueues) {
     static Shard of(ShardStatus shard) {
       return new Shard(
           Integer.toString(shard.shard()),
           List.of(shard.stream(), shard.state()),
           shard.joining(),
-          shard.leaving());
+          shard.leaving(),
+          shard.closedQueues());
     }
 
     Stream<ReplicaStatus> replicas() {
@@ -81,7 +83,7 @@ final class Diagnosis {
     down =
         nodes.stream().filter(node -> !node.up()).map(NodeStatus::id).collect(Collectors.toSet());
     full = Set.copyOf(nodesWith("diskFull", 1));
-    catalog = new Shard("catalog", List.of(status.catalog()), 0, 0);
+    catalog = new Shard("catalog", List.of(status.catalog()), 0, 0, 0);
     shards.add(catalog);
     status.shards().forEach(shard -> shards.add(Shard.of(shard)));
   }
@@ -104,6 +106,11 @@ final class Diagnosis {
                 "shard",
                 leaderless,
                 "Bring two replicas of each back. If their data is gone, see 'tideq shard accept-loss --help'."),
+            problem(
+                "Queues refuse calls while they are copied after a loss",
+                "shard",
+                shardsThat(shard -> shard.closedQueues > 0),
+                "Wait. The copy needs a little room, and the shards that its queues were moving messages to."),
             problem(
                 "Down",
                 "node",

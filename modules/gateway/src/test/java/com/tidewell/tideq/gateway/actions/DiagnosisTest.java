@@ -97,6 +97,15 @@ class DiagnosisTest {
   }
 
   @Test
+  void aSalvageIsAProblemUntilItIsOver() {
+    status.withObject("/shards/1").put("closedQueues", 2);
+
+    assertThat(problems())
+        .map(DiagnosisTest::headline)
+        .containsExactly("Queues refuse calls while they are copied after a loss: shard 1");
+  }
+
+  @Test
   void aFullDiskNamesItsNode() {
     status.withObject("/nodes/1/vitals").put("diskFull", 1).put("diskShort", 1);
 

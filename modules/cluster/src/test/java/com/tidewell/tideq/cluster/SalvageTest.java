@@ -1,0 +1,341 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What becomes of moves, tasks and delays when shard 1, on nodes 1, 4 and 5, loses two disks. */
+class SalvageTest {
+  private static final int SHARD = 1;
+
+  private TestCluster cluster;
+  private String healthy;
+  private String lost;
+
+  SalvageTest() {
+    startCluster(71);
+  }
+
+  private void startCluster(long seed) {
+    cluster = new TestCluster(seed, 5, 2);
+    var queues = cluster.queueOnEachShard(1);
+    healthy = queues.getFirst().name();
+    lost = queues.get(SHARD).name();
+  }
+
+  private Queue queue(String name) {
+    return cluster.lookUp(2, name);
+  }
+
+  private <R extends Reply> R call(String name, Call<R> call) {
+    return cluster.finish(cluster.call(2, queue(name), call));
+  }
+
+  private List<String> send(String name, int count, int delaySeconds, String padding) {
+    var bodies = IntStream.range(0, count).mapToObj(i -> name + " " + i + padding).toList();
+    var random = cluster.simulation.random();
+    for (int from = 0; from < count; from += 10) {
+      call(
+          name,
+          new Call.Send(
+              bodies.subList(from, Math.min(count, from + 10)).stream()
+                  .map(body ->
+                      new Call.Outgoing(
+                          new DedupKey(random.nextLong(), random.nextLong(), 0),
+                          delaySeconds,
+                          0,
+                          Bytes.utf8(body)))
+                  .toList()));
+    }
+    return bodies;
+  }
+
+  private List<String> send(String name, int count) {
+    return send(name, count, 0, "");
+  }
+
+  private void link(String source, String dead) {
+    var rule = new Rules.DeadLetter(queue(dead).parts().getFirst(), 1);
+    cluster.on(
+        1, node -> node.directory().update(ACCOUNT, source, old -> old.withDeadLetter(dead, rule)));
+    cluster.simulation.runFor(500);
+  }
+
+  /** A message's first receive fails at once, and its second makes a dead letter of it. */
+  private Call.Receive failingReceive() {
+    return new Call.Receive(10, 0, 0, cluster.simulation.random().nextLong() | 1, false);
+  }
+
+  private void failAll(String name) {
+    while (call(name, new Call.Count()).visible() > 0) call(name, failingReceive());
+  }
+
+  private void startRedrive(String name, @Nullable String destination, int perSecond) {
+    var part = destination == null ? null : queue(destination).parts().getFirst();
+    call(name, new Call.StartRedrive(1, part, perSecond, 0));
+  }
+
+  /** Nothing commits without node 1 from here on, so it will have every entry. */
+  private void loseFirstDisk() {
+    cluster.wipe(5);
+    cluster.simulation.runFor(2_000);
+  }
+
+  private void acceptLoss() {
+    cluster.wipe(4);
+    cluster.wipe(5);
+    cluster.start(4, 5);
+    cluster.simulation.runFor(5_000);
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+  }
+
+  private void awaitSalvage() {
+    cluster.eventually(
+        120_000,
+        () -> {
+          var lookUp = cluster.begin(2, node -> node.directory().queue(ACCOUNT, lost));
+          return succeeds(lookUp) && succeeds(cluster.call(2, lookUp.join(), new Call.Count()));
+        });
+  }
+
+  private boolean succeeds(CompletableFuture<?> call) {
+    return cluster.finish(call.handle((_, refusal) -> refusal == null));
+  }
+
+  private void awaitVisible(String name, int count) {
+    cluster.eventually(60_000, () -> call(name, new Call.Count()).visible() == count);
+  }
+
+  @Test
+  void deadLettersThatWaitedForTheLostShardArriveInTheirSalvagedQueue() {
+    link(healthy, lost);
+    cluster.kill(4, 5);
+    var poison = send(healthy, 5);
+    failAll(healthy);
+
+    acceptLoss();
+    awaitSalvage();
+
+    awaitVisible(lost, 5);
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(poison);
+    assertThat(call(healthy, new Call.Count()).inFlight()).isZero();
+  }
+
+  @Test
+  void redriveToTheLostShardGoesOnToTheSalvagedQueue() {
+    var jobs = send(healthy, 100);
+    startRedrive(healthy, lost, 20);
+    loseFirstDisk();
+
+    acceptLoss();
+    awaitSalvage();
+
+    awaitVisible(lost, 100);
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
+    cluster.simulation.runFor(2_000);
+    var task = call(healthy, new Call.ListRedrives()).tasks().getFirst();
+    assertThat(task.status()).isEqualTo(Redrive.Status.COMPLETED);
+    assertThat(task.moved()).isEqualTo(100);
+  }
+
+  @Test
+  void deadLettersFromBeforeTheLossAreRedrivenToTheirSalvagedSource() {
+    link(lost, healthy);
+    var jobs = send(lost, 5);
+    failAll(lost);
+    awaitVisible(healthy, 5);
+    acceptLoss();
+    awaitSalvage();
+
+    startRedrive(healthy, null, 0);
+
+    awaitVisible(lost, 5);
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
+  }
+
+  @Test
+  void delaysEndWhenTheyWouldHaveAlsoAfterARestart() {
+    var due = send(lost, 3, 20, " due");
+    send(lost, 10, 600, "");
+    cluster.simulation.runFor(25_000);
+    acceptLoss();
+    awaitSalvage();
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(due);
+
+    cluster.simulation.runFor(30_000);
+    cluster.kill(1, 4, 5);
+    cluster.start(1, 4, 5);
+    cluster.awaitReady();
+
+    assertThat(call(lost, new Call.Count()).delayed()).isEqualTo(10);
+    cluster.simulation.runFor(560_000);
+    assertThat(call(lost, new Call.Count()).delayed()).isZero();
+  }
+
+  @Test
+  void salvagedDeadLetterIsFoundByItsId() {
+    link(healthy, lost);
+    var poison = send(healthy, 1);
+    failAll(healthy);
+    awaitVisible(lost, 1);
+    acceptLoss();
+    awaitSalvage();
+
+    Message.Origin origin = call(lost, new Call.ListMessages(0, 1)).messages().getFirst().origin();
+
+    assertThat(
+            TestCluster.bodies(
+                call(lost, new Call.FindDeadLetter(origin.idSubject(), origin.idSequence()))))
+        .isEqualTo(poison);
+  }
+
+  @Test
+  void queueThatHasFilledItsDisksIsSalvaged() {
+    cluster.kill(1, 4, 5);
+    List.of(1, 4, 5).forEach(node -> cluster.disk(node).setCapacity(8 << 20));
+    cluster.start(1, 4, 5);
+    cluster.awaitReady();
+    var jobs = new ArrayList<String>();
+    for (int refusals = 0; refusals < 50; ) {
+      var job = jobs.size() + "x".repeat(8_000);
+      if (succeeds(cluster.call(2, queue(lost), cluster.sendOf(job)))) jobs.add(job);
+      else refusals++;
+      cluster.simulation.runFor(20);
+    }
+
+    acceptLoss();
+    awaitSalvage();
+
+    assertThat(cluster.drain(2, queue(lost))).hasSizeGreaterThan(600).isEqualTo(jobs);
+  }
+
+  @Test
+  void secondLossDuringTheCopyLosesNothingThatTheSurvivorHolds() {
+    var jobs = send(lost, 1_600, 0, "x".repeat(20_000));
+    long old = queue(lost).parts().getFirst().subject();
+    cluster.simulation.runFor(500);
+    cluster.disk(1).setLatency(20_000, 20_000);
+    acceptLoss();
+    var stream = cluster.node(1).shards().getLast().stream();
+    cluster.simulation.runUntil(() -> stream.releasedThrough(old) > 0);
+    assertThat(cluster.node(1).backend(0).directory().queueOf(old)).isNotNull();
+
+    acceptLoss();
+    awaitSalvage();
+
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
+  }
+
+  /** The survivor has every entry, so every message must end in just one of the two queues. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void lossAmidRedrivesAndDeadLettersKeepsEachMessageOnce(long seed) {
+    startCluster(seed);
+    var random = cluster.simulation.random();
+    var sent = new ArrayList<>(send(lost, 1_500));
+    sent.addAll(send(healthy, 300));
+    boolean redrivesOut = seed % 2 == 0;
+    String failing = redrivesOut ? healthy : lost;
+    String dead = redrivesOut ? lost : healthy;
+    link(failing, dead);
+    loseFirstDisk();
+    startRedrive(dead, failing, redrivesOut ? 500 : 100);
+    for (int i = random.nextInt(1, 40); i > 0; i--) {
+      var _ = cluster.call(2, queue(failing), failingReceive());
+      cluster.simulation.runFor(random.nextInt(1, 30));
+    }
+
+    acceptLoss();
+    for (int cuts = random.nextInt(3); cuts > 0; cuts--) {
+      cluster.simulation.runFor(random.nextInt(1, 10_000));
+      int leader = cluster.leader(random.nextInt(2));
+      cluster.cutPower(leader);
+      cluster.start(leader);
+    }
+    awaitSalvage();
+
+    assertThat(settleAndDrain(failing)).containsExactlyInAnyOrderElementsOf(sent);
+  }
+
+  /**
+   * Deletions and moves that the survivor missed are undone, so a message may be in both queues.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void survivorThatIsBehindInEitherStoreLeavesNoMoveHangingAndLosesNothingThatItHad(long seed) {
+    startCluster(seed);
+    var random = cluster.simulation.random();
+    var sent = send(lost, 1_500);
+    link(lost, healthy);
+    startRedrive(lost, healthy, 200);
+    cluster.simulation.runFor(random.nextInt(300, 1_000));
+    cluster.network.isolate(1);
+    cluster.simulation.runFor(3_000);
+    cluster.starve(1, seed % 2 == 0 ? Groups.stream(SHARD) : Groups.state(SHARD));
+    cluster.network.heal();
+    for (int i = random.nextInt(1, 60); i > 0; i--) {
+      var _ = cluster.call(2, queue(lost), failingReceive());
+      var _ = cluster.call(2, queue(lost), cluster.sendOf("late"));
+      cluster.simulation.runFor(random.nextInt(1, 100));
+    }
+
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    acceptLoss();
+    awaitSalvage();
+
+    assertThat(settleAndDrain(lost)).containsAll(sent);
+  }
+
+  @Test
+  void statusCountsTheQueuesThatAreStillClosed() {
+    acceptLoss();
+    assertThat(cluster.status(2).shards().get(SHARD).closedQueues()).isPositive();
+
+    awaitSalvage();
+
+    cluster.eventually(10_000, () -> cluster.status(2).shards().get(SHARD).closedQueues() == 0);
+  }
+
+  /**
+   * Ends that queue's dead-lettering, and gives all that the two queues hold once nothing moves.
+   */
+  private List<String> settleAndDrain(String failing) {
+    cluster.on(
+        1, node -> node.directory().update(ACCOUNT, failing, old -> old.withDeadLetter("", null)));
+    cluster.simulation.runFor(500);
+    cluster.eventually(120_000, () -> isAtRest(healthy) && isAtRest(lost));
+    var held = new ArrayList<>(cluster.drain(2, queue(healthy)));
+    held.addAll(cluster.drain(2, queue(lost)));
+    return held;
+  }
+
+  private boolean isAtRest(String name) {
+    return call(name, new Call.ListRedrives()).tasks().stream()
+            .noneMatch(task -> task.status().isActive())
+        && call(name, new Call.Count()).inFlight() == 0;
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 8));
+  }
+}

@@ -1,0 +1,188 @@
+package com.tidewell.tideq.queue;
+
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.stream.Stream;
+import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries the live messages of a subject that a loss has closed to a fresh one on the same shard,
+ * in order and once each. All progress is in the stores, so any step may be repeated by any leader.
+ *
+ * <p>The old subject is sealed, and its task and moves have ended, before a message is copied. So
+ * nothing comes or goes by another way. Its floor follows the copy, which so needs little room.
+ */
+public final class Transfer {
+  private static final Logger LOG = LoggerFactory.getLogger(Transfer.class);
+  private static final int PAGE_MESSAGES = 256;
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int PAGE_STEPS = 50_000;
+
+  /** How a step has ended. */
+  public enum Outcome {
+    COMPLETE,
+    ADVANCED,
+    /** For a quorum, for room, or for moves to end. */
+    WAITING,
+    /** The next body is not to be had. */
+    UNREADABLE
+  }
+
+  private final Shard shard;
+  private final Stores stores;
+  private final long from;
+  private final long to;
+  private final Rules rules;
+
+  Transfer(Shard shard, long from, long to, Rules rules) {
+    this.shard = shard;
+    this.stores = shard.stores();
+    this.from = from;
+    this.to = to;
+    this.rules = rules;
+  }
+
+  /** Copies at most a page. */
+  public void step(boolean skipsUnreadable, Consumer<Outcome> done) {
+    if (!shard.leads()) {
+      done.accept(Outcome.WAITING);
+      return;
+    }
+    stores.barriers(passed -> {
+      if (!passed || !shard.leads() || !stores.areConsistent()) {
+        done.accept(Outcome.WAITING);
+        return;
+      }
+      var old = shard.views().get(from);
+      if (shard.views().isLoading(from)) done.accept(Outcome.WAITING);
+      else if (old == null || !stores.stream().isSealed(from) || !isReady()) prepare(done);
+      else if (old.isRedriving() || old.departures() != null) done.accept(Outcome.WAITING);
+      else new Page(old, skipsUnreadable, done).copy();
+    });
+  }
+
+  private boolean isReady() {
+    var fresh = shard.views().get(to);
+    return fresh != null
+        && fresh.profile().delaysFrom() != 0
+        && fresh.profile().arrivalsFrom() != 0;
+  }
+
+  /** The loss may have taken the old subject's profile, without which it has no view. */
+  private void prepare(Consumer<Outcome> done) {
+    Runnable seal =
+        () ->
+            stores.stream()
+                .seal(
+                    from,
+                    outcome ->
+                        done.accept(
+                            outcome instanceof StreamOutcome.Done
+                                ? Outcome.ADVANCED
+                                : Outcome.WAITING));
+    Runnable configureFresh =
+        () ->
+            stores.updateProfile(
+                to,
+                profile -> profile.configured(to, rules).withDelaysFrom(1).withArrivalsFrom(1),
+                ifSure(seal, done));
+    stores.updateProfile(
+        from, profile -> profile.configured(to, rules), ifSure(configureFresh, done));
+  }
+
+  private Consumer<Boolean> ifSure(Runnable next, Consumer<Outcome> done) {
+    return sure -> {
+      if (sure && shard.leads()) next.run();
+      else done.accept(Outcome.WAITING);
+    };
+  }
+
+  private final class Page implements Stream.Visitor {
+    private final QueueView old;
+    private final boolean skipsUnreadable;
+    private final Consumer<Outcome> done;
+
+    /** Each has the tag that its copy is to have. */
+    private final List<Stores.Entry> entries = new ArrayList<>();
+
+    private long through;
+    private long bytes;
+    private int steps;
+
+    Page(QueueView old, boolean skipsUnreadable, Consumer<Outcome> done) {
+      this.old = old;
+      this.skipsUnreadable = skipsUnreadable;
+      this.done = done;
+    }
+
+    void copy() {
+      old.catchUpWithTime();
+      stores.stream().scan(from, Math.max(old.floor(), stores.stream().lastNumber(to, from)), this);
+      if (steps == 0) done.accept(Outcome.COMPLETE);
+      else if (entries.isEmpty()) close();
+      else stores.readBodies(from, entries, this::append);
+    }
+
+    @Override
+    public boolean visit(long sequence, long timeMillis, long tag, int bodyBytes) {
+      through = sequence;
+      var state = old.stateOf(sequence);
+      if (state != null) {
+        long dueMillis = timeMillis + Tag.delaySeconds(tag) * 1000L;
+        long leftMillis =
+            state == Message.State.DELAYED ? Math.max(0, dueMillis - stores.streamMillis()) : 0;
+        long copyTag = Tag.delayedAtMost(tag, Math.ceilDiv(leftMillis, 1000));
+        entries.add(new Stores.Entry(sequence, timeMillis, copyTag, bodyBytes));
+        bytes += bodyBytes;
+      }
+      return ++steps < PAGE_STEPS && entries.size() < PAGE_MESSAGES && bytes < PAGE_BYTES;
+    }
+
+    private void append(List<@Nullable Bytes> bodies) {
+      var messages = new ArrayList<Stream.Numbered>();
+      for (int i = 0; i < entries.size(); i++) {
+        var entry = entries.get(i);
+        var body = bodies.get(i);
+        if (body != null)
+          messages.add(new Stream.Numbered(entry.sequence(), new Stream.Draft(entry.tag(), body)));
+      }
+      int unreadable = entries.size() - messages.size();
+      if (!shard.leads()) {
+        done.accept(Outcome.WAITING);
+        return;
+      }
+      if (unreadable > 0 && !skipsUnreadable) {
+        done.accept(Outcome.UNREADABLE);
+        return;
+      }
+
+      if (unreadable > 0)
+        LOG.error("{} bodies of subject {} are on no replica, and are lost", unreadable, from);
+      if (messages.isEmpty()) {
+        close();
+        return;
+      }
+      var stored = ifSure(this::close, done);
+      stores.stream()
+          .appendOnce(
+              to,
+              from,
+              messages,
+              Replica.NO_DEADLINE,
+              outcomes ->
+                  stored.accept(outcomes.stream().allMatch(StreamOutcome.Done.class::isInstance)));
+    }
+
+    private void close() {
+      stores.raiseFloor(from, through, ifSure(() -> done.accept(Outcome.ADVANCED), done));
+    }
+  }
+}
