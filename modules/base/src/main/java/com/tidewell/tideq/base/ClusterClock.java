@@ -63,6 +63,8 @@ public final class ClusterClock {
   /** The last gap, by {@link #nowMillis}. */
   private volatile long gapMillis = NEVER;
 
+  private volatile long disagreementMillis = NEVER;
+
   /** About when the last frame came, by the monotonic clock. */
   private volatile long heardMillis;
 
@@ -85,6 +87,14 @@ public final class ClusterClock {
 
   public boolean isBeforeGap(long momentMillis) {
     return momentMillis <= gapMillis;
+  }
+
+  /**
+   * When counts last met that disagreed on the time of day, by {@link #nowMillis}. This node may
+   * have been suspended before then, and the clock has not leapt for it.
+   */
+  public long disagreementMillis() {
+    return disagreementMillis;
   }
 
   /** Take it after the frame's messages were made. */
@@ -120,7 +130,11 @@ public final class ClusterClock {
     long own = monotonicMillis.getAsLong();
     var known = count.zeroMillis == NEVER ? new Count(count.origin, own, 0) : count;
     var next = peer.origin == known.origin ? catchUp(known, peer, own) : merge(known, peer, own);
-    if (next.gapMillis > 0) markGap(Math.min(own, next.zeroMillis + next.gapMillis));
+    if (next.gapMillis > 0) {
+      markGap(Math.min(own, next.zeroMillis + next.gapMillis));
+      if (next.origin != known.origin || next.gapMillis != known.gapMillis)
+        disagreementMillis = Math.min(own, next.zeroMillis + next.gapMillis) + offsetMillis;
+    }
     // Its peers may have been suspended while it ran on alone. Their count is then behind by as
     // much, and would hide a suspension of its own.
     if (heardMillis != NEVER && own - heardMillis > CallLimits.PATIENCE_MILLIS) markGap(own);

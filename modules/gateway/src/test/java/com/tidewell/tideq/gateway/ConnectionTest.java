@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterClock;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -246,6 +247,23 @@ class ConnectionTest {
         .noneMatch(socket -> socket.channel().isOpen());
     node.loop.runFor(1_000);
     assertThat(node.exchange(send).status()).isEqualTo(200);
+  }
+
+  @Test
+  void requestThatAKernelRepeatsAfterASleepAmongRestartedPeersIsNeverRun() {
+    var clock = node.loop.clusterClock();
+    clock.hear(clock.reading());
+    var open = node.connect();
+    node.loop.runFor(3_000);
+    var restarted = new ClusterClock(() -> 0, node.loop.wallMillis() + 32_000);
+
+    clock.hear(restarted.reading());
+    node.loop.runFor(5_000);
+    open.write(node.request("SendMessage", SEND));
+
+    assertThat(node.shards.calls).isEmpty();
+    assertThat(open.channel().isOpen()).isFalse();
+    assertThat(node.exchange(node.request("SendMessage", SEND)).status()).isEqualTo(200);
   }
 
   @Test

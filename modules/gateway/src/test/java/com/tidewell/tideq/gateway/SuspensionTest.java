@@ -48,10 +48,10 @@ class SuspensionTest {
 
   @Test
   void nothingThatMayBeFromBeforeAGapIsBegun() {
+    hearOfSleep(0);
+    node.loop.runFor(11_000);
     var open = node.connect();
-    var own = clock.reading();
-    clock.hear(
-        new ClusterClock.Reading(own.origin() + 1, 340_000, 0, own.sendersMillis() + 340_000));
+    hearOfSleep(0);
 
     open.write(node.request("DeleteQueue", "{'QueueUrl':'jobs'}"));
 

@@ -44,6 +44,10 @@ public final class Connections {
   private final Evictions open = new Evictions();
 
   private long awakeMillis;
+
+  /** The last of the clock's disagreements that has been acted on, or else the start. */
+  private long settledMillis;
+
   private boolean turnIsTimed;
   private final Runnable endTurn = this::endTurn;
 
@@ -75,6 +79,7 @@ public final class Connections {
     this.service = service;
     encoder = new ResponseEncoder(loop, arrays);
     awakeMillis = loop.clusterClock().nowMillis();
+    settledMillis = awakeMillis;
     drainedMillis = awakeMillis;
     drainingMillis = awakeMillis;
     sweepLater();
@@ -108,10 +113,12 @@ public final class Connections {
     return whenEmpty != null;
   }
 
-  /** Reads the cluster clock, and closes every connection if that shows a pause. */
+  /** Reads the cluster clock, and closes every connection if there may have been a pause. */
   long nowMillis() {
     long now = loop.clusterClock().nowMillis();
-    boolean paused = now - awakeMillis > CallLimits.PATIENCE_MILLIS;
+    long disagreement = loop.clusterClock().disagreementMillis();
+    boolean paused = now - awakeMillis > CallLimits.PATIENCE_MILLIS || disagreement > settledMillis;
+    settledMillis = Math.max(settledMillis, disagreement);
     awakeMillis = now;
     if (paused) {
       turnAwayUntilMillis = now + TURN_AWAY_MILLIS;
