@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
@@ -98,6 +99,24 @@ class FullDisksTest {
           return isWhole(3);
         });
     assertThat(cluster.disk(3).files("damaged")).as("what was not in the way").isNotEmpty();
+  }
+
+  @Test
+  void oldLogIsKeptWhileItHasTheLastGoodCopyOfABody() {
+    start(1, 1);
+    var victim = Bytes.utf8("the only invoice");
+    cluster.send(1, cluster.create(1, "invoices"), "the only invoice");
+    fillAndDamageNodeThree();
+    cluster.simulation.runFor(40_000);
+    for (int node = 1; node <= 2; node++) {
+      var disk = cluster.disk(node);
+      disk.find("log", victim).forEach(place -> disk.flipBit(place.file(), place.position()));
+    }
+
+    cluster.start(3);
+    cluster.simulation.runFor(60_000);
+
+    assertThat(cluster.disk(3).find("damaged", victim)).isNotEmpty();
   }
 
   @Test
