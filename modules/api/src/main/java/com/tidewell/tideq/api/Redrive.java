@@ -1,6 +1,7 @@
 package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -29,25 +30,35 @@ public record Redrive(
   private static final int HAS_START = 2;
 
   /**
+   * By then a call that began a task, and any that raced with it, has reached every part it will.
+   */
+  private static final long STARTING_MILLIS = 2 * CallLimits.UNDER_WAY_MILLIS;
+
+  /**
    * How a task was started on one part.
    *
    * @param doubtfulCall 0, or a hash of an invocation ID that other calls may share
    * @param part the part's index in its queue
    * @param width how many parts the queue had then
    * @param destinationName empty if there is no destination
+   * @param follows 0, or the ID of a task that the caller saw to have ended on all its parts
    */
-  public record Start(long doubtfulCall, int part, int width, String destinationName)
+  public record Start(long doubtfulCall, int part, int width, String destinationName, long follows)
       implements Encodable {
     /** For a task of storage format 2 or older. */
     public static final Start UNKNOWN = new Start(0, 0, Integer.MAX_VALUE, "");
 
+    public Start(long doubtfulCall, int part, int width, String destinationName) {
+      this(doubtfulCall, part, width, destinationName, 0);
+    }
+
     @Override
     public void encode(Encoder out) {
-      out.fixed64(doubtfulCall).number(part).number(width).text(destinationName);
+      out.fixed64(doubtfulCall).number(part).number(width).text(destinationName).fixed64(follows);
     }
 
     static Start decode(Decoder in) {
-      return new Start(in.fixed64(), in.smallNumber(), in.smallNumber(), in.text());
+      return new Start(in.fixed64(), in.smallNumber(), in.smallNumber(), in.text(), in.fixed64());
     }
   }
 
@@ -88,6 +99,18 @@ public record Redrive(
     return doubtfulCall != 0
         && doubtfulCall == start.doubtfulCall
         && wallMillis - startedWallMillis < AttemptTag.LOCK_OUT_SECONDS * 1000L;
+  }
+
+  /**
+   * Whether this part must refuse the next task. The first part of a wide queue decides for all,
+   * and its own share may have ended before the others have begun.
+   */
+  public boolean shutsOut(Redrive next) {
+    boolean decidesForOthers = start.part == 0 && start.width > 1 && !start.equals(Start.UNKNOWN);
+    return status.isActive()
+        || (decidesForOthers
+            && next.start.follows != id
+            && Math.abs(next.startedWallMillis - startedWallMillis) < STARTING_MILLIS);
   }
 
   @Override

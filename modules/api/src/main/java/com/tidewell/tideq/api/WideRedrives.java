@@ -31,7 +31,7 @@ public final class WideRedrives {
    * @param doubtfulCall as in {@link Redrive.Start}
    */
   public record Order(long id, long doubtfulCall, @Nullable Queue destination, int perSecond) {
-    private Call.StartRedrive forPart(int part, int width, long inAllParts) {
+    private Call.StartRedrive forPart(int part, int width, long inAllParts, long follows) {
       return new Call.StartRedrive(
           id,
           destination == null ? null : destination.parts().getFirst(),
@@ -41,7 +41,8 @@ public final class WideRedrives {
               part == 0 ? doubtfulCall : 0,
               part,
               width,
-              destination == null ? "" : destination.name()));
+              destination == null ? "" : destination.name(),
+              follows));
     }
   }
 
@@ -50,15 +51,30 @@ public final class WideRedrives {
    * repeat starts the parts that a failure left out, unless the task has been cancelled.
    */
   public static CompletableFuture<List<Redrive>> start(Queues via, Queue queue, Order order) {
-    if (queue.parts().size() == 1) return startParts(via, queue, order, 0);
-    return list(via, queue)
-        .thenCompose(tasks ->
-            tasks.stream()
-                    .anyMatch(task ->
-                        task.id() == order.id ? isCancelled(task) : task.status().isActive())
-                ? CompletableFuture.completedFuture(tasks)
-                : WideCalls.count(via, queue)
-                    .thenCompose(all -> startParts(via, queue, order, all.visible())));
+    if (queue.parts().size() == 1) return startParts(via, queue, order, 0, 0);
+    return WideCalls.onEveryPart(via, queue, new Call.ListRedrives())
+        .thenCompose(parts -> {
+          var tasks = merged(parts);
+          if (tasks.stream()
+              .anyMatch(
+                  task -> task.id() == order.id ? isCancelled(task) : task.status().isActive()))
+            return CompletableFuture.completedFuture(tasks);
+          return WideCalls.count(via, queue)
+              .thenCompose(
+                  all -> startParts(via, queue, order, all.visible(), newestIfWhole(parts)));
+        });
+  }
+
+  /** The newest task's ID if all its parts have it, or else 0: its start may be under way. */
+  private static long newestIfWhole(List<Reply.Redrives> parts) {
+    var tasks = parts.getFirst().tasks();
+    if (tasks.isEmpty()) return 0;
+    var newest = tasks.getFirst();
+    boolean whole =
+        parts.stream()
+            .limit(newest.start().width())
+            .allMatch(part -> find(part.tasks(), newest.id()).isPresent());
+    return whole ? newest.id() : 0;
   }
 
   /** The newest first. */
@@ -78,9 +94,9 @@ public final class WideRedrives {
    * holds only newer messages.
    */
   private static CompletableFuture<List<Redrive>> startParts(
-      Queues via, Queue queue, Order order, long inAllParts) {
+      Queues via, Queue queue, Order order, long inAllParts, long follows) {
     var parts = queue.parts();
-    return via.call(queue, parts.getFirst(), order.forPart(0, parts.size(), inAllParts))
+    return via.call(queue, parts.getFirst(), order.forPart(0, parts.size(), inAllParts, follows))
         .thenCompose(first -> {
           int width =
               find(first.tasks(), order.id)
@@ -88,7 +104,8 @@ public final class WideRedrives {
                   .orElse(0);
           var others =
               IntStream.range(1, width)
-                  .mapToObj(i -> via.call(queue, parts.get(i), order.forPart(i, width, inAllParts)))
+                  .mapToObj(i ->
+                      via.call(queue, parts.get(i), order.forPart(i, width, inAllParts, follows)))
                   .toArray(CompletableFuture<?>[]::new);
           return CompletableFuture.allOf(others).thenApply(_ -> first.tasks());
         });

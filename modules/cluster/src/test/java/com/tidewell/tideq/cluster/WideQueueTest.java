@@ -5,7 +5,9 @@ import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
@@ -209,6 +211,58 @@ class WideQueueTest {
     cluster.simulation.runFor(315_000);
     assertThat(cluster.drain(1, target)).isEmpty();
     assertThat(startRedrive(new WideRedrives.Order(9, 99, target, 0))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyOneOfTwoRacingStartsSucceedsThoughTheFirstPartIsEmpty(boolean firstPartHasBegun) {
+    send(1, 30);
+    var resume = new CompletableFuture<Void>();
+    var slow =
+        cluster.begin(
+            1,
+            node ->
+                WideRedrives.start(
+                    holdingStarts(node.queues(), firstPartHasBegun ? 1 : 0, resume),
+                    wide,
+                    new WideRedrives.Order(7, 0, target, 1)));
+    cluster.simulation.runFor(1_000);
+
+    boolean quickHasStarted = startRedrive(8, 1);
+    cluster.simulation.runFor(1_000);
+    cluster.on(1, _ -> CompletableFuture.completedFuture(resume.complete(null)));
+
+    boolean slowHasStarted = cluster.finish(slow).stream().anyMatch(task -> task.id() == 7);
+    assertThat(slowHasStarted).isNotEqualTo(quickHasStarted);
+    assertThat(latestRedrive().id()).isEqualTo(slowHasStarted ? 7 : 8);
+    assertThat(latestRedrive().toMove()).isEqualTo(30);
+  }
+
+  @Test
+  void startThatWasBrokenOffHoldsUpOthersOnlyForAWhile() {
+    send(1, 3);
+    var never = new CompletableFuture<Void>();
+    var order = new WideRedrives.Order(7, 0, target, 0);
+    var _ =
+        cluster.begin(
+            1, node -> WideRedrives.start(holdingStarts(node.queues(), 1, never), wide, order));
+    cluster.simulation.runFor(31_000);
+
+    assertThat(startRedrive(8, 0)).isTrue();
+    cluster.simulation.runFor(2_000);
+    assertThat(startRedrive(9, 0)).as("at once after a whole task").isTrue();
+    assertThat(cluster.drain(1, target)).hasSize(3);
+  }
+
+  private static Queues holdingStarts(Queues real, int fromPart, CompletableFuture<Void> until) {
+    return new Queues() {
+      @Override
+      public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
+        return call instanceof Call.StartRedrive && queue.parts().indexOf(part) >= fromPart
+            ? until.thenCompose(_ -> real.call(queue, part, call))
+            : real.call(queue, part, call);
+      }
+    };
   }
 
   private static final class Unlimited implements WidePolls.Allowance {

@@ -61,14 +61,17 @@ record Profile(
     return redrives.getFirst().status().isActive() ? redrives.getFirst() : null;
   }
 
-  /** Changes nothing if a task is active, or if this one may have been started before. */
+  /**
+   * Changes nothing if the newest task shuts it out, or if this one may have been started before.
+   */
   Profile withNewRedrive(Redrive task) {
     boolean known =
         redrives.stream()
             .anyMatch(other ->
                 other.id() == task.id()
                     || other.mayBeFrom(task.start().doubtfulCall(), task.startedWallMillis()));
-    if (dropped || known || activeRedrive() != null) return this;
+    if (dropped || known || (!redrives.isEmpty() && redrives.getFirst().shutsOut(task)))
+      return this;
     var tasks = new ArrayList<>(redrives.subList(0, Math.min(redrives.size(), KEPT_REDRIVES - 1)));
     tasks.addFirst(task);
     return new Profile(version, false, rules, delaysFrom, arrivalsFrom, tasks);
