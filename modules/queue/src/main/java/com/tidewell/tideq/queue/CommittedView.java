@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Invariant;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,35 @@ abstract class CommittedView extends MessageWindow {
     return departures == null ? NONE : departures.next(from);
   }
 
+  /** How many of the messages in flight are on the move. */
+  long movingCount() {
+    var departures = departures();
+    return departures == null ? 0 : departures.countAbove(floor);
+  }
+
+  /** Keeps an exhausted message from being picked while the moves under way last. */
+  void putOffMove(long sequence, long tag) {
+    Invariant.present(departures(), "a move under way").waiting.add(sequence);
+    var groups = groups();
+    if (groups != null) groups.changed(sequence, tag);
+    recharge();
+  }
+
+  boolean isMovePutOff(long sequence) {
+    var departures = departures();
+    return departures != null && departures.waiting.contains(sequence);
+  }
+
+  /** Undoes every {@link #putOffMove}. */
+  void resumeMoves() {
+    var departures = departures();
+    if (departures == null || departures.waiting.isEmpty()) return;
+    offer(departures.waiting.first());
+    departures.waiting.removeThrough(lastSequence());
+    var groups = groups();
+    if (groups != null) groups.rankAll();
+  }
+
   boolean isDelayed(long sequence) {
     var delayed = delayed();
     return delayed != null && delayed.contains(sequence);
@@ -177,6 +207,7 @@ abstract class CommittedView extends MessageWindow {
     profile = next;
     version = next.version();
     maxInFlight = next.rules().maxInFlight();
+    if (!Objects.equals(deadLetter, next.rules().deadLetter())) resumeMoves();
     deadLetter = next.rules().deadLetter();
     dropped = next.dropped();
     takesMoves = next.arrivalsFrom() != 0;
@@ -236,7 +267,10 @@ abstract class CommittedView extends MessageWindow {
       if (!isInWindow(sequence)) overflow.attempts.remove(record.attempt(), sequence);
     } else if (overflow.departures != null) {
       overflow.departures.remove(record.target(), record.revision(), sequence);
-      if (overflow.departures.isEmpty()) overflow.departures = null;
+      if (overflow.departures.isEmpty()) {
+        resumeMoves();
+        overflow.departures = null;
+      }
     }
   }
 

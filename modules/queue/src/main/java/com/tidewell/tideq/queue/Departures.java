@@ -17,12 +17,19 @@ final class Departures {
 
   private final SequenceSet sequences = new SequenceSet();
 
+  /** Visible messages that are due to move too, and wait for the tenant to have memory for that. */
+  final SequenceSet waiting = new SequenceSet();
+
+  long countAbove(long floor) {
+    return sequences.size() - sequences.countThrough(floor);
+  }
+
   boolean isEmpty() {
     return sequences.isEmpty();
   }
 
   long heapBytes() {
-    return sequences.size() * MOVE_BYTES + sequences.heapBytes();
+    return sequences.size() * MOVE_BYTES + sequences.heapBytes() + waiting.heapBytes();
   }
 
   /** The lowest sequence number that is not below {@code from}. */

@@ -165,6 +165,10 @@ final class GroupOrder {
     }
   }
 
+  void rankAll() {
+    List.copyOf(groups.values()).forEach(this::rank);
+  }
+
   boolean isEmpty() {
     return groups.isEmpty();
   }
@@ -286,7 +290,7 @@ final class GroupOrder {
   }
 
   private boolean isFree(long sequence) {
-    return view.isVisible(sequence) && !view.isReserved(sequence);
+    return view.isVisible(sequence) && !view.isReserved(sequence) && !view.isMovePutOff(sequence);
   }
 
   /** Puts the group where it now belongs, which is nowhere if it has no message left. */
@@ -295,7 +299,8 @@ final class GroupOrder {
     long rank = head > group.knownThrough ? group.knownThrough + 1 : head;
     if (rank == SequenceSet.NONE && groups.remove(group.id, group))
       memberBytes -= group.memberBytes();
-    if (rank == SequenceSet.NONE || (rank == head && view.isInFlight(head))) rank = 0;
+    if (rank == SequenceSet.NONE
+        || (rank == head && (view.isInFlight(head) || view.isMovePutOff(head)))) rank = 0;
     if (rank == group.rank) return;
     if (group.rank != 0) unblocked.remove(group);
     group.rank = rank;

@@ -43,7 +43,10 @@ final class QueueView extends CommittedView implements Prefetchable {
 
   private boolean discarded;
 
-  /** Every visible message below this is reserved, so that a pick need not step over them. */
+  /**
+   * Every visible message below this is reserved or put off, so that a pick need not step over
+   * them.
+   */
   private long pickFrom = 1;
 
   /** Bit n stands for the message n after {@link #reservedFrom}. */
@@ -106,7 +109,7 @@ final class QueueView extends CommittedView implements Prefetchable {
     while (picked.size() < max) {
       long sequence = nextVisible(pickFrom);
       if (sequence > last) break;
-      if (!isReserved(sequence)) picked.add(sequence);
+      if (!isReserved(sequence) && !isMovePutOff(sequence)) picked.add(sequence);
       pickFrom = sequence + 1;
     }
   }

@@ -23,6 +23,9 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
   /** How often one turn picks again because all that it picked went to the dead-letter queue. */
   private static final int PICKS_PER_TURN = 8;
 
+  /** The same for messages whose moves are put off, which costs far less. */
+  private static final int PUT_OFF_PER_TURN = 1024;
+
   private static final long OVERTIME_STEP_MILLIS = 2;
 
   /** Long waits end together, a little late, and so share their barriers, writes and wake-ups. */
@@ -193,10 +196,14 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
     return true;
   }
 
-  /** One message in flight takes no memory, so a tenant past its share can still empty a queue. */
+  /**
+   * One lease takes no memory, so a tenant past its share can still empty a queue. Moves do not
+   * count as that one, since no worker can end them.
+   */
   private long roomInFlight(QueueView view) {
-    int most = view.maxInFlight();
-    return (shard().admission().mayGrow(view) ? most : Math.min(most, 1)) - taken(view);
+    long most = view.maxInFlight();
+    if (!shard().admission().mayGrow(view)) most = Math.min(most, 1 + view.movingCount());
+    return most - taken(view);
   }
 
   private static long taken(QueueView view) {
@@ -238,12 +245,15 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
 
   private void pick(QueueView view, Delivery delivery) {
     var picked = shard().workspace().picked;
-    for (int round = 0; round < PICKS_PER_TURN; round++) {
+    boolean mayMove = view.departures() == null || shard().admission().mayGrow(view);
+    if (mayMove) view.resumeMoves();
+    for (int round = 0; round < (mayMove ? PICKS_PER_TURN : PUT_OFF_PER_TURN); round++) {
       long wanted = Math.min(max, roomInFlight(view));
       if (wanted <= 0) return;
       view.pick((int) wanted, picked);
       for (int i = 0; i < picked.size(); i++) consider(view, picked.getLong(i), delivery);
-      moveExhausted(view);
+      if (mayMove) moveExhausted(view);
+      else putOffExhausted(view);
       if (picked.isEmpty() || delivery.size() > 0) {
         searching = picked.isEmpty() && view.hasMoreToSearch();
         return;
@@ -284,6 +294,13 @@ final class Receive extends Operation implements TimerHeap.Entry, Runnable {
 
     lastMoved = exhausted.getLast().sequence();
     shard().deadLetters().send(view, List.copyOf(exhausted));
+    exhausted.clear();
+  }
+
+  /** Past its share, a tenant adds no move to those that are under way: they may be stuck. */
+  private void putOffExhausted(QueueView view) {
+    var exhausted = shard().workspace().exhausted;
+    for (var candidate : exhausted) view.putOffMove(candidate.sequence(), candidate.tag());
     exhausted.clear();
   }
 

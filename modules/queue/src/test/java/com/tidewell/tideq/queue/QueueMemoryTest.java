@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A greedy tenant grows all that it can in the engine, beside a neighbour that must be served. */
 class QueueMemoryTest {
@@ -89,6 +91,39 @@ class QueueMemoryTest {
     other.sendToGroup(1, numbered("order", 20));
 
     assertThat(other.drain()).isEqualTo(numbered("order", 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tenantPastItsShareEmptiesAQueueWhoseDeadLettersCannotLeave(boolean fifo) {
+    start(_ -> LIMIT_BYTES);
+    var rules = fifo ? FIFO : STANDARD;
+    var dead = greedyQueue(1, rules);
+    var queue = greedyQueue(0, rules);
+    queue.deadLetterTo(dead.part, 1);
+    queue.sendAll(IntStream.range(0, 50).mapToObj(n -> queue.outgoing("bad", 0, n + 2)).toList());
+    assertThat(queue.receiveAll(30)).hasSize(50);
+    var hoarded = greedyQueue(0, STANDARD);
+    hoarded.send(numbered("job", 6_000));
+    shards.simulation.runFor(31_000);
+    hoard(hoarded);
+    shards.courierIsCut = true;
+    queue.reply(queue.receiveCall(1, 30, 0));
+    queue.sendToGroup(1, numbered("order", 20));
+
+    for (var body : numbered("order", 20)) {
+      var message = queue.receiveOne(30);
+      assertThat(message.payload().asUtf8()).isEqualTo(body);
+      queue.delete(message);
+    }
+
+    assertThat(queue.tally()).as("no more moves, which take memory").isEqualTo(new Tally(49, 1, 0));
+    shards.courierIsCut = false;
+    for (int i = 0; i < 100; i++) {
+      queue.reply(queue.receiveCall(1, 30, 0));
+      shards.simulation.runFor(100);
+    }
+    assertThat(dead.tally()).isEqualTo(new Tally(50, 0, 0));
   }
 
   @Test
