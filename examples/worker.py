@@ -13,6 +13,7 @@ import threading
 import time
 
 import boto3
+from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
 log = logging.getLogger("worker")
@@ -81,10 +82,12 @@ def main():
     logging.basicConfig(format="%(message)s")
     log.setLevel(logging.INFO)
 
-    sqs = boto3.client("sqs")
+    # With boto3's own 60 s, a delete on a node that hangs would outlast the lease, and the job would run again.
+    sqs = boto3.client("sqs", config=Config(connect_timeout=2, read_timeout=12))
+    polls = boto3.client("sqs", config=Config(connect_timeout=2, read_timeout=35))
     url = sqs.get_queue_url(QueueName=options.queue)["QueueUrl"]
     while True:
-        messages = sqs.receive_message(
+        messages = polls.receive_message(
             QueueUrl=url, VisibilityTimeout=options.lease_seconds, WaitTimeSeconds=1 if options.drain else 20
         ).get("Messages", [])
         if not messages and options.drain:

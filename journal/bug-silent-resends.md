@@ -29,3 +29,5 @@ The released manual told all these users to set a dedup ID, which avoids both.
 The tester's script, which has libcurl repeat each SDK's headers, passes. The real SDKs were not run again.
 
 **Cost.** Every receive of PHP now looks for an earlier claim first, as [.NET's](bug-dotnet-unnumbered-repeats.md) does.
+
+**The fix missed a case at first.** An independent tester of it found that older releases of the SDK for PHP write `lang/php/8.2`, not `lang/php#8.2`, and so still stored the send twice. Either is read now, and `SdkTest` has both.

@@ -206,7 +206,7 @@ class CommandLineTest {
   private Program run(String input, String... arguments) throws Exception {
     var launcher = Stream.of(DevCluster.LAUNCHER.toString());
     return Program.run(
-        environment(), input, Stream.concat(launcher, Stream.of(arguments)).toList());
+        tenant.commandEnvironment(), input, Stream.concat(launcher, Stream.of(arguments)).toList());
   }
 
   @Test
@@ -219,7 +219,9 @@ class CommandLineTest {
     String send = "LC_ALL=C $0 send jobs 'load 7' --attribute $'depot=Z\\xc3\\xbcrich'";
     assertThat(
             Program.run(
-                    environment(), "", List.of("bash", "-c", send, DevCluster.LAUNCHER.toString()))
+                    tenant.commandEnvironment(),
+                    "",
+                    List.of("bash", "-c", send, DevCluster.LAUNCHER.toString()))
                 .fails())
         .contains("LC_ALL=C.UTF-8");
     assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
@@ -248,13 +250,6 @@ class CommandLineTest {
         peeked.set(true);
       }
     }
-  }
-
-  private Map<String, String> environment() {
-    return Map.of(
-        "TIDEQ_ENDPOINT", tenant.endpoints().getFirst().toString(),
-        "TIDEQ_ACCESS_KEY", tenant.credentials().accessKey(),
-        "TIDEQ_SECRET_KEY", tenant.credentials().secretKey());
   }
 
   @Test

@@ -36,4 +36,24 @@ class ExamplesTest {
     }
     assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
   }
+
+  @Test
+  void theWorkerRetriesADeleteThatHangsBeforeItsLeaseEnds(Tenant tenant) throws Exception {
+    var python = Program.install("boto3").resolve("bin/python");
+    String url = tenant.createQueue("jobs");
+    String id = tenant.send(url, "{\"seconds\": 0}");
+    var command =
+        List.of(
+            python,
+            DevCluster.ROOT.resolve("modules/acceptance/src/test/clients/hung_delete.py"),
+            DevCluster.ROOT.resolve("examples/worker.py"),
+            "jobs",
+            "--drain");
+
+    var worker = Program.run(tenant.awsEnvironment(), "", command);
+
+    assertThat(worker.errors()).isEqualTo("finished " + id + "\n");
+    assertThat(Double.parseDouble(worker.succeeds())).as("seconds until the retry").isLessThan(30);
+    assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
+  }
 }

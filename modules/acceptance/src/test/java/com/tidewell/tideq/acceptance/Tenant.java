@@ -70,6 +70,16 @@ final class Tenant implements AutoCloseable {
   }
 
   /** Points a stock client in another process at this tenant, and at nothing of the user's. */
+  Map<String, String> commandEnvironment() {
+    return Map.of(
+        "TIDEQ_ENDPOINT",
+        endpoints().getFirst().toString(),
+        "TIDEQ_ACCESS_KEY",
+        credentials().accessKey(),
+        "TIDEQ_SECRET_KEY",
+        credentials().secretKey());
+  }
+
   Map<String, String> awsEnvironment() {
     return Map.of(
         "AWS_ENDPOINT_URL",

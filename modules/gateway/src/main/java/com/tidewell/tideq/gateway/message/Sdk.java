@@ -53,8 +53,11 @@ enum Sdk {
     int ruby = after(agent, "aws-sdk-ruby3/");
     if (ruby >= 0) return version(agent, ruby) < RUBY_3_248 ? COUNTS_FROM_ZERO : REPEATS_UNNUMBERED;
     if (after(agent, "aws-sdk-php/") >= 0) {
-      int php = after(agent, "lang/php#");
-      return php >= 0 && version(agent, php) >= PHP_8_2 ? REPEATS_UNNUMBERED : DOUBTFUL;
+      // A # or a / follows, by the SDK's release.
+      int php = after(agent, "lang/php");
+      return php >= 0 && php < agent.length() && version(agent, php + 1) >= PHP_8_2
+          ? REPEATS_UNNUMBERED
+          : DOUBTFUL;
     }
     // Lambda starts many processes from one checkpoint.
     if (after(agent, "aws-sdk-kotlin/") >= 0 && after(agent, "exec-env/AWS_Lambda") < 0)

@@ -32,7 +32,7 @@ final class QueueCommand extends Subcommand {
       @Mixin QueueOptions options,
       @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
-      var attributes = options.attributes(session);
+      var attributes = options.attributes(session, "");
       if (name.endsWith(".fifo")) attributes.put("FifoQueue", "true");
       var request = Map.of("QueueName", name, "Attributes", attributes);
       output.print(session.call("CreateQueue", request), made -> made.path("QueueUrl").asString());
@@ -92,12 +92,13 @@ final class QueueCommand extends Subcommand {
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
-      var attributes = options.attributes(session);
+      var before = session.attributes(queue);
+      var attributes = options.attributes(session, before.path("RedrivePolicy").asString(""));
       UserException.require(
           !attributes.isEmpty(), "name a setting to change. See 'tideq queue set --help'.");
       Integer retentionSeconds = Ints.tryParse(attributes.getOrDefault(RETENTION, ""));
       if (retentionSeconds != null)
-        confirmShortening(session.attributes(queue), retentionSeconds, queue, confirmation);
+        confirmShortening(before, retentionSeconds, queue, confirmation);
       var request = session.on(queue);
       request.put("Attributes", attributes);
       session.call("SetQueueAttributes", request);

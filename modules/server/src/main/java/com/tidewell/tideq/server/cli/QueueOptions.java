@@ -31,7 +31,7 @@ final class QueueOptions {
   @Option(
       names = "--max-receives",
       paramLabel = "N",
-      description = "Deliveries before a message goes there (5).")
+      description = "Deliveries before a message goes there (as before, or 5).")
   private @Nullable Integer maxReceives;
 
   @Option(
@@ -46,7 +46,8 @@ final class QueueOptions {
       description = "Any other SQS queue attribute.")
   private Map<String, String> others = new TreeMap<>();
 
-  Map<String, String> attributes(TenantSession session) {
+  /** The second argument is the queue's RedrivePolicy so far, or empty. */
+  Map<String, String> attributes(TenantSession session, String redrivePolicy) {
     UserException.require(
         maxReceives == null || deadLetter != null, "--max-receives needs --dead-letter QUEUE");
     var attributes = new TreeMap<>(others);
@@ -61,7 +62,9 @@ final class QueueOptions {
               "deadLetterTargetArn",
               session.arn(deadLetter),
               "maxReceiveCount",
-              Objects.requireNonNullElse(maxReceives, 5));
+              Objects.requireNonNullElse(
+                  maxReceives,
+                  JsonMapper.shared().readTree(redrivePolicy).path("maxReceiveCount").asInt(5)));
       attributes.put("RedrivePolicy", JsonMapper.shared().writeValueAsString(policy));
     }
     return attributes;

@@ -1,0 +1,17 @@
+# The shipped HAProxy file never recovered from a burst of connections
+
+**Fixed.**
+
+**Found by** the project's own load test, which got only a warning in the manual. An independent tester of clients then reproduced it in 5 of 5 runs, and traced it.
+At 500 messages a second, clients stood still for 8 s and caught up on 5,500 new connections. HAProxy, on three cores, then answered nothing.
+
+**Cause.** Nothing bounded the handshakes under way, and each new client cost a second one with a node. Once 2 s of them were queued, all timed out and were retried.
+Health checks waited in the same queue, so sound nodes were marked down and their calls cut, which brought more handshakes.
+
+**Fix.** `maxsslrate` lets clients in at a rate that the balancer can serve, and `http-reuse always` spares the second handshake. Idle clients stay for 2 minutes, not 10 s.
+
+**What failed,** in that tester's runs without the limit: a connect timeout of 20 s, reuse alone, and larger pools of idle connections.
+
+**Test.** `HaproxyTest.aBurstOfClientsIsLetInAtASteadyRateAndSharesConnectionsToNodes` checks both mechanisms. It failed before on the second. The collapse itself depends on the machine's speed, and is not in CI.
+
+**Cost.** After such a burst the last client waits for its turn: the send p99 was about 40 s. The rate must be raised by hand for a larger balancer.
