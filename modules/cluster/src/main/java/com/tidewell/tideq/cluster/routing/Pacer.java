@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A backlog looks just like a flood, so a mistake must be cheap. Pacing refuses nothing, holds
  * no call for over two seconds, and leaves heavy tenants twice their {@link BaselineRate}, and on
- * top of that as much as all light ones get.
+ * top of that as much as all light ones get. Those who show a rate that the nodes can serve get a
+ * {@link Reprieve}.
  */
 final class Pacer {
   static final long MAX_HOLD_MILLIS = 2_000;
@@ -93,6 +94,7 @@ final class Pacer {
   private final Budget budget;
   private final FairQueue waiting = new FairQueue();
   private final BaselineRate baseline = new BaselineRate();
+  private final Reprieve reprieve = new Reprieve();
   private final Runnable endRound = this::endRound;
   private final Runnable tick = this::tick;
 
@@ -111,6 +113,7 @@ final class Pacer {
 
   // Of this round.
   private long heavyWeight;
+  private long askedWeight;
   private long lightWeight;
   private long lastAccount;
   private int answers;
@@ -168,6 +171,7 @@ final class Pacer {
 
   /** Returns false if it keeps the call, to give it to its route later. */
   boolean admits(PendingCall call, long now) {
+    if (call.heavyIn != null || call.wasHeavy) askedWeight += call.weight();
     if (call.heavyIn == null) {
       if (!call.wasHeavy) lightWeight += call.weight();
       else if (isInRound) heavyWeight += call.weight();
@@ -214,6 +218,7 @@ final class Pacer {
   private void beginRound() {
     isInRound = true;
     lightWeight = 0;
+    askedWeight = 0;
     loop.schedule(ROUND_MILLIS, endRound);
   }
 
@@ -242,7 +247,9 @@ final class Pacer {
   }
 
   private void watch(long now) {
-    if (!isFlooded(contendedPercent) || heavyWeight <= FLOOD_RATIO * lightWeight) {
+    if (reprieve.lasts(now)
+        || !isFlooded(contendedPercent)
+        || heavyWeight <= FLOOD_RATIO * lightWeight) {
       rounds = Math.max(0, rounds - 1);
       return;
     }
@@ -262,6 +269,7 @@ final class Pacer {
     beganMillis = now;
     harmedRounds = 0;
     isPacing = true;
+    reprieve.pacingBegins(now);
     LOG.atWarn()
         .addKeyValue("accountId", "%012d".formatted(lastAccount))
         .addKeyValue("callsPerSecond", Math.round(1000 * saturatedPerMillis))
@@ -273,6 +281,12 @@ final class Pacer {
     double lightKept = lightWeight / (lightPerMillis * ROUND_MILLIS);
     double heavyKept = heavyWeight / (saturatedPerMillis * ROUND_MILLIS);
     return lightKept < Math.min(HARMED_BELOW, IN_STEP_BELOW * heavyKept);
+  }
+
+  private boolean earnsReprieve(long now) {
+    double asked = (double) askedWeight / ROUND_MILLIS;
+    double served = (double) heavyWeight / ROUND_MILLIS;
+    return reprieve.isEarned(asked, served, saturatedPerMillis, waiting.weight(), now);
   }
 
   private double error() {
@@ -294,7 +308,7 @@ final class Pacer {
     harmedRounds = harmsLightTenants() ? harmedRounds + 1 : Math.max(0, harmedRounds - 1);
     if (now - beganMillis > LONGEST_MILLIS || harmedRounds >= ROUNDS_OF_HARM)
       sparedUntilMillis = now + LET_UP_MILLIS;
-    else if (rounds < ROUNDS_TO_END) return;
+    else if (rounds < ROUNDS_TO_END && !earnsReprieve(now)) return;
     rounds = 0;
     isPacing = false;
     isOverrun = false;

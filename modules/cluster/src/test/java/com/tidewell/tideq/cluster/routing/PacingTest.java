@@ -12,6 +12,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.cluster.routing.FlowControl.Stats;
 import com.tidewell.tideq.cluster.routing.LoadModel.Flow;
 import com.tidewell.tideq.cluster.routing.LoadModel.Kind;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -356,6 +357,46 @@ class PacingTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"5000, 8192", "6500, 8192", "8000, 8192", "9000, 8192", "8000, 100000"})
+  void aNewTenantThatTheNodeCanCarryIsLetGoWithinSecondsOfABurst(int perSecond, int connections) {
+    var busy = sendAfterABurst(perSecond, connections);
+    model.runFor(15_000);
+
+    model.measure(30);
+
+    assertThat(model.total(Stats::waitedForPace)).isPositive();
+    assertThat(busy.backlog()).isZero();
+    assertThat(busy.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+    assertThat(quiet.p99Millis()).isLessThanOrEqualTo(2 * model.floorMillis);
+  }
+
+  @Test
+  void aFloodThatKeepsOpeningConnectionsSlowlyIsLetGoOnlyOnce() {
+    var flood = flood(2, Kind.SEND);
+    for (int round = 0; round < 4; round++) {
+      if (round == 0) model.runFor(5_000);
+      else assertQuietIsShieldedAfter(round == 1 ? 10_000 : 0);
+      for (int step = 0; step < 20; step++) {
+        flood.connections += 40;
+        model.runFor(20);
+      }
+    }
+
+    assertQuietIsShieldedAfter(0);
+  }
+
+  /** Until its backlog is gone, the nodes see just what they see of a flood. */
+  @Test
+  @KnownBug("A new tenant whose backlog waits in its client is paced for up to five minutes")
+  void aNewTenantWithFewConnectionsWorksOffABurst() {
+    var busy = sendAfterABurst(8_000, 500);
+
+    model.runFor(45_000);
+
+    assertThat(busy.backlog()).isZero();
+  }
+
+  @ParameterizedTest
   @CsvSource({"2000, 9000, 500", "5000, 9000, 2000"})
   void aTenantOfFourSecondsIsRefusedNothingAfterAStall(
       int perSecond, int stallMillis, int connections) {
@@ -455,6 +496,16 @@ class PacingTest {
   private Flow flood(int account, Kind kind) {
     var flow = model.flow(account, kind, 10 * CAPACITY);
     flow.connections = 1_500;
+    return flow;
+  }
+
+  /** The burst lasts just until it is taken for a flood. */
+  private Flow sendAfterABurst(int perSecond, int connections) {
+    model.runFor(2_000);
+    var flow = model.flow(2, Kind.SEND, CAPACITY * 11 / 10);
+    flow.connections = connections;
+    while (model.total(Stats::waitedForPace) == 0) model.runFor(10);
+    flow.perSecond = perSecond;
     return flow;
   }
 
