@@ -214,7 +214,6 @@ final class Dispatcher implements HttpService {
   }
 
   private void turnAway(SignedCall signed, Throwable failure) {
-    signed.discardBody();
-    gate.turnAway(() -> signed.fail(failure, false));
+    gate.turnAway(signed.prepareRefusal(failure));
   }
 }

@@ -20,13 +20,15 @@ import com.tidewell.tideq.gateway.tenancy.Applicant;
 import com.tidewell.tideq.gateway.tenancy.Permit;
 import com.tidewell.tideq.gateway.tenancy.QuotaGate;
 import com.tidewell.tideq.gateway.wire.Protocol;
-import com.tidewell.tideq.gateway.wire.SqsException;
 
 /** A slot's attachment: it takes each of the slot's API calls from the gate to its answer. */
 final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   private static final ResponseHead JSON_HEAD = successHead(Protocol.JSON);
   private static final ResponseHead QUERY_HEAD = successHead(Protocol.QUERY);
   private static final Bytes REQUEST_ID = latin1("x-amzn-RequestId: ");
+
+  /** A call that has taken longer has used its connection up, and must not be made late. */
+  private static final long QUICK_MILLIS = 1_000;
 
   final HttpCall call;
   final Signature signature;
@@ -72,18 +74,19 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   }
 
   @Override
-  public void discardBody() {
-    call.discardBody();
-  }
-
-  @Override
-  public void refuse(SqsException reason) {
-    fail(reason, false);
+  public Runnable prepareRefusal(Throwable reason) {
+    return call.holdRefusal(failures.answer(call.headers(), call.id(), reason, null));
   }
 
   @Override
   public void succeed() {
     permit.end();
+    if (exchange.listsQueues() && isOfUnroutedFlood() && call.tryPark())
+      permit.answerLater(call.hold(this::respond));
+    else respond();
+  }
+
+  private void respond() {
     var kind = exchange.kind();
     long millis = loop.nowMillis() - startMillis;
     try {
@@ -100,9 +103,15 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   public void fail(Throwable failure, boolean begun) {
     permit.end();
     var answer = failures.answer(call.headers(), call.id(), failure, begun ? exchange : null);
-    if (begun && Refusals.is(failure, Refusal.OVERLOADED))
-      permit.refuseLater(() -> call.respond(answer));
+    if ((begun && Refusals.is(failure, Refusal.OVERLOADED)) || isOfUnroutedFlood())
+      permit.answerLater(call.holdRefusal(answer));
     else call.respond(answer);
+  }
+
+  private boolean isOfUnroutedFlood() {
+    return !exchange.hasCalledShard()
+        && loop.nowMillis() - startMillis < QUICK_MILLIS
+        && permit.isOneTooManyUnrouted();
   }
 
   @Override

@@ -42,6 +42,8 @@ final class FakeCatalog implements Directory, Admin {
   /** How much memory the latest call was said to pin. */
   long pinnedBytes;
 
+  int listings;
+
   /** Of each update and deletion. */
   final List<CallStamp> stamps = new ArrayList<>();
 
@@ -164,6 +166,7 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public CompletableFuture<List<Queue>> list(
       long account, String prefix, String afterName, int max) {
+    listings++;
     return completedFuture(
         current.values().stream()
             .filter(queue ->

@@ -23,6 +23,7 @@ final class ManualLoop implements Loop {
   private final ClusterClock clusterClock = new ClusterClock(this::nowMillis, START_WALL_MILLIS);
   IntPredicate keptClients = _ -> true;
   Executor executor = Runnable::run;
+  double load;
 
   void runFor(long millis) {
     long end = nowMillis + millis;
@@ -74,6 +75,11 @@ final class ManualLoop implements Loop {
   @Override
   public boolean keepsClient(int hash) {
     return keptClients.test(hash);
+  }
+
+  @Override
+  public double load() {
+    return load;
   }
 
   @Override

@@ -143,6 +143,15 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     return kind;
   }
 
+  public boolean hasCalledShard() {
+    return calledShard != NO_SHARD;
+  }
+
+  /** The one action that changes nothing, and succeeds with no word from a shard. */
+  public boolean listsQueues() {
+    return kind == Kind.OTHER && action.equals("ListQueues");
+  }
+
   /** Whether an attempt at this call, the client's or this node's, may have changed something. */
   public boolean mayHaveActed() {
     return !onlyLooks() && (attempts.areInDoubt() || invocation().isRetry());

@@ -179,9 +179,27 @@ public final class HttpCall {
     size = 0;
   }
 
-  /** Gives the memory back early, for a call that is going to be refused. */
-  public void discardBody() {
-    // The task belongs to an action, which may serve another call while this one's refusal is held.
+  /**
+   * Returns a task that gives the answer, to be run later. Only their connections bound the held
+   * calls, so one whose client goes ends at once.
+   */
+  public Runnable hold(Runnable respond) {
+    var held = new HeldAnswer(respond);
+    onAbandon = held;
+    if (isAbandoned()) held.run();
+    return held;
+  }
+
+  /** The same for a refusal, which needs nothing of its request and so gives that memory back. */
+  public Runnable holdRefusal(Response refusal) {
+    discardBody();
+    // A late callback may yet read the head. If there is none, what was parsed can go.
+    if (reusable) head.clear();
+    else attachment = null;
+    return hold(() -> respond(refusal));
+  }
+
+  private void discardBody() {
     onAbandon = null;
     dropBody();
     if (heldBytes > 0) budget.release(heldBytes);

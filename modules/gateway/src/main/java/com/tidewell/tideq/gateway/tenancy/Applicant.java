@@ -1,7 +1,6 @@
 package com.tidewell.tideq.gateway.tenancy;
 
 import com.tidewell.tideq.gateway.http.ConnectionCount;
-import com.tidewell.tideq.gateway.wire.SqsException;
 
 /**
  * A request with a good signature, whose body has not been parsed. It is either admitted or
@@ -18,8 +17,6 @@ public interface Applicant {
   /** Must lead to {@link Permit#end}. */
   void admit(Permit permit);
 
-  /** It is going to be refused, so its memory can go. */
-  void discardBody();
-
-  void refuse(SqsException reason);
+  /** Gives the call's memory back, and returns the task that sends its refusal. */
+  Runnable prepareRefusal(Throwable reason);
 }

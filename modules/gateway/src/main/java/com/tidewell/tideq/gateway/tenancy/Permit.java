@@ -44,11 +44,14 @@ public final class Permit {
     return !isMetered || caller.meter.beginCall() <= caller.maxConnections;
   }
 
-  /** Ends the call, and runs its refusal after a while: see {@link QuotaGate}. */
-  public void refuseLater(Runnable refusal) {
-    end();
-    applicant.discardBody();
-    gate.holdRefusal(caller.usage, refusal);
+  /** Answers a call that has ended after a while: see {@link QuotaGate}. */
+  public void answerLater(Runnable answer) {
+    gate.holdAnswer(caller.usage, answer);
+  }
+
+  /** Counts a call that has reached no shard, and returns whether it is part of a flood. */
+  public boolean isOneTooManyUnrouted() {
+    return !caller.isAdmin() && gate.isOneTooMany(caller.usage.unrouted);
   }
 
   /** Throws if the key has stopped working, as it may have during a long poll. */

@@ -7,7 +7,7 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 
 /**
  * Holds one loop's calls to their tenants' quotas. Their turns at a saturated shard are the
- * router's business.
+ * router's business, but floods of {@link UnroutedCalls} are slowed here.
  *
  * <p>No refusal for asking too much is sent at once. A connection carries one call at a time, so
  * holding the answer is what keeps a client that retries without a pause from filling the loop with
@@ -16,6 +16,7 @@ import com.tidewell.tideq.gateway.wire.SqsException;
 public final class QuotaGate {
   private static final long LEAST_HOLD_MILLIS = 200;
   private static final long MAX_HOLD_MILLIS = 2_000;
+  private static final double BUSY_LOAD = 0.85;
 
   private final SqsException overRate =
       SqsError.THROTTLED.because("The tenant is over its quota of requests a second.");
@@ -28,6 +29,7 @@ public final class QuotaGate {
   private final Loop loop;
   private final Callers callers;
   private final Calls calls;
+  private final UnroutedCalls strangers = new UnroutedCalls();
 
   public QuotaGate(Loop loop, Callers callers, Calls calls) {
     this.loop = loop;
@@ -58,7 +60,7 @@ public final class QuotaGate {
    * Runs the refusal of a call that is nobody's. It takes no tenant's turn, whatever key it names.
    */
   public void turnAway(Runnable refusal) {
-    if (calls.isSaturated()) loop.schedule(MAX_HOLD_MILLIS, refusal);
+    if (isOneTooMany(strangers) || calls.isSaturated()) loop.schedule(MAX_HOLD_MILLIS, refusal);
     else refusal.run();
   }
 
@@ -76,17 +78,22 @@ public final class QuotaGate {
     return callers.isFull(caller, account);
   }
 
-  /** Each refusal that is held makes the next wait a millisecond more, which bounds their rate. */
-  void holdRefusal(TenantUsage usage, Runnable refusal) {
+  boolean isOneTooMany(UnroutedCalls sender) {
+    return sender.isOneTooMany(loop.load() >= BUSY_LOAD || calls.isSaturated(), loop.nowMillis());
+  }
+
+  /** Each answer that is held makes the next wait a millisecond more, which bounds their rate. */
+  void holdAnswer(TenantUsage usage, Runnable answer) {
     loop.schedule(
-        Math.min(LEAST_HOLD_MILLIS + usage.heldRefusals++, MAX_HOLD_MILLIS),
+        Math.min(LEAST_HOLD_MILLIS + usage.heldAnswers++, MAX_HOLD_MILLIS),
         () -> {
-          usage.heldRefusals--;
-          refusal.run();
+          usage.heldAnswers--;
+          answer.run();
         });
   }
 
   private void throttle(Permit permit, SqsException reason) {
-    permit.refuseLater(() -> permit.applicant.refuse(reason));
+    permit.end();
+    permit.answerLater(permit.applicant.prepareRefusal(reason));
   }
 }

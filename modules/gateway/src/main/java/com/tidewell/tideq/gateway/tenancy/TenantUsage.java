@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.Loop;
 final class TenantUsage {
   final long account;
   final Usage.Meter meter;
+  final UnroutedCalls unrouted = new UnroutedCalls();
 
   /** All that have arrived, and their bodies. Monitoring reads them from another thread. */
   long calls;
@@ -18,7 +19,7 @@ final class TenantUsage {
   /** Its calls that are under way or waiting. */
   int openCalls;
 
-  int heldRefusals;
+  int heldAnswers;
 
   /** Requests that the meter has been charged for, and that have yet to come. */
   private int prepaid;
