@@ -166,7 +166,7 @@ groups:
         annotations:
           summary: "{{ $labels.tenant }}/{{ $labels.queue }} holds {{ $value }} dead letters"
           runbook: docs/operations.md#tideqdeadletters
-      # By shard, since a queue's series may begin with its first loss, which increase() would miss.
+      # For the whole cluster, since a queue's series may begin with its first loss, which increase() would miss.
       - alert: TideqMessagesExpired
         expr: sum(increase(tideq_expired_messages_total[15m])) > 0
         labels: {severity: ticket}

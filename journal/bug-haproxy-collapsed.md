@@ -12,6 +12,9 @@ Health checks waited in the same queue, so sound nodes were marked down and thei
 
 **What failed,** in that tester's runs without the limit: a connect timeout of 20 s, reuse alone, and larger pools of idle connections.
 
+**A wrong guess.** We first left HAProxy's pools of idle connections as they were. The new test then failed in its second run, with 522 connections for 900 clients:
+past a quarter of its open files, HAProxy keeps none. The file now raises that to 90%.
+
 **Test.** `HaproxyTest.aBurstOfClientsIsLetInAtASteadyRateAndSharesConnectionsToNodes` checks both mechanisms. It failed before on the second. The collapse itself depends on the machine's speed, and is not in CI.
 
 **Cost.** After such a burst the last client waits for its turn: the send p99 was about 40 s. The rate must be raised by hand for a larger balancer.
