@@ -13,6 +13,9 @@ For calls with no ID, or that are no longer kept, the router dates each change i
 
 **Tests.** `LateChangeTest.changeThatWasHeldUpDoesNotUndoOneThatCameThroughAnotherNode` failed before. `attemptThatItsRetryOrAProxysRepeatHasOvertakenDoesNotUndoTheNextChange` fails without the stamps' rule.
 
+The simulator first recorded the new 503 as a receipt that was found void, and so failed `VALID_RECEIPT_ACCEPTED` on 4 of 400 seeds. It now records an unknown outcome, as the harness does for that answer.
+The two that we read were changes that a fault had held for 1.1 s and 3 s. So log time can make a change look older than it is, which costs a retry.
+
 **What remains.** A change with no ID that is under 3 s old cannot be told from a new one. That takes a client with a timeout below 3 s.
 
 **Cost.** A changed lease's record grows by 11 to 23 bytes. A change that a failover holds for 3 s, just after another, must be retried.

@@ -122,7 +122,9 @@ public final class History {
     if (!answer.ok()) return call;
     return switch (answer.get().verdicts().get(position)) {
       case OK -> call;
-      case UNKNOWN, OVERTAKEN -> call.with(Outcome.REFUSED_IN_DOUBT);
+      case UNKNOWN -> call.with(Outcome.REFUSED_IN_DOUBT);
+      // A plain 503, which says nothing of the receipt.
+      case OVERTAKEN -> call.with(Outcome.UNKNOWN);
       default -> call.with(Outcome.REFUSED);
     };
   }
