@@ -132,6 +132,7 @@ class CommandLineTest {
       var damaged = tideq("inspect", dir, "--scan");
       assertThat(damaged.status()).isOne();
       assertThat(damaged.output()).contains("DAMAGED", "has a bad batch");
+      if (orderly) assertThat(damaged.output()).containsPattern("A start finds +SOUND");
     }
   }
 
