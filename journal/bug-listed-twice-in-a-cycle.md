@@ -12,4 +12,4 @@
 
 **Cost.** A longer token.
 
-**What is left.** By the code, a message that goes right round while its first move's answer is lost is in its queue twice until that move ends, and a listing that begins then shows both.
+**What is left.** [A message that goes right round during its own move](bug-listed-twice-while-moving.md).
