@@ -34,6 +34,8 @@ abstract class CommittedView extends MessageWindow {
   private boolean redriving;
   private boolean takesMoves;
 
+  private boolean behindTime;
+
   CommittedView(ViewContext context, long subject, Profile profile) {
     this.context = context;
     this.subject = subject;
@@ -186,8 +188,14 @@ abstract class CommittedView extends MessageWindow {
     return Math.min(lapse, millisUntil(delayed.nextDueMillis(), context.stores.streamMillis()));
   }
 
+  /** Whether the last {@link #catchUpWithTime} left some that are due, to keep its turn short. */
+  boolean isBehindTime() {
+    return behindTime;
+  }
+
   /** Lets leases lapse and delays end. Only a leader may go by more than the applied time. */
   void catchUpWithTime() {
+    behindTime = false;
     var stores = context.stores;
     long lapseMillis = nextLapseMillis();
     if (lapseMillis != TimedSet.NEVER) {
@@ -197,9 +205,9 @@ abstract class CommittedView extends MessageWindow {
     }
     var overflow = overflow();
     if (overflow == null || overflow.delayed == null) return;
-    overflow.delayed.removeDue(
-        stores.isLeader() ? stores.streamMillis() : stores.stream().replica().appliedTimeMillis(),
-        this::show);
+    long streamMillis =
+        stores.isLeader() ? stores.streamMillis() : stores.stream().replica().appliedTimeMillis();
+    behindTime |= !overflow.delayed.removeDue(streamMillis, context.dueBlocks::tryTake, this::show);
     if (overflow.delayed.count() == 0) overflow.delayed = null;
   }
 
@@ -317,7 +325,9 @@ abstract class CommittedView extends MessageWindow {
 
   private void lapseLeases(long nowMillis) {
     var overflow = overflow();
-    if (overflow != null) overflow.inFlight.removeDue(nowMillis, this::lapsed);
+    if (overflow != null)
+      behindTime |=
+          !overflow.inFlight.removeDue(nowMillis, context.dueBlocks::tryTake, this::lapsed);
     if (windowDueMillis() > nowMillis) return;
     long dueMillis = TimedSet.NEVER;
     for (long each = nextInFlightInWindow(0); each != NONE; each = nextInFlightInWindow(each + 1)) {

@@ -31,6 +31,10 @@ final class Discards {
         return;
       }
       view.catchUpWithTime();
+      if (view.isBehindTime()) {
+        done.accept(null);
+        return;
+      }
       Gather.<Long, Boolean>all(
           sequences.stream().filter(each -> view.stateOf(each) == Message.State.VISIBLE).toList(),
           (sequence, finished) -> claim(view, sequence, finished),

@@ -283,7 +283,21 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
 
   private void goOn(QueueView view, boolean both) {
     if (both) view.catchUpWithTime();
-    confirmed(view);
+    if (both && view.isBehindTime()) confirmAgainSoon();
+    else confirmed(view);
+  }
+
+  private void confirmAgainSoon() {
+    hold();
+    shard()
+        .stores()
+        .loop()
+        .schedule(
+            1,
+            () -> {
+              if (stillLeads()) confirmBoth();
+              release();
+            });
   }
 
   private void checkRoute(boolean expires) {

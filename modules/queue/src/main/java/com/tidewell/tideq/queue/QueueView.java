@@ -116,7 +116,7 @@ final class QueueView extends CommittedView implements Prefetchable {
 
   /** Whether the last pick stopped looking to keep its turn short, so that more may be found. */
   boolean hasMoreToSearch() {
-    return groups != null && groups.hasMoreToSearch();
+    return isBehindTime() || (groups != null && groups.hasMoreToSearch());
   }
 
   /** After an empty pick: whether it passed over a message that another call may yet give up. */

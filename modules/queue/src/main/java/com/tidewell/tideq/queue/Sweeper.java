@@ -113,6 +113,7 @@ final class Sweeper {
     idleMillis = Math.min(idleMillis, forgetOldAttempts(view));
     view.dropOverflowIfEmpty();
     view.recharge();
+    if (view.isBehindTime()) return 0;
     return view.isDropped() ? Math.min(idleMillis, DROPPED_REVISIT_MILLIS) : idleMillis;
   }
 

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.queue;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ abstract class TimedSet {
 
   /** A block lies in one page of either store. */
   private static final int BLOCK_BITS = 5;
+
+  /** So many need no quota, so that a queue with little due never waits for one with much. */
+  private static final int FREE_BLOCKS = 8;
 
   private static final long NO_BLOCK = -1;
   private static final int SPARE_DEADLINES = 64;
@@ -79,9 +83,13 @@ abstract class TimedSet {
     shrink();
   }
 
-  /** Removes each member that is due, and reports it. */
-  final void removeDue(long nowMillis, LongConsumer due) {
-    while (nextDueMillis() <= nowMillis) {
+  /**
+   * Removes each member that is due, and reports it. Returns false if it has stopped early, for
+   * want of leave to take another block.
+   */
+  final boolean removeDue(long nowMillis, BooleanSupplier mayTakeBlock, LongConsumer due) {
+    for (int done = 0; nextDueMillis() <= nowMillis; done++) {
+      if (done >= FREE_BLOCKS && !mayTakeBlock.getAsBoolean()) return false;
       long block = heap().removeFirst();
       if (recentDeadlineMillis <= nowMillis) recentBlock = NO_BLOCK;
       long nextMillis = NEVER;
@@ -98,6 +106,7 @@ abstract class TimedSet {
       }
       schedule(block, nextMillis);
     }
+    return true;
   }
 
   private void schedule(long block, long deadlineMillis) {

@@ -38,7 +38,7 @@ class TimedSetTest {
       if (random.nextInt(4) > 0) continue;
 
       var due = new ArrayList<Long>();
-      set.removeDue(nowMillis, due::add);
+      assertThat(set.removeDue(nowMillis, () -> true, due::add)).isTrue();
       for (long each : due) assertThat(model.remove(each)).isLessThanOrEqualTo(nowMillis);
       long earliestMillis = model.values().stream().min(Long::compare).orElse(TimedSet.NEVER);
       assertThat(set.nextDueMillis()).isGreaterThan(nowMillis).isLessThanOrEqualTo(earliestMillis);
