@@ -9,7 +9,7 @@
 **Fix.** A shard takes 512 blocks of 32 messages, and then lets the loop go on. Each queue has 8 blocks besides, so a small one never waits for a large one. The sweeper goes on with the rest.
 A receive takes what has become visible so far. An answer that must be exact, such as a count or an empty receive, waits until its queue has caught up.
 
-**Test.** Both tests of `MassDeadlinesTest` fail without the limit.
+**Test.** Both tests of `MassDeadlinesTest` fail without the limit. With 12 million delays, the tester's script now shows 0.1 s.
 
 **Cost.** The queue itself takes longer to catch up, and its counts and listings wait meanwhile. After many millions they can get 503.
 
