@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.WideRedrives;
@@ -11,12 +13,14 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tasks that drain a dead-letter queue. */
 final class MoveTasks {
   private static final int MAX_PER_SECOND = 500;
   private static final int MAX_LISTED = 10;
+  private static final long CATALOG_PATIENCE_MILLIS = 1_000;
 
   private MoveTasks() {}
 
@@ -88,9 +92,9 @@ final class MoveTasks {
         queue ->
             exchange
                 .confirmed(queue, queue)
-                .thenCompose(_ -> QueueListings.sourcesOf(exchange, queue, "", 1))
-                .thenCompose(sources -> {
-                  if (sources.isEmpty())
+                .thenCompose(_ -> hasSource(exchange, queue))
+                .thenCompose(hasSource -> {
+                  if (!hasSource)
                     throw Params.invalid(
                         "SourceArn", "The queue must be the dead-letter queue of another.");
                   var keys = exchange.context().keys();
@@ -103,6 +107,31 @@ final class MoveTasks {
                   return WideRedrives.start(exchange, queue, order)
                       .thenApply(tasks -> started(exchange, queue, order, tasks));
                 }));
+  }
+
+  /**
+   * Only the catalog can say no. If it is silent, this node's copy can say yes, though not whether
+   * the source is within a key's prefix.
+   */
+  private static CompletableFuture<Boolean> hasSource(Exchange exchange, Queue queue) {
+    var answer =
+        QueueListings.sourcesOf(exchange, queue, "", 1).thenApply(sources -> !sources.isEmpty());
+    if (!exchange.caller().scope().prefix().isEmpty()) return answer;
+    var directory = exchange.directory();
+    BooleanSupplier byCopy = () -> directory.takesDeadLetters(queue.parts().getFirst().subject());
+    var either =
+        answer.exceptionallyCompose(_ -> byCopy.getAsBoolean() ? completedFuture(true) : answer);
+    var timer =
+        exchange
+            .context()
+            .backend()
+            .loop()
+            .schedule(
+                CATALOG_PATIENCE_MILLIS,
+                () -> {
+                  if (!either.isDone() && byCopy.getAsBoolean()) either.complete(true);
+                });
+    return either.whenComplete((_, _) -> timer.cancel());
   }
 
   /** Nothing records a refusal, so none says anything of the call's other attempts. */
