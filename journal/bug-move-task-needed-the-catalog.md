@@ -1,6 +1,6 @@
 # Starting a move task needed the catalog's majority
 
-**Fixed for keys without a prefix. Open for keys with one, and for `ListDeadLetterSourceQueues`.**
+**Fixed. Open for `ListDeadLetterSourceQueues`.**
 
 **Found by** an independent tester of dead letters and redrives, by reading. Five real nodes, two of them killed, then showed it.
 
@@ -8,13 +8,10 @@
 
 **Cause.** Both find a queue's sources by listing the tenant's queues, which only a majority can do.
 
-**Fix.** A start still asks the catalog. If that fails or is silent for a second, and the node's copy says that the queue is a dead-letter queue, the task starts.
+**Fix.** A start still asks the catalog. If that fails or is silent for a second, and the node's copy says that the queue has a source within the key's prefix, the task starts.
 
-**Test.** `DeadLettersWithoutCatalogTest.aMoveTaskStarts` failed before. The class's other two tests show what is open.
+**Test.** The two starts in `DeadLettersWithoutCatalogTest` failed before. Its third test shows what is open.
 
 **Cost.** Such a start takes a second. A node that is cut off can start a task on a queue that has just lost its last source.
 
-**What is left.**
-
-- A key with a prefix needs a source within that prefix, and `Directory` does not yet give the copy's sources by name.
-- A list of sources from the copy could be wrong: a node that is cut off cannot tell whether a majority has added one. So it gets 503, as `ListQueues` does.
+**What is left.** A list of sources from the copy could be wrong: a node that is cut off cannot tell whether a majority has added one. So it gets 503, as `ListQueues` does.

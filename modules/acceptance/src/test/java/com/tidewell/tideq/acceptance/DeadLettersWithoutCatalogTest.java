@@ -21,13 +21,13 @@ import tools.jackson.databind.JsonNode;
 @Timeout(300)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DeadLettersWithoutCatalogTest {
-  private record Pair(String deadUrl, String deadArn, String sourceArn) {}
+  private record Target(String deadUrl, String deadArn) {}
 
   private DevCluster cluster;
   private SqsClient sqs;
   private SqsClient withPrefix;
-  private Pair first;
-  private Pair second;
+  private Target first;
+  private Target second;
   private int queues;
 
   @BeforeAll
@@ -43,8 +43,8 @@ class DeadLettersWithoutCatalogTest {
         withoutRetries(
             cluster.sdk(
                 survivor, key.path("accessKey").asString(), key.path("secretKey").asString()));
-    first = pairThatOutlives(doomed, status);
-    second = pairThatOutlives(doomed, status);
+    first = targetThatOutlives(doomed, status);
+    second = targetThatOutlives(doomed, status);
     assertThat(withPrefix.listQueues().queueUrls()).hasSize(queues);
 
     doomed.forEach(cluster::kill);
@@ -63,11 +63,10 @@ class DeadLettersWithoutCatalogTest {
   }
 
   @Test
-  @KnownBug("Without the catalog's majority, a key with a prefix cannot start a move task")
   void aKeyWithAPrefixStartsAMoveTask() {
     assertThatCode(() ->
             withPrefix.startMessageMoveTask(
-                r -> r.sourceArn(second.deadArn).destinationArn(second.sourceArn)))
+                r -> r.sourceArn(second.deadArn).destinationArn(first.deadArn)))
         .doesNotThrowAnyException();
   }
 
@@ -78,7 +77,7 @@ class DeadLettersWithoutCatalogTest {
         .doesNotThrowAnyException();
   }
 
-  private Pair pairThatOutlives(List<Integer> doomed, JsonNode status) throws Exception {
+  private Target targetThatOutlives(List<Integer> doomed, JsonNode status) throws Exception {
     while (true) {
       String name = "q-" + queues++;
       String dead = sqs.createQueue(r -> r.queueName(name)).queueUrl();
@@ -86,11 +85,10 @@ class DeadLettersWithoutCatalogTest {
       if (nodesOf(status.path("shards").path(shard).path("stream")).containsAll(doomed)) continue;
 
       String policy = "{\"deadLetterTargetArn\":\"" + arn(dead) + "\",\"maxReceiveCount\":1}";
-      var source =
-          sqs.createQueue(r ->
-              r.queueName("q-" + queues++)
-                  .attributes(Map.of(QueueAttributeName.REDRIVE_POLICY, policy)));
-      return new Pair(dead, arn(dead), arn(source.queueUrl()));
+      sqs.createQueue(r ->
+          r.queueName("q-" + queues++)
+              .attributes(Map.of(QueueAttributeName.REDRIVE_POLICY, policy)));
+      return new Target(dead, arn(dead));
     }
   }
 

@@ -47,6 +47,11 @@ public interface Directory {
   /** Whether the queue with this subject is another's dead-letter queue, by this node's copy. */
   boolean takesDeadLetters(long subject);
 
+  /** The same, if the copy knows of a source whose name has the prefix. */
+  default boolean takesDeadLetters(long subject, String sourcePrefix) {
+    return sourcePrefix.isEmpty() && takesDeadLetters(subject);
+  }
+
   default CompletableFuture<Queue> create(long account, String name, QueueSettings settings) {
     return create(account, name, settings, _ -> {}, null);
   }

@@ -55,12 +55,15 @@ record QueueDirectory(
 
   @Override
   public boolean takesDeadLetters(long subject) {
+    return takesDeadLetters(subject, "");
+  }
+
+  @Override
+  public boolean takesDeadLetters(long subject, String sourcePrefix) {
     var queue = index.withSubject(subject);
     return queue != null
-        && !index
-            .deadLetterLinks()
-            .sourcesOf(new QueueName(queue.account(), queue.name()))
-            .isEmpty();
+        && index.deadLetterLinks().sourcesOf(new QueueName(queue.account(), queue.name())).stream()
+            .anyMatch(source -> source.name().startsWith(sourcePrefix));
   }
 
   @Override

@@ -109,16 +109,14 @@ final class MoveTasks {
                 }));
   }
 
-  /**
-   * Only the catalog can say no. If it is silent, this node's copy can say yes, though not whether
-   * the source is within a key's prefix.
-   */
+  /** Only the catalog can say no. If it is silent, this node's copy can say yes. */
   private static CompletableFuture<Boolean> hasSource(Exchange exchange, Queue queue) {
     var answer =
         QueueListings.sourcesOf(exchange, queue, "", 1).thenApply(sources -> !sources.isEmpty());
-    if (!exchange.caller().scope().prefix().isEmpty()) return answer;
+    String prefix = exchange.caller().scope().prefix();
     var directory = exchange.directory();
-    BooleanSupplier byCopy = () -> directory.takesDeadLetters(queue.parts().getFirst().subject());
+    BooleanSupplier byCopy =
+        () -> directory.takesDeadLetters(queue.parts().getFirst().subject(), prefix);
     var either =
         answer.exceptionallyCompose(_ -> byCopy.getAsBoolean() ? completedFuture(true) : answer);
     var timer =
