@@ -26,4 +26,13 @@ class QueueUrlTest {
     assertThat(new TestNode().call("CreateQueue", CREATE).text("/QueueUrl"))
         .isEqualTo("http://node.test/111122223333/jobs");
   }
+
+  @Test
+  void anAbsentQueueIsReportedBeforeAMalformedReceipt() {
+    var answer =
+        new TestNode().call("DeleteMessage", "{'QueueUrl':'absent','ReceiptHandle':'garbage'}");
+
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(answer.code()).isEqualTo("AWS.SimpleQueueService.NonExistentQueue");
+  }
 }

@@ -25,6 +25,9 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
   private static final String GONE =
       "Message does not exist or is not available for visibility timeout change";
 
+  /** As in SQS, such a receipt is refused only once its queue has been found. */
+  private static final long MALFORMED = -1;
+
   UseReceipts(Workspace workspace) {
     super(workspace, ReceiptEntry::new);
   }
@@ -36,9 +39,10 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
           params.integer("VisibilityTimeout", 0, Limits.MAX_VISIBILITY_SECONDS);
     var handle = params.bytes("ReceiptHandle", workspace.text);
     var fields = exchange().context().handles().open(Handles.Kind.RECEIPT, handle);
-    if (fields == null)
-      throw SqsError.INVALID_RECEIPT.because(
-          "That is not a valid receipt handle. Give the whole ReceiptHandle from a receive, not the MessageId.");
+    if (fields == null) {
+      entry.subject = MALFORMED;
+      return;
+    }
     entry.subject = fields.number();
     entry.sequence = fields.number();
     entry.claim = fields.number();
@@ -47,6 +51,9 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
   /** The subject is what ties a receipt to its queue. */
   @Override
   int place(ReceiptEntry entry, QueueRoute route) {
+    if (entry.subject == MALFORMED)
+      throw SqsError.INVALID_RECEIPT.because(
+          "That is not a valid receipt handle. Give the whole ReceiptHandle from a receive, not the MessageId.");
     int part = route.partWith(entry.subject);
     if (part >= 0) return part;
     throw SqsError.INVALID_RECEIPT.because("The receipt handle is not valid for this queue.");
