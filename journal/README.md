@@ -5,6 +5,8 @@ The rest describes the code of its time, so class names and figures may be old. 
 
 Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and the seam between them](two-groups-a-shard.md), [One log for all groups, which is also the body store](shared-log-as-body-store.md), [Credit in place of limits and resends](credit.md) and [Rebuilding the data path](rebuilding-the-data-path.md).
 
+[The bugs, as they stand](bugs.md) lists a file for each bug: who found it, its cause, its fix and what that cost.
+
 ## The API and retries
 
 - [The API is Amazon SQS's](the-sqs-api.md)

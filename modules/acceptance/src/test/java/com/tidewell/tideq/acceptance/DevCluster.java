@@ -91,6 +91,10 @@ final class DevCluster implements AutoCloseable {
     return file;
   }
 
+  ProcessHandle process(int id) {
+    return processes.get(id);
+  }
+
   Path clusterFile() {
     return dir.resolve("cluster.json");
   }

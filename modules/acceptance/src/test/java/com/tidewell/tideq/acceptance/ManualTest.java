@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -55,5 +56,24 @@ class ManualTest {
         .map(
             line -> line.replaceAll("^#+ |[^\\w -]", "").replace(' ', '-').toLowerCase(Locale.ROOT))
         .toList();
+  }
+
+  @Test
+  void theKnownIssuesAreThoseThatTestsShow() throws IOException {
+    var mark = Pattern.compile("@KnownBug\\(\\s*\"([^\"]+)\"");
+    var shown = new HashSet<String>();
+    try (var files = Files.walk(README.resolveSibling("modules"))) {
+      for (var test :
+          files.filter(file -> file.toString().matches(".*/src/test/.*Test.java")).toList())
+        mark.matcher(Files.readString(test)).results().forEach(found -> shown.add(found.group(1)));
+    }
+
+    var listed =
+        Files.readAllLines(README).stream()
+            .dropWhile(line -> !line.startsWith("| Issue |"))
+            .skip(2)
+            .takeWhile(line -> line.startsWith("| "))
+            .map(row -> row.substring(2, row.indexOf(" | ")));
+    assertThat(listed).isNotEmpty().containsExactlyInAnyOrderElementsOf(shown);
   }
 }
