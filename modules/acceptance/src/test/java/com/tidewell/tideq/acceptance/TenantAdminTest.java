@@ -5,6 +5,7 @@ import static com.tidewell.tideq.acceptance.Tenant.assertRefused;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.tidewell.tideq.client.Actions;
@@ -15,6 +16,7 @@ import com.tidewell.tideq.client.Client;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -151,6 +153,26 @@ class TenantAdminTest {
     await(
         "there is room again",
         () -> errorOf(() -> sqs.sendMessage(r -> r.queueUrl(url).messageBody("small"))).isEmpty());
+  }
+
+  @Test
+  @KnownBug("A tenant's refused calls can write many times their size to the audit log")
+  void aRefusedCallWritesNoMoreThanTwiceItsSizeToTheAuditLog() throws Exception {
+    var sqs = sdk(1, cluster.tideq("tenant", "create", name));
+    String url = sqs.createQueue(r -> r.queueName("jobs")).queueUrl();
+    String policy = "\u007f".repeat(8_000);
+
+    assertThatThrownBy(() ->
+            sqs.setQueueAttributes(
+                r -> r.queueUrl(url).attributesWithStrings(Map.of("Policy", policy))))
+        .isInstanceOf(SqsException.class);
+
+    int written =
+        Files.readAllLines(cluster.nodeDir(1).resolve("node.log")).stream()
+            .filter(line -> line.contains("SetQueueAttributes") && line.contains(name))
+            .mapToInt(String::length)
+            .sum();
+    assertThat(written).isLessThan(2 * policy.length() + 2_000);
   }
 
   @Test

@@ -12,8 +12,10 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +86,29 @@ class AutoWideningTest {
     var wider = setWidth(5);
     assertThat(wider.parts()).hasSize(5).startsWith(wide.parts().toArray(Part[]::new));
     assertThat(wider.formerWidths()).containsExactly(1, 4);
+  }
+
+  @Test
+  @KnownBug("A queue that was widened unasked fails some sends while any of its shards is down")
+  void itGoesOnTakingEverySendWhileTheShardThatItBeganOnIsServed() {
+    var wide = load(start(6), HOT, 45);
+    var first = cluster.hosts(wide.parts().getFirst().shard());
+    IntStream.rangeClosed(1, 6).filter(id -> !first.contains(id)).forEach(cluster::kill);
+    cluster.simulation.runFor(3_000);
+
+    var sends =
+        IntStream.range(0, 30)
+            .mapToObj(i -> cluster.sendOf("job " + i).messages().getFirst())
+            .map(message ->
+                cluster.begin(
+                    first.getFirst(),
+                    node ->
+                        WideCalls.send(
+                            node.queues(), wide, wide.partFor(message.key()), List.of(message))))
+            .toList();
+    cluster.simulation.runFor(15_000);
+
+    assertThat(sends).allMatch(send -> send.state() == Future.State.SUCCESS);
   }
 
   private Queue setWidth(int width) {

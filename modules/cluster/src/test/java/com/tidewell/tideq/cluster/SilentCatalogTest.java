@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Directory;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -104,6 +107,72 @@ class SilentCatalogTest {
     cluster.simulation.runFor(500);
 
     assertOnlySoManyWait(FIT, via, node -> directory(node).queue(ACCOUNT, queue.name()));
+  }
+
+  @Test
+  void callsToAHealthyQueueThatIsBeingChangedAreNotRefusedForADeadShardsSake() {
+    var catalog = cluster.hosts(Groups.CATALOG_SHARD);
+    var queues = cluster.queueOnEachShard(6);
+    var stuck = queueAwayFrom(catalog, queues);
+    var healthy = queueAwayFrom(killMajority(TestCluster.shardOf(stuck)), queues);
+    int via = catalog.getFirst();
+    change(via, stuck);
+    cluster.simulation.runFor(500);
+    var _ = begin(2 * FIT, via, node -> directory(node).queue(ACCOUNT, stuck.name()));
+    cluster.simulation.runFor(2_000);
+
+    change(via, healthy);
+    var calls = new ArrayList<CompletableFuture<?>>();
+    for (int millis = 0; millis < 100; millis++) {
+      calls.add(cluster.begin(via, node -> directory(node).queue(ACCOUNT, healthy.name())));
+      cluster.simulation.runFor(1);
+    }
+
+    cluster.simulation.runFor(1_000);
+    assertThat(calls).allMatch(call -> call.state() == Future.State.SUCCESS);
+  }
+
+  @Test
+  void changesOfManyQueuesOnADeadShardPinOnlyTheirShare() {
+    var catalog = cluster.hosts(Groups.CATALOG_SHARD);
+    int shard = TestCluster.shardOf(queueAwayFrom(catalog, cluster.queueOnEachShard(6)));
+    int via = catalog.getFirst();
+    var stuck =
+        IntStream.range(0, 200)
+            .mapToObj(i -> cluster.create(via, "more-" + i))
+            .filter(queue -> TestCluster.shardOf(queue) == shard)
+            .limit(12)
+            .toList();
+    killMajority(shard);
+
+    var changes =
+        stuck.stream()
+            .map(queue ->
+                cluster.begin(
+                    via,
+                    node ->
+                        node.directory()
+                            .pinning(FIT / 4 * PINNED_BYTES)
+                            .update(ACCOUNT, queue.name(), _ -> TestCluster.settings(5))))
+            .toList();
+    cluster.simulation.runFor(2_000);
+
+    assertThat(changes).hasSize(12).filteredOn(each -> !each.isDone()).hasSize(4);
+  }
+
+  private Queue queueAwayFrom(List<Integer> nodes, List<Queue> queues) {
+    return queues.stream()
+        .filter(
+            each -> cluster.hosts(TestCluster.shardOf(each)).stream().noneMatch(nodes::contains))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void change(int via, Queue queue) {
+    var _ =
+        cluster.begin(
+            via,
+            node -> node.directory().update(ACCOUNT, queue.name(), _ -> TestCluster.settings(5)));
   }
 
   @Test

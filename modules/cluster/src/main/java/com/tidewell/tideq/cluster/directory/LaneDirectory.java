@@ -43,7 +43,7 @@ public final class LaneDirectory {
     this.loop = loop;
     this.catalog = catalog;
     this.index = index;
-    routes = new Routes(catalog, router, lobby);
+    routes = new Routes(loop, catalog, router, lobby);
     changes =
         new QueueChanges(
             loop,

@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
@@ -29,20 +30,29 @@ final class Routes {
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final int REMEMBERED_VERSIONS = 1024;
 
+  private record Waiter(Job<?> job, Consumer<Reply> told) {}
+
+  private final Loop loop;
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
   private final Router router;
 
-  /** For the jobs in {@link #enacting}, whose memory the router knows nothing of. */
+  /**
+   * For the jobs that wait for {@link #stalled} versions, whose memory the router knows nothing of.
+   */
   private final Lobby lobby;
 
   /** Who waits for each version that is on its way to its shards. A busy queue has many. */
-  private final Map<Long, List<Consumer<Reply>>> enacting = new HashMap<>();
+  private final Map<Long, List<Waiter>> enacting = new HashMap<>();
+
+  /** Versions whose shards have not answered for a while. Only their callers are limited. */
+  private final LinkedHashSet<Long> stalled = new LinkedHashSet<>();
 
   /** Versions that their shards have, though the catalog may lack the majority to say so. */
   private final LinkedHashSet<Long> enacted = new LinkedHashSet<>();
 
-  Routes(Catalog catalog, Router router, Lobby lobby) {
+  Routes(Loop loop, Catalog catalog, Router router, Lobby lobby) {
+    this.loop = loop;
     this.lobby = lobby;
     this.catalog = catalog;
     this.queues = catalog.tables().queues;
@@ -91,21 +101,29 @@ final class Routes {
       return;
     }
     boolean first = !enacting.containsKey(version);
-    if (!first && !lobby.admit(job)) return;
+    if (stalled.contains(version) && !lobby.admitStalled(job)) {
+      // Somebody must ask, or nothing would show that its shards are back.
+      if (first) tellShards(entry);
+      return;
+    }
     enacting
         .computeIfAbsent(version, _ -> new ArrayList<>())
-        .add(reply ->
-            job.resume(() -> {
-              lobby.leave(job);
-              switch (reply) {
-                case Reply.Refused(var refusal) when refusal == Refusal.STALE_ROUTE ->
-                    awaitNewer(job, entry.queue(), superseded, () -> refuseUnenacted(job, entry));
-                case Reply.Refused(var refusal) when refusal == Refusal.UNAVAILABLE ->
-                    enact(job, entry, next, superseded);
-                case Reply.Refused(var refusal) -> job.refuse(refusal);
-                default -> next.run();
-              }
-            }));
+        .add(
+            new Waiter(
+                job,
+                reply ->
+                    job.resume(() -> {
+                      lobby.leave(job);
+                      switch (reply) {
+                        case Reply.Refused(var refusal) when refusal == Refusal.STALE_ROUTE ->
+                            awaitNewer(
+                                job, entry.queue(), superseded, () -> refuseUnenacted(job, entry));
+                        case Reply.Refused(var refusal) when refusal == Refusal.UNAVAILABLE ->
+                            enact(job, entry, next, superseded);
+                        case Reply.Refused(var refusal) -> job.refuse(refusal);
+                        default -> next.run();
+                      }
+                    })));
     if (first) tellShards(entry);
   }
 
@@ -150,20 +168,36 @@ final class Routes {
 
   private void tellShards(QueueEntry entry) {
     var queue = entry.queue();
+    enacting.computeIfAbsent(queue.version(), _ -> new ArrayList<>());
     Call<?> call = isLive(entry) ? new Call.Configure(queue.settings().rules()) : new Call.Drop();
+    var watch = loop.schedule(Lobby.STALL_MILLIS, () -> stall(queue.version()));
     Gather.<Part, Reply>all(
         queue.parts(),
         (part, done) -> router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, done),
         replies -> {
+          watch.cancel();
           var worst = replies.stream().filter(Reply.Refused.class::isInstance).findFirst();
           if (worst.isEmpty()) {
             enacted.add(queue.version());
+            stalled.remove(queue.version());
             lobby.answered();
           }
           if (enacted.size() > REMEMBERED_VERSIONS) enacted.removeFirst();
           Invariant.present(enacting.remove(queue.version()), "who waits")
-              .forEach(waiter -> waiter.accept(worst.orElse(replies.getFirst())));
+              .forEach(waiter -> waiter.told.accept(worst.orElse(replies.getFirst())));
         });
+  }
+
+  private void stall(long version) {
+    stalled.add(version);
+    if (stalled.size() > REMEMBERED_VERSIONS) stalled.removeFirst();
+    var waiters = Invariant.present(enacting.get(version), "who waits");
+    for (var waiter : List.copyOf(waiters)) {
+      if (!waiter.job.isOver()) {
+        var _ = lobby.admitStalled(waiter.job);
+      }
+    }
+    waiters.removeIf(waiter -> waiter.job.isOver());
   }
 
   private static boolean isLive(@Nullable QueueEntry entry) {

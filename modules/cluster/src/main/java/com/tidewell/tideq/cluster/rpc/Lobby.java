@@ -55,6 +55,15 @@ public final class Lobby {
     return true;
   }
 
+  /** For a job that knows its own wait to be stalled, whatever answers others have had. */
+  public boolean admitStalled(Job<?> job) {
+    stalled = true;
+    boolean isAdmitted = admit(job);
+    stalled = ticking;
+    silentSinceMillis = loop.nowMillis() - STALL_MILLIS - 1;
+    return isAdmitted;
+  }
+
   public void leave(Job<?> job) {
     if (jobs.remove(job)) pinnedBytes.addAndGet(-job.pinnedBytes);
   }
