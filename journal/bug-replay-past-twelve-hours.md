@@ -8,6 +8,6 @@
 
 **Fix.** Both now use the record's `latestUntilMillis`.
 
-**Test.** `RetriedReceiveTest.replayHidesNoLongerThanTwelveHoursFromTheReceive` failed before. It was not run on real processes.
+**Test.** `RetriedReceiveTest.replayHidesNoLongerThanTwelveHoursFromTheReceive` fails without the limit. It was not run on real processes.
 
 **Cost.** None.

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,14 @@ public interface Directory {
    * name stays free for {@link com.tidewell.tideq.base.CallLimits#PROMPT_MILLIS}.
    */
   @Nullable Deletion lastDeletion(long account, String name);
+
+  /**
+   * Whether a purge may have begun on a queue of that name which was deleted within a dedup window.
+   *
+   * @param keyFor gives its key in the queue with that first subject
+   */
+  CompletableFuture<Boolean> mayHavePurgedFormer(
+      long account, String name, LongFunction<DedupKey> keyFor);
 
   /** The account's queues whose names have the prefix and sort after {@code afterName}. */
   CompletableFuture<List<Queue>> list(long account, String prefix, String afterName, int max);

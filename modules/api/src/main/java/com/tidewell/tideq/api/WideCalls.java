@@ -240,7 +240,8 @@ public final class WideCalls {
     return cause instanceof RefusedException refused && refused.refusal() == Refusal.OVERLOADED;
   }
 
-  private static DedupKey atWidth(DedupKey key, int width) {
+  /** The key of a purge that began when its queue had that width. */
+  public static DedupKey atWidth(DedupKey key, int width) {
     return new DedupKey(key.high(), key.low() + width - 1, key.attempt());
   }
 

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
@@ -46,6 +47,34 @@ class LatePurgeTest {
     fill(queue);
     cluster.finish(purge(queue, first));
     assertThat(visible(queue)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aDeletedQueueTellsWhichPurgesItHadAlsoAfterAnotherHasComeAndGone(int width) {
+    var queue = create(width);
+    fill(queue);
+    cluster.finish(purge(queue, new DedupKey(queue.parts().getFirst().subject(), 10, 0)));
+    for (int i = 1; i <= 2; i++) {
+      var call = new CallStamp(i, AttemptTag.ANY, 0);
+      cluster.on(1, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", call));
+      cluster.create(2, "jobs");
+    }
+    cluster.kill(1, 2, 3);
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
+
+    assertThat(mayHavePurgedFormer(10)).isTrue();
+    assertThat(mayHavePurgedFormer(20)).isFalse();
+  }
+
+  private boolean mayHavePurgedFormer(long call) {
+    return cluster.on(
+        3,
+        node ->
+            node.directory()
+                .mayHavePurgedFormer(
+                    TestCluster.ACCOUNT, "jobs", subject -> new DedupKey(subject, call, 0)));
   }
 
   private Queue create(int width) {

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Backups;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Part;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,9 @@ final class FakeCatalog implements Directory, Admin {
 
   /** When any name is said to have been deleted. */
   long deletedSeconds;
+
+  /** The purges of a deleted queue whose subject was 1. */
+  List<DedupKey> formerPurges = List.of();
 
   long deletionSignedSeconds = Long.MAX_VALUE;
 
@@ -156,6 +161,12 @@ final class FakeCatalog implements Directory, Admin {
     stamps.add(call);
     return found(current.remove(new QueueName(account, name)), Refusal.NO_SUCH_QUEUE)
         .thenApply(_ -> true);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayHavePurgedFormer(
+      long account, String name, LongFunction<DedupKey> keyFor) {
+    return completedFuture(formerPurges.contains(keyFor.apply(1)));
   }
 
   @Override

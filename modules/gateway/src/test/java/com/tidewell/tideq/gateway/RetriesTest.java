@@ -279,6 +279,20 @@ class RetriesTest {
   }
 
   @Test
+  void anUnnumberedRepeatOfAPurgeSparesTheNextQueueAndANewPurgeDoesNot() {
+    node.call("PurgeQueue", JOBS, attempt(DOTNET, 1));
+    node.catalog.formerPurges = List.of(node.shards.callsOf(Call.Purge.class).getFirst().key());
+    node.call("DeleteQueue", JOBS);
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+    node.call("SendMessage", SEND);
+
+    assertThat(node.call("PurgeQueue", JOBS, attempt(DOTNET, 1)).status()).isEqualTo(403);
+
+    node.catalog.formerPurges = List.of();
+    assertThat(node.call("PurgeQueue", JOBS, attempt(DOTNET, 1)).status()).isEqualTo(200);
+  }
+
+  @Test
   void aClientWithASlowClockCanPurgeAQueueThatItHasMadeAgain() {
     node.call("SendMessage", SEND);
     node.catalog.deletionSignedSeconds = node.loop.wallMillis() / 1000;

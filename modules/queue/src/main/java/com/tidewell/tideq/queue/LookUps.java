@@ -46,9 +46,9 @@ final class LookUps {
                 outcomes -> answer(exchange, outcomes)));
   }
 
+  /** A deleted queue can be asked too. */
   void findPurge(Exchange exchange, Call.FindPurge call) {
-    onceFenced(
-        exchange,
+    LongConsumer lookUp =
         deadlineMillis ->
             stream.mark(
                 exchange.subject(),
@@ -57,10 +57,14 @@ final class LookUps {
                 /* mayBegin= */ false,
                 Long.MAX_VALUE,
                 deadlineMillis,
-                outcome ->
-                    answer(
-                        exchange,
-                        List.of(outcome == StreamOutcome.Refused.LOCKED_OUT ? BARRED : outcome))));
+                outcome -> answer(exchange, List.of(asLookUp(outcome))));
+    if (stream.isSealed(exchange.subject())) lookUp.accept(exchange.streamDeadlineMillis());
+    else onceFenced(exchange, lookUp);
+  }
+
+  private static StreamOutcome asLookUp(StreamOutcome mark) {
+    if (mark == StreamOutcome.Refused.LOCKED_OUT) return BARRED;
+    return mark == StreamOutcome.Refused.SEALED ? StreamOutcome.Refused.STALE_VERSION : mark;
   }
 
   /** A write, since a barrier would not wait for an earlier move that is still uncommitted. */

@@ -1,11 +1,11 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
-import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,8 +62,7 @@ public final class Attempt {
     write(job, asOf, edits, null, next);
   }
 
-  void write(
-      Job<?> job, long asOf, List<Edit> edits, @Nullable QueueName deleted, LongConsumer next) {
+  void write(Job<?> job, long asOf, List<Edit> edits, @Nullable Queue deleted, LongConsumer next) {
     if (isLate()) {
       job.refuse(Refusal.UNAVAILABLE);
       return;

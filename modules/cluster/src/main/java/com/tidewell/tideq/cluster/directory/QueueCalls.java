@@ -9,6 +9,7 @@ import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -56,6 +57,10 @@ final class QueueCalls {
 
   @Nullable Deletion lastDeletion(QueueName name) {
     return recent.lastDeletion(name);
+  }
+
+  List<FormerQueue> formerQueues(QueueName name) {
+    return recent.formerQueues(name);
   }
 
   private <T> void run(

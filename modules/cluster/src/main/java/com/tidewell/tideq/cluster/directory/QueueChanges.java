@@ -431,6 +431,6 @@ final class QueueChanges {
       LongConsumer next) {
     var name = QueueName.of(queue);
     var edits = List.of(queues.put(name, QueueEntry.begin(phase, queue)));
-    attempt.write(job, asOf, edits, phase == QueueEntry.Phase.DELETING ? name : null, next);
+    attempt.write(job, asOf, edits, phase == QueueEntry.Phase.DELETING ? queue : null, next);
   }
 }

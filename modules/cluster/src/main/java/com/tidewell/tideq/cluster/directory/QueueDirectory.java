@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Directory;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueRoute;
@@ -13,6 +14,7 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,14 @@ record QueueDirectory(
   @Override
   public @Nullable Deletion lastDeletion(long account, String name) {
     return calls.lastDeletion(new QueueName(account, name));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayHavePurgedFormer(
+      long account, String name, LongFunction<DedupKey> keyFor) {
+    var queues = calls.formerQueues(new QueueName(account, name));
+    if (queues.isEmpty()) return CompletableFuture.completedFuture(false);
+    return start(job -> routes.findPurge(job, queues, keyFor));
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Directory.Deletion;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
@@ -50,10 +51,18 @@ public final class RecentCalls {
    *
    * @param found false if it was refused, as when what it names was not there
    * @param notedSeconds by a node's clock. A row ends with these, unless an older build wrote it.
+   * @param deleted in the note that is kept under a deleted queue's name. It follows the second.
    */
-  record Note(long account, CallStamp call, boolean found, long notedSeconds) implements Encodable {
-    Note notedAt(long seconds) {
-      return new Note(account, call, found, seconds);
+  record Note(
+      long account, CallStamp call, boolean found, long notedSeconds, @Nullable FormerQueue deleted)
+      implements Encodable {
+    void encodeEnd(Encoder out) {
+      out.number(notedSeconds).bool(deleted != null);
+      if (deleted != null) out.value(deleted);
+    }
+
+    Note withEnd(Decoder in) {
+      return new Note(account, call, found, in.number(), in.bool() ? FormerQueue.decode(in) : null);
     }
 
     @Override
@@ -67,7 +76,8 @@ public final class RecentCalls {
       long hash = in.fixed64();
       long seconds = in.number();
       boolean found = in.bool();
-      return new Note(account, new CallStamp(hash, AttemptTag.decode(in), seconds), found, seconds);
+      return new Note(
+          account, new CallStamp(hash, AttemptTag.decode(in), seconds), found, seconds, null);
     }
   }
 
@@ -173,13 +183,22 @@ public final class RecentCalls {
         .orElse(null);
   }
 
+  /** The queues of that name that were deleted within a dedup window. */
+  List<FormerQueue> formerQueues(QueueName name) {
+    long sinceSeconds = loop.wallMillis() / 1000 - AttemptTag.LOCK_OUT_SECONDS;
+    return withHash(hashOf(name))
+        .filter(note -> note.notedSeconds >= sinceSeconds)
+        .flatMap(note -> Stream.ofNullable(note.deleted))
+        .toList();
+  }
+
   /** The edits that note the call, and that it deletes that queue, if it does. */
-  List<Edit> note(long account, CallStamp call, boolean found, @Nullable QueueName deleted) {
+  List<Edit> note(long account, CallStamp call, boolean found, @Nullable Queue deleted) {
     long nowSeconds = loop.wallMillis() / 1000;
-    var note = new Note(account, call, found, nowSeconds);
+    var note = new Note(account, call, found, nowSeconds, null);
     if (deleted == null) return add(note);
-    var byName = new CallStamp(hashOf(deleted), AttemptTag.ANY, call.signedSeconds());
-    return add(note, new Note(account, byName, true, nowSeconds));
+    var byName = new CallStamp(hashOf(QueueName.of(deleted)), AttemptTag.ANY, call.signedSeconds());
+    return add(note, new Note(account, byName, true, nowSeconds, FormerQueue.of(deleted)));
   }
 
   private List<Edit> add(Note... notes) {
@@ -196,7 +215,7 @@ public final class RecentCalls {
 
   private static Bytes encode(List<Note> row) {
     var out = new Encoder(256).list(row);
-    row.forEach(note -> out.number(note.notedSeconds));
+    row.forEach(note -> note.encodeEnd(out));
     return out.toBytes();
   }
 
@@ -215,7 +234,7 @@ public final class RecentCalls {
     if (row == null) return new ArrayList<>();
     var in = new Decoder(row);
     var notes = new ArrayList<>(in.list(Note::decode));
-    if (in.remaining() > 0) notes.replaceAll(note -> note.notedAt(in.number()));
+    if (in.remaining() > 0) notes.replaceAll(note -> note.withEnd(in));
     return notes;
   }
 

@@ -1,10 +1,12 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -21,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,6 +152,30 @@ final class Routes {
             catalog.write(
                 job, asOf, List.of(queues.put(QueueName.of(stale), entry)), _ -> next.run());
           }
+        });
+  }
+
+  /** Gives false only if no deleted queue has the mark. One whose shard was lost cannot say. */
+  void findPurge(Job<Boolean> job, List<FormerQueue> former, LongFunction<DedupKey> keyFor) {
+    record LookUp(Part part, Call.FindPurge call) {}
+    var lookUps = new ArrayList<LookUp>();
+    for (var queue : former) {
+      var key = keyFor.apply(queue.first().subject());
+      for (int width : queue.widths())
+        lookUps.add(new LookUp(queue.first(), new Call.FindPurge(WideCalls.atWidth(key, width))));
+    }
+    Gather.<LookUp, Reply>all(
+        lookUps,
+        (each, done) -> router.call(each.part, 0, each.call, Job.PATIENCE_MILLIS, done),
+        replies -> {
+          if (replies.stream()
+              .anyMatch(
+                  reply -> reply instanceof Reply.Refused(var why) && why != Refusal.STALE_ROUTE))
+            job.refuse(Refusal.UNAVAILABLE);
+          else
+            job.succeed(
+                !replies.stream()
+                    .allMatch(reply -> reply instanceof Reply.Found found && !found.has(0)));
         });
   }
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.DedupKey;
@@ -15,6 +16,7 @@ import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /** Creating, finding, purging and deleting a queue. */
 final class QueueActions {
@@ -85,12 +87,20 @@ final class QueueActions {
 
   /** A purge has a dedup key, so that a late retry of it cannot take newer sends. */
   private static CompletableFuture<Result> purge(Exchange exchange, Queue queue) {
-    var key = exchange.context().keys().purge(queue, exchange.invocation());
-    var purged =
-        mayHaveMetFormerQueue(exchange, queue, key)
-            ? WideCalls.finishPurge(exchange, queue, key)
-            : WideCalls.purge(exchange, queue, key);
-    return purged
+    LongFunction<DedupKey> keyFor =
+        subject -> exchange.context().keys().purge(subject, exchange.invocation());
+    var key = keyFor.apply(queue.parts().getFirst().subject());
+    boolean isSuspect = mayHaveMetFormerQueue(exchange, queue, key);
+    // Where number 1 may be on a repeat too, only the former queues can tell.
+    var mayHaveMet =
+        !isSuspect && exchange.invocation().mayBeRepeat()
+            ? exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor)
+            : completedFuture(isSuspect);
+    return mayHaveMet
+        .thenCompose(met ->
+            met
+                ? WideCalls.finishPurge(exchange, queue, key)
+                : WideCalls.purge(exchange, queue, key))
         .thenApply(_ -> Result.NONE)
         .exceptionallyCompose(failure ->
             Refusals.is(failure, Refusal.MAY_BE_RETRY)

@@ -80,8 +80,8 @@ public final class DedupKeys {
   }
 
   /** An account's purges with no ID all have one hash, and so lock each other out. */
-  public DedupKey purge(Queue queue, Invocation invocation) {
-    start(Purpose.PURGE, queue.parts().getFirst().subject(), invocation, true);
+  public DedupKey purge(long firstSubject, Invocation invocation) {
+    start(Purpose.PURGE, firstSubject, invocation, true);
     var key = new SendKey();
     finish(invocation.tag(), key);
     return key.toRecord();
