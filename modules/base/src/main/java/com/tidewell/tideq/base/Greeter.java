@@ -1,5 +1,7 @@
 package com.tidewell.tideq.base;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What nodes tell each other below the level of messages, so that a node that is back with an old
  * disk learns of it before it hears any message. Called from any thread.
@@ -19,6 +21,11 @@ public interface Greeter {
 
   /** Said to a peer before any message, on every new connection, whichever side opened it. */
   Bytes greeting(int peer);
+
+  /** Why there can be no link with a peer that greets so, or null. Nothing else then hears it. */
+  default @Nullable String objection(int peer, Bytes greeting) {
+    return null;
+  }
 
   /** Takes a peer's greeting. Its messages are held back until {@code proceed} has been run. */
   void greeted(int peer, Bytes greeting, Runnable proceed);

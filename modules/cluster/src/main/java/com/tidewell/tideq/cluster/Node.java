@@ -85,7 +85,8 @@ public final class Node {
       Network network) {
     var home = loops.getFirst();
     var raft = new RaftNode(spec.id(), storage, home, raftSettings);
-    var admission = new Admission(spec.id(), raft.greeter());
+    var founders = spec.founders().stream().map(Founder::asMember).toList();
+    var admission = new Admission(spec.id(), founders, raft.greeter());
     var peers = IntStream.range(0, loops.size()).mapToObj(network.join(admission)).toList();
     long requestBytes = spec.memory().bytes(Share.REQUESTS);
     long lobbyBytes = requestBytes / LOBBY_DIVISOR;
@@ -93,7 +94,7 @@ public final class Node {
         new Catalog(
             home,
             peers.getFirst(),
-            spec.founders().stream().map(Founder::asMember).toList(),
+            founders,
             spec.shards(),
             spec.cellSize(),
             CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()));

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secret the cluster's permanent secret, in Base64
  * @param cellSize 0, as in a file that has none, for a cluster without cells
+ * @param movedNodes where to dial nodes that are no longer where they joined
  */
 public record NodeConfig(
     int id,
@@ -41,7 +43,8 @@ public record NodeConfig(
     boolean bufferedWrites,
     @Nullable Integer replaceAfterSeconds,
     @Nullable Integer warmUpSeconds,
-    List<Member> founders) {
+    List<Member> founders,
+    @Nullable Map<Integer, String> movedNodes) {
 
   private static final int SECRET_BYTES = 32;
   private static final int MIN_MEMORY_MB = 256;
@@ -113,6 +116,7 @@ public record NodeConfig(
         "publicUrl must be like https://queues.example.com, not '" + publicUrl + "'");
     var _ = address("clientListen", clientListen);
     var _ = address("peerListen", peerListen);
+    if (movedNodes != null) movedNodes.values().forEach(peer -> address("movedNodes", peer));
   }
 
   public static void requireCellSize(int cellSize) {

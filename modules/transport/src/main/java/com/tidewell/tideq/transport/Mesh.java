@@ -108,6 +108,8 @@ public final class Mesh {
   Hello checked(Hello hello) {
     if (hello.to() != self)
       throw new MalformedException("it takes this node for node " + hello.to());
+    var objection = greeter.objection(hello.from(), hello.greeting());
+    if (objection != null) throw new MalformedException(objection);
     return hello;
   }
 

@@ -1,10 +1,12 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,27 +14,29 @@ import org.jspecify.annotations.Nullable;
  * passes to or from it. Any other hears of the latest change of access that its peer knows of.
  */
 public final class Admission implements Greeter {
-  private record Greeting(boolean youAreRemoved, long accessRevision, Bytes inner)
+  private record Greeting(boolean youAreRemoved, long accessRevision, Site site, Bytes inner)
       implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.bool(youAreRemoved).number(accessRevision).raw(inner);
+      out.bool(youAreRemoved).number(accessRevision).value(site).raw(inner);
     }
 
     static Greeting decode(Bytes bytes) {
       var in = new Decoder(bytes);
-      return new Greeting(in.bool(), in.number(), in.rest());
+      return new Greeting(in.bool(), in.number(), Site.decode(in), in.rest());
     }
   }
 
   private final int self;
+  private final Site site;
   private final Greeter inner;
 
   /** Set late, since the catalog needs the network, and the network its greeter. */
   private volatile @Nullable Revocations revocations;
 
-  public Admission(int self, Greeter inner) {
+  public Admission(int self, List<Member> founders, Greeter inner) {
     this.self = self;
+    site = Site.of(founders);
     this.inner = inner;
   }
 
@@ -45,7 +49,17 @@ public final class Admission implements Greeter {
   public Bytes greeting(int peer) {
     var known = revocations;
     long revision = known == null || known.isRemoved(peer) ? 0 : known.accessRevision();
-    return new Greeting(isRemoved(peer), revision, inner.greeting(peer)).toBytes();
+    return new Greeting(isRemoved(peer), revision, site, inner.greeting(peer)).toBytes();
+  }
+
+  /** Founders dial each other where their settings say, which may be through proxies. */
+  @Override
+  public @Nullable String objection(int peer, Bytes greeting) {
+    if (site.hasFounder(self) && site.hasFounder(peer)) return null;
+    return site.overlaps(Greeting.decode(greeting).site, this::isRemoved)
+        ? null
+        : "node %d has every founder at another address than this node has, so one of the two belongs to a copy of the cluster. If nodes have moved, correct 'founders' and 'movedNodes' in node.yaml"
+            .formatted(peer);
   }
 
   @Override

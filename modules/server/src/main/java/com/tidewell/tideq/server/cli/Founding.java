@@ -97,7 +97,8 @@ record Founding(
         /* bufferedWrites= */ false,
         /* replaceAfterSeconds= */ null,
         /* warmUpSeconds= */ null,
-        founders);
+        founders,
+        /* movedNodes= */ null);
   }
 
   /** Makes a node's directory: its settings, its certificate and an empty store. */

@@ -128,7 +128,8 @@ final class ScratchCluster implements AutoCloseable {
         model.bufferedWrites(),
         /* replaceAfterSeconds= */ null,
         /* warmUpSeconds= */ 0,
-        founders);
+        founders,
+        /* movedNodes= */ null);
   }
 
   private String endpoint(int port) {

@@ -1,0 +1,95 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.BlockingClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster that has grown, some of whose nodes are then given other addresses. */
+@Timeout(300)
+class CopiedClusterTest {
+  @TempDir private Path newDir;
+
+  @Test
+  void aFounderAtNewAddressesGetsNoLinkWithAJoinedNodeOfTheOriginal() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      int joined = cluster.join(newDir);
+      cluster.stop(1);
+
+      var old = peerOf(cluster, 1);
+      var moved = "127.0.0.1:" + FreePorts.take(1);
+      edit(cluster, 1, text -> text.replace(old, moved));
+      cluster.restart(1);
+      cluster.awaitReady(1);
+
+      assertThat(isUp(cluster, joined)).isFalse();
+      assertThat(newDir.resolve("node.log")).content().contains("a copy of the cluster");
+
+      cluster.stop(joined);
+      edit(cluster, joined, text -> text.replace(old, moved));
+      cluster.restart(joined);
+      DevCluster.await("both have moved, and link again", () -> isUp(cluster, joined));
+    }
+  }
+
+  @Test
+  void joinedNodesThatHaveMovedReachEachOther() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      int first = cluster.join(newDir.resolve("a"));
+      int second = cluster.join(newDir.resolve("b"));
+      var moves =
+          Map.of(first, "127.0.0.1:" + FreePorts.take(1), second, "127.0.0.1:" + FreePorts.take(1));
+      var setting =
+          "%nmovedNodes: {%d: \"%s\", %d: \"%s\"}%n"
+              .formatted(first, moves.get(first), second, moves.get(second));
+
+      for (int node : moves.keySet()) cluster.stop(node);
+      for (int node : moves.keySet()) {
+        var old = peerOf(cluster, node);
+        edit(cluster, node, text -> text.replace(old, moves.get(node)) + setting);
+        cluster.restart(node);
+      }
+      cluster.awaitReady(first);
+      cluster.awaitReady(second);
+
+      cluster.stop(1);
+
+      assertThat(isUp(cluster, first, second)).isTrue();
+    }
+  }
+
+  private static String peerOf(DevCluster cluster, int node) {
+    return "127.0.0.1:" + (cluster.endpoint(node).getPort() + 1_000);
+  }
+
+  private static void edit(DevCluster cluster, int node, UnaryOperator<String> change)
+      throws IOException {
+    var file = cluster.nodeDir(node).resolve("node.yaml");
+    Files.writeString(file, change.apply(Files.readString(file)));
+  }
+
+  private static boolean isUp(DevCluster cluster, int node) {
+    return isUp(cluster, 1, node);
+  }
+
+  private static boolean isUp(DevCluster cluster, int asked, int node) {
+    try (var client =
+        new BlockingClient(
+            cluster.file().withNodes(List.of(cluster.file().nodes().get(asked - 1))))) {
+      return client
+          .call(cluster.file().admin(), Actions.admin("Status"), Map.of())
+          .path("nodes")
+          .valueStream()
+          .anyMatch(each -> each.path("id").asInt() == node && each.path("up").asBoolean());
+    }
+  }
+}
