@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,24 @@ class MoveSafetyTest {
         60_000, () -> shard.replicas().stream().allMatch(each -> each.missingBodies() == 0));
     assertThat(cluster.drain(1, shard.queue)).hasSize(100);
     assertThat(cluster.finish(cluster.call(1, shard.queue, new Call.Count())).visible()).isZero();
+  }
+
+  @Test
+  void aLostMessageIsNotDeletedOnTheEarlierWordOfASilentReplica() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    List.of(1, 2, 3).forEach(shard::damage);
+    var _ = shard.verify();
+    cluster.eventually(
+        60_000, () -> shard.replicas().stream().allMatch(each -> each.lostBodies() == 1));
+    int silent = cluster.leader(SHARD) % 3 + 1;
+
+    cluster.setBodyTraffic(silent, SHARD, false);
+    assertThat(cluster.refusal(2, node -> node.admin().deleteLostMessages(SHARD)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+
+    cluster.setBodyTraffic(silent, SHARD, true);
+    assertThat(shard.deleteLost()).isOne();
   }
 
   @Test

@@ -47,6 +47,15 @@ public final class LocalCopies {
     context.donorsUntilMillis.put(node, context.loop().nowMillis() + OFFER_MILLIS);
   }
 
+  /**
+   * Asks every replica again for the lost bodies, since a read that failed once may work now. Gives
+   * false if one did not answer.
+   */
+  public void confirmLoss(Consumer<Boolean> done) {
+    if (health().lost() == 0) done.accept(true);
+    else mender.afterTrying(() -> done.accept(!mender.isLossInDoubt()));
+  }
+
   /** Null past the last, and unless every other replica has said that it lacks them all too. */
   public @Nullable Lost lostAfter(@Nullable Lost previous) {
     if (context.isClosed() || health().lost() == 0) return null;

@@ -41,6 +41,9 @@ final class Mender {
   /** The nodes that have lacked all that a pass left, which holds until another gap is found. */
   private List<Integer> lackingNodes = List.of();
 
+  /** Those of them that said so in the last pass. */
+  private Set<Integer> lastLacking = Set.of();
+
   private long lackingAsOfOpened;
   private long loggedLost;
 
@@ -86,6 +89,11 @@ final class Mender {
     var lacking = current ? lackingNodes : List.<Integer>of();
     boolean lost = !lacking.isEmpty() && lacking.containsAll(context.otherReplicas(0));
     return new BodyHealth(missing, lost ? missing : 0, lacking);
+  }
+
+  /** Whether bodies count as lost on the earlier word of a replica that is silent now. */
+  boolean isLossInDoubt() {
+    return health().lost() > 0 && !lastLacking.containsAll(context.otherReplicas(0));
   }
 
   /** A power cut would undo a repair that no checkpoint has, so such a body is still missing. */
@@ -216,7 +224,8 @@ final class Mender {
 
     private void end() {
       passing = false;
-      // One that has said so and then fallen silent has not found the bodies meanwhile.
+      lastLacking = lacking == null ? Set.of() : Set.copyOf(lacking);
+      // One that has said so and then fallen silent is no copy that anyone can count on.
       if (lacking != null && lackingAsOfOpened == openedBefore) lacking.addAll(lackingNodes);
       lackingNodes = lacking == null ? List.of() : List.copyOf(lacking);
       lackingAsOfOpened = openedBefore;

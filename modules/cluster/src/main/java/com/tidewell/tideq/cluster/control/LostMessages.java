@@ -21,7 +21,14 @@ final class LostMessages {
   }
 
   static void delete(LocalShard local, Consumer<Orders.Deleted> done) {
-    local.loop().execute(() -> new LostMessages(local, done).deleteAfter(null));
+    local
+        .loop()
+        .execute(() -> local.stream().copies().confirmLoss(new LostMessages(local, done)::begin));
+  }
+
+  private void begin(boolean confirmed) {
+    if (confirmed) deleteAfter(null);
+    else done.accept(Orders.Deleted.IN_DOUBT);
   }
 
   private void deleteAfter(LocalCopies.@Nullable Lost previous) {
