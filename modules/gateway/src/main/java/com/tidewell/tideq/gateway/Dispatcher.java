@@ -105,7 +105,7 @@ final class Dispatcher implements HttpService {
   private boolean servePage(HttpCall call) {
     switch (call.path()) {
       case "/health/live" -> call.respond(Response.plain(200, "live\n"));
-      case "/health/ready" -> call.respond(readiness());
+      case "/health/ready" -> call.respond(readiness(call));
       default -> {
         return pages.serve(call, backend.loop());
       }
@@ -113,8 +113,10 @@ final class Dispatcher implements HttpService {
     return true;
   }
 
-  private Response readiness() {
+  /** After a gap in the clock, every call counts as too old for a moment. */
+  private Response readiness(HttpCall call) {
     return backend.admin().isReady()
+            && !backend.loop().clusterClock().isBeforeGap(call.arrivedMillis())
         ? Response.plain(200, "ready\n")
         : Response.plain(503, "not ready\n");
   }

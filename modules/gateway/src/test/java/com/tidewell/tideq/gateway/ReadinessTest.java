@@ -1,0 +1,29 @@
+package com.tidewell.tideq.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+class ReadinessTest {
+  private static final String HEALTH = "GET /health/ready HTTP/1.1\r\nHost: x\r\n\r\n";
+
+  @Test
+  void aNodeBackFromALongCutIsReadyOnlyOnceItTakesCalls() {
+    var node = new TestNode();
+    var clock = node.loop.clusterClock();
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+    var send = node.request("SendMessage", "{'QueueUrl':'jobs','MessageBody':'hi'}");
+    clock.hear(clock.reading());
+    node.loop.runFor(12_000);
+    clock.hear(clock.reading());
+
+    var statuses = new ArrayList<Integer>();
+    for (int i = 0; i < 30; i++) {
+      statuses.add(node.exchange(send).status());
+      assertThat(node.exchange(HEALTH).status()).isEqualTo(statuses.getLast());
+      node.loop.runFor(100);
+    }
+    assertThat(statuses).startsWith(503).endsWith(200);
+  }
+}
