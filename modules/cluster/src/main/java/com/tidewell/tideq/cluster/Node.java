@@ -20,6 +20,7 @@ import com.tidewell.tideq.cluster.hosting.Hosting;
 import com.tidewell.tideq.cluster.hosting.LaneHost;
 import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.hosting.ShardSizes;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.routing.Budget;
 import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.cluster.routing.Router;
@@ -199,6 +200,11 @@ public final class Node {
    */
   public void shareVitals(Supplier<SortedMap<String, Long>> source) {
     control.shareVitals(source);
+  }
+
+  /** How many replicas each shard should have, as the catalog should. */
+  public int replicasPerShard() {
+    return catalog.topology().placement(Groups.CATALOG_SHARD).replicas().size();
   }
 
   public Catalog.Usage catalogUsage() {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeMetrics {
   private final Admin admin;
   private final int shardCount;
+  private final int replicasPerShard;
   private final NodeStorage storage;
   private final LoopGroup loops;
   private final DedupBudget dedup;
@@ -46,6 +47,7 @@ final class NodeMetrics {
   NodeMetrics(
       Admin admin,
       int shardCount,
+      int replicasPerShard,
       NodeStorage storage,
       LoopGroup loops,
       DedupBudget dedup,
@@ -59,6 +61,7 @@ final class NodeMetrics {
     this.queueMemory = queueMemory;
     this.admin = admin;
     this.shardCount = shardCount;
+    this.replicasPerShard = replicasPerShard;
     this.storage = storage;
     this.loops = loops;
     this.traffic = traffic;
@@ -172,10 +175,15 @@ final class NodeMetrics {
         group -> voters(group).mapToLong(ReplicaStatus.Member::lagEntries).max().orElse(0));
     out.gauges(
         "tideq_group_missing_replicas",
-        "Voters that are silent or suspect. From the leader.",
+        "Replicas that are silent, suspect, or not yet rebuilt after a loss. From the leader.",
         groups,
-        group ->
-            (double) voters(group).filter(voter -> !voter.active() || voter.suspect()).count());
+        group -> missingReplicas(group, replicasPerShard));
+  }
+
+  /** After an accepted loss the survivors are the only voters. */
+  static long missingReplicas(ReplicaStatus group, int wanted) {
+    long sound = voters(group).filter(voter -> voter.active() && !voter.suspect()).count();
+    return Math.max(wanted, voters(group).count()) - sound;
   }
 
   private static void queues(Families out, List<ShardReading> readings) {
