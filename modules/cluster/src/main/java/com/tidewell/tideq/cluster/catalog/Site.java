@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -43,7 +44,7 @@ record Site(SortedMap<Integer, Long> addresses) implements Encodable {
   boolean overlaps(Site told, IntPredicate isRemoved) {
     var left = told.addresses.keySet().stream().filter(id -> !isRemoved.test(id)).toList();
     return (left.isEmpty() ? told.addresses.keySet() : left)
-        .stream().anyMatch(id -> told.addresses.get(id).equals(addresses.get(id)));
+        .stream().anyMatch(id -> Objects.equals(told.addresses.get(id), addresses.get(id)));
   }
 
   @Override
