@@ -231,6 +231,11 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     return true;
   }
 
+  /** Only a restoration that has not ended leaves entries that are newer than the catalog. */
+  boolean isHalfRestored() {
+    return !byRevision.isEmpty() && byRevision.last().revision() > revision;
+  }
+
   private boolean reopen(Command.Reopen reopen) {
     if (reopen.losses() <= losses) return false;
     losses = reopen.losses();

@@ -65,6 +65,10 @@ final class CatalogServer {
     return replica.lossesAccepted() > machine.losses();
   }
 
+  boolean isHalfRestored() {
+    return machine.isHalfRestored();
+  }
+
   void handle(int from, Question question, Consumer<Answer> answer) {
     if (awaitsRestoration() || (question instanceof Question.Change && wouldFollowLoss())) {
       answer.accept(elsewhere.get());

@@ -33,7 +33,8 @@ public final class Restoration {
         server.revision(),
         donor,
         donorRevision);
-    if (donorRevision > server.revision()) {
+    // An older copy is better than a mixture, in which entries name others that are not there.
+    if (donorRevision > (server.isHalfRestored() ? 0 : server.revision())) {
       copyAfter(Bytes.EMPTY, donor, donorRevision, done);
     } else {
       propose(new Command.Reopen(losses, donorRevision), done, done);

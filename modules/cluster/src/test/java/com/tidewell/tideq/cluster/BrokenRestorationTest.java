@@ -1,0 +1,42 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Queue;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The catalog is on 1, 2 and 3, and only node 4 has a newer copy than its survivor. */
+class BrokenRestorationTest {
+  @ParameterizedTest
+  @CsvSource({"52, 2", "52, 3", "52, 4", "53, 3", "54, 3", "54, 4", "55, 3", "55, 4", "56, 4"})
+  void aDonorThatDiesLeavesNoMixtureOfTwoCatalogs(long seed, int messages) {
+    var cluster = new TestCluster(seed, 4, 1);
+    // Enough for several pages, with one change on the first and one on the last.
+    for (int i = 0; i < 1500; i++) cluster.create(1, "m".repeat(70) + i);
+    cluster.create(1, "z".repeat(80));
+    cluster.simulation.runFor(500);
+    cluster.network.isolate(3);
+    cluster.on(4, node -> node.directory().delete(ACCOUNT, "z".repeat(80)));
+    cluster.create(4, "aardv");
+    cluster.kill(1, 2);
+    cluster.simulation.runFor(3_000);
+    cluster.network.heal();
+
+    var accepted = cluster.begin(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+    int before = cluster.messages.count(List.of(4, 3));
+    cluster.simulation.runUntil(() -> cluster.messages.count(List.of(4, 3)) > before + messages);
+    cluster.kill(4);
+    cluster.simulation.runFor(30_000);
+    // The crash may also come before the loss is accepted.
+    if (accepted.isCompletedExceptionally())
+      cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+
+    assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 2000)))
+        .hasSize(1501);
+  }
+}
