@@ -22,7 +22,7 @@ public final class ReplicatedStateStore implements StateStore {
   /** A page takes about a kilobyte. */
   public static final int DEFAULT_CACHED_PAGES = 8192;
 
-  private static final int MAX_ENTRY_BYTES = 64 << 10;
+  private static final int MAX_ENTRY_BYTES = 16 << 10;
   private static final int SPARE_WAITERS = 32;
   private static final Floor NO_FLOOR = new Floor(0, 0);
 
