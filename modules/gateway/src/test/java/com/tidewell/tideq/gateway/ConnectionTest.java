@@ -7,7 +7,6 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterClock;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -273,14 +272,8 @@ class ConnectionTest {
             .limit(40)
             .toList();
 
-    node.loop.runFor(1);
-
-    var answers = sockets.stream().map(TestNode.Socket::read).toList();
-    assertThat(answers).filteredOn(Objects::isNull).hasSizeBetween(1, (1 << 20) / 30_000);
-    assertThat(answers)
-        .filteredOn(Objects::nonNull)
-        .isNotEmpty()
-        .allMatch(answer -> answer.status() == 503);
+    assertThat(sockets.getFirst().read()).isNull();
+    assertThat(sockets.getLast().read().status()).isEqualTo(503);
     sockets.forEach(TestNode.Socket::close);
     assertThat(node.call("SendMessage", SEND.replace("hello", "x".repeat(400_000))).status())
         .isEqualTo(200);
@@ -337,5 +330,35 @@ class ConnectionTest {
 
     assertThat(inPieces.write(send.substring(40_000)).read().status()).isEqualTo(200);
     assertThat(node.exchange(send).status()).isEqualTo(200);
+  }
+
+  @Test
+  void uploadsThatKeepComingAreNotCutOffForNewerOnes() {
+    String send = node.request("SendMessage", SEND.replace("hello", "x".repeat(110_000)));
+    var sockets = Stream.generate(node::connect).limit(3).toList();
+
+    for (int at = 0; at < send.length(); at += 10_000) {
+      String piece = send.substring(at, Math.min(at + 10_000, send.length()));
+      sockets.forEach(socket -> socket.write(piece));
+      node.loop.runFor(300);
+    }
+
+    assertThat(sockets).extracting(socket -> socket.read().status()).containsOnly(200);
+  }
+
+  @Test
+  void uploadsThatHaveNotStalledYetLeaveRoomForRequestsThatComeWhole() {
+    for (int length = 256 << 10; length >= 16 << 10; length /= 2) {
+      for (int i = 0; i < 8; i++)
+        node.connect()
+            .write(
+                "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: "
+                    + length
+                    + "\r\n\r\n"
+                    + " ".repeat(length / 2 + 1));
+    }
+
+    assertThat(node.call("SendMessage", SEND.replace("hello", "x".repeat(30_000))).status())
+        .isEqualTo(200);
   }
 }

@@ -371,11 +371,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
           () -> {
             if (number == uploadsEnded) giveWay();
           };
-      upload = new Uploads.Upload(connections.turnMillis(), signed, () -> connections.execute(end));
-      memory.uploads().add(upload);
+      upload = new Uploads.Upload(() -> connections.execute(end));
+      memory.uploads().add(upload, connections.turnMillis());
     }
-    memory.uploads().resize(upload, bytes);
-    if (memory.isHalfSpent()) memory.uploads().shed(connections.turnMillis(), 1);
+    long readBytes = call == null ? 0 : call.bodyLength();
+    boolean grew = memory.uploads().advance(upload, readBytes, bytes, connections.turnMillis());
+    if (memory.isHalfSpent()) memory.uploads().shed(connections.turnMillis());
+    if (grew && bytes >= LARGE_UPLOAD_BYTES && memory.isFullForUploads()) refuseUpload();
+  }
+
+  /** The rest of a body is read and dropped, so that its client gets to see the answer. */
+  private void refuseUpload() {
+    if (call == null) giveWay();
+    else refuse(Trouble.OVERLOADED, Phase.DISCARDING);
   }
 
   private void endUpload() {
@@ -433,7 +441,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
       refuse(Trouble.TOO_LARGE, afterRefusal);
     } else if (!current.append(in, start, count, maxBodyBytes)) {
       endUpload();
-      connections.budget().calls().uploads().shed(connections.turnMillis(), 0);
+      connections.budget().calls().uploads().shed(connections.turnMillis());
       refuse(Trouble.OVERLOADED, afterRefusal);
     } else if (last) {
       date(current);

@@ -46,9 +46,14 @@ public final class MemoryBudget implements WidePolls.Allowance {
     return heldBytes.get() > maxBytes / 4;
   }
 
-  /** From then on unfinished requests are held to their share. */
+  /** From then on stalled requests are held to their share. */
   boolean isHalfSpent() {
     return heldBytes.get() > maxBytes / 2;
+  }
+
+  /** The rest is kept for requests that are small, or come whole. */
+  boolean isFullForUploads() {
+    return heldBytes.get() > maxBytes - maxBytes / 4 && uploads.areOverShare();
   }
 
   Uploads uploads() {

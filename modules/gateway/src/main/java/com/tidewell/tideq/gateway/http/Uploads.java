@@ -1,62 +1,74 @@
 package com.tidewell.tideq.gateway.http;
 
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.LinkedHashSet;
 
 /**
  * A node's requests that hold memory but have not all arrived. No signature can be checked before
- * that, so they have no tenant, and the oldest give way when memory is short. Safe for any thread.
+ * that, so they have no tenant, and are judged by their progress. Safe for any thread.
  */
 final class Uploads {
-  /** A proxy's connections are signed whoever uses them, so theirs are only spared for a while. */
-  private static final long GRACE_MILLIS = 500;
+  private static final long STALL_MILLIS = 1_000;
 
-  /**
-   * One request.
-   *
-   * @param giveWay ends it, and is safe for any thread
-   */
-  record Upload(long startMillis, boolean onSignedConnection, Runnable giveWay) {}
+  /** A body is charged twice, so one step in each such span ends it within its 10 s. */
+  private static final int STEPS_IN_CHARGE = 20;
+
+  /** One request. */
+  static final class Upload {
+    private final Runnable giveWay;
+    private long heldBytes;
+    private long readAtStep;
+    private long stepMillis;
+
+    /** The task ends it, and is safe for any thread. */
+    Upload(Runnable giveWay) {
+      this.giveWay = giveWay;
+    }
+  }
 
   private final long shareBytes;
 
-  /** With what each holds, the oldest first. */
-  private final Object2LongLinkedOpenHashMap<Upload> unsigned =
-      new Object2LongLinkedOpenHashMap<>();
+  /** In the order of their last steps. */
+  private final LinkedHashSet<Upload> line = new LinkedHashSet<>();
 
-  private final Object2LongLinkedOpenHashMap<Upload> signed = new Object2LongLinkedOpenHashMap<>();
   private long heldBytes;
 
   Uploads(long shareBytes) {
     this.shareBytes = shareBytes;
   }
 
-  synchronized void add(Upload upload) {
-    lineOf(upload).put(upload, 0);
+  synchronized void add(Upload upload, long nowMillis) {
+    upload.stepMillis = nowMillis;
+    line.addLast(upload);
   }
 
-  /** Does nothing for one that has been told to give way. */
-  synchronized void resize(Upload upload, long bytes) {
-    var line = lineOf(upload);
-    if (line.containsKey(upload)) heldBytes += bytes - line.put(upload, bytes);
+  /** Returns whether it holds more than before. Ignores one that has been told to give way. */
+  synchronized boolean advance(Upload upload, long readBytes, long bytes, long nowMillis) {
+    if (!line.contains(upload)) return false;
+    long moreBytes = bytes - upload.heldBytes;
+    heldBytes += moreBytes;
+    upload.heldBytes = bytes;
+    if (readBytes - upload.readAtStep >= bytes / STEPS_IN_CHARGE) {
+      upload.readAtStep = readBytes;
+      add(upload, nowMillis);
+    }
+    return moreBytes > 0;
   }
 
   synchronized void remove(Upload upload) {
-    heldBytes -= lineOf(upload).removeLong(upload);
+    if (line.remove(upload)) heldBytes -= upload.heldBytes;
   }
 
-  /** Ends uploads until the rest are within their share, or only that many are left. */
-  synchronized void shed(long nowMillis, int spared) {
-    while (heldBytes > shareBytes && unsigned.size() + signed.size() > spared) {
-      boolean signedIsDue =
-          !signed.isEmpty() && nowMillis - signed.firstKey().startMillis >= GRACE_MILLIS;
-      if (unsigned.size() <= spared && !signedIsDue) return;
-      var oldest = unsigned.size() > spared ? unsigned.firstKey() : signed.firstKey();
-      remove(oldest);
-      oldest.giveWay.run();
+  /** One alone may be as large as the budget allows. */
+  synchronized boolean areOverShare() {
+    return heldBytes > shareBytes && line.size() > 1;
+  }
+
+  /** Ends those that have stalled, until the rest are within their share. */
+  synchronized void shed(long nowMillis) {
+    while (heldBytes > shareBytes && nowMillis - line.getFirst().stepMillis >= STALL_MILLIS) {
+      var stalled = line.getFirst();
+      remove(stalled);
+      stalled.giveWay.run();
     }
-  }
-
-  private Object2LongLinkedOpenHashMap<Upload> lineOf(Upload upload) {
-    return upload.onSignedConnection ? signed : unsigned;
   }
 }
