@@ -60,6 +60,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [`accept-loss` could go on from a replica that had been replaced](bug-loss-accepted-by-replaced-node.md)
 - [A malformed receipt for an absent queue got 404, not 400](bug-malformed-receipt-for-absent-queue.md)
 - [A move between two dead nodes never ended](bug-move-between-dead-nodes.md)
+- [A move task moved expired messages](bug-move-task-moved-expired.md)
+- [A held-up move task spent its count on newer messages](bug-move-task-took-newer-messages.md)
 - [Move tasks ran nodes out of heap](bug-move-tasks-stopped-nodes.md)
 - [No queue could be created on slow links, and no wide one beside eight dead shards](bug-no-shard-for-a-new-queue.md)
 - [A damaged node deleted the last good copy of a body](bug-old-log-deleted-for-room.md)

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param perSecond 0 if the tenant set no rate
  * @param toMove the messages that the queue held when the task began
  * @param inAllParts the same for all parts of a wide queue, which share the rate; else 0
+ * @param lastSequence the part's newest message when the task began; it moves no later one
  */
 public record Redrive(
     long id,
@@ -24,10 +25,15 @@ public record Redrive(
     long toMove,
     long inAllParts,
     long startedWallMillis,
-    Start start)
+    Start start,
+    long lastSequence)
     implements Encodable {
+  /** The {@link #lastSequence} of a task of storage format 2 or older. */
+  public static final long UNBOUNDED = Long.MAX_VALUE;
+
   private static final int HAS_DESTINATION = 1;
   private static final int HAS_START = 2;
+  private static final int HAS_LAST = 4;
 
   /**
    * By then a call that began a task, and any that raced with it, has reached every part it will.
@@ -91,7 +97,8 @@ public record Redrive(
         toMove,
         inAllParts,
         startedWallMillis,
-        start);
+        start,
+        lastSequence);
   }
 
   /** Whether a start with that {@link Start#doubtfulCall} may be another attempt at this one's. */
@@ -115,10 +122,12 @@ public record Redrive(
 
   @Override
   public void encode(Encoder out) {
-    out.fixed64(id).choice(status).u8(HAS_START | (destination == null ? 0 : HAS_DESTINATION));
+    out.fixed64(id)
+        .choice(status)
+        .u8(HAS_START | HAS_LAST | (destination == null ? 0 : HAS_DESTINATION));
     if (destination != null) out.value(destination);
     out.number(perSecond).number(moved).number(toMove).number(inAllParts).number(startedWallMillis);
-    out.value(start);
+    out.value(start).fixed64(lastSequence);
   }
 
   public static Redrive decode(Decoder in) {
@@ -134,6 +143,7 @@ public record Redrive(
         in.number(),
         in.number(),
         in.number(),
-        (flags & HAS_START) != 0 ? Start.decode(in) : Start.UNKNOWN);
+        (flags & HAS_START) != 0 ? Start.decode(in) : Start.UNKNOWN,
+        (flags & HAS_LAST) != 0 ? in.fixed64() : UNBOUNDED);
   }
 }

@@ -136,7 +136,8 @@ public final class WideRedrives {
         one.toMove() + other.toMove(),
         one.inAllParts(),
         one.startedWallMillis(),
-        one.start());
+        one.start(),
+        one.lastSequence());
   }
 
   private static Optional<Redrive> find(List<Redrive> tasks, long id) {

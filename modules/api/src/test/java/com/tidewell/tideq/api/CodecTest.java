@@ -89,7 +89,8 @@ class CodecTest {
                     4,
                     9,
                     5,
-                    new Redrive.Start(-3, 1, 4, "jobs")))),
+                    new Redrive.Start(-3, 1, 4, "jobs"),
+                    8))),
         new Reply.Admitted(3),
         new Reply.Purged(Reply.Purged.Standing.POSSIBLY_OWN, -7),
         new Reply.Arrivals(5, 6),
@@ -126,6 +127,16 @@ class CodecTest {
 
     assertThat(Redrive.decode(new Decoder(old.toBytes())))
         .isEqualTo(
-            new Redrive(7, Redrive.Status.RUNNING, PART, 2, 3, 4, 9, 5, Redrive.Start.UNKNOWN));
+            new Redrive(
+                7,
+                Redrive.Status.RUNNING,
+                PART,
+                2,
+                3,
+                4,
+                9,
+                5,
+                Redrive.Start.UNKNOWN,
+                Redrive.UNBOUNDED));
   }
 }

@@ -92,6 +92,10 @@ final class GroupOrder {
   private long searchedThrough;
   private int stepsLeft = SEARCH_STEPS;
   private int wanted;
+
+  /** The newest message that the present pick may take. */
+  private long pickThrough;
+
   private boolean moreToSearch;
 
   /** The group whose messages a search wants, or null if any that can be delivered will do. */
@@ -107,13 +111,17 @@ final class GroupOrder {
     this.stream = stream;
   }
 
-  /** Fills the list with up to {@code max} visible messages that are not reserved. */
-  void pick(int max, LongList picked) {
+  /**
+   * Fills the list with up to {@code max} visible messages that are not reserved, and none after
+   * {@code last}.
+   */
+  void pick(int max, long last, LongList picked) {
+    pickThrough = last;
     stepsLeft = SEARCH_STEPS;
     findDeliverable(max, picked);
-    if (picked.size() < max && searchedThrough < view.lastSequence()) {
+    if (picked.size() < max && searchedThrough < last) {
       wanted = max - picked.size();
-      search(view.lastSequence(), true);
+      search(last, true);
       findDeliverable(max, picked);
     }
     moreToSearch = stepsLeft <= 0;
@@ -184,6 +192,7 @@ final class GroupOrder {
     int passed = 0;
     while (picked.size() < max && groupsLeft.hasNext()) {
       var group = groupsLeft.next();
+      if (group.rank > pickThrough) return;
       passed++;
       if (takeKnown(group, max, picked) && searchForMore(group, max - picked.size(), passed)) {
         picked.clear();
@@ -199,7 +208,7 @@ final class GroupOrder {
     for (int i = 0; i < group.members.size() && picked.size() < max; i++) {
       long member = group.members.getLong(i);
       if (member > knownThrough) break;
-      if (!isFree(member)) return false;
+      if (member > pickThrough || !isFree(member)) return false;
       picked.add(member);
     }
     return picked.size() < max;
@@ -220,7 +229,7 @@ final class GroupOrder {
     wanted = missing;
     mostUnblocked = passed + WAITING_GROUPS;
     filling = group;
-    if (wantsMore()) search(view.lastSequence(), true);
+    if (wantsMore()) search(pickThrough, true);
     filling = null;
     return searchedThrough > from;
   }

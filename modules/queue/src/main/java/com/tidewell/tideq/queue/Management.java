@@ -116,7 +116,8 @@ final class Management {
               toMove,
               call.inAllParts(),
               stores.loop().wallMillis(),
-              call.start());
+              call.start(),
+              view.lastSequence());
       changeRedrives(exchange, profile -> profile.withNewRedrive(task));
     });
   }

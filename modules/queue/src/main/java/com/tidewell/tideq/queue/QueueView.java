@@ -100,8 +100,13 @@ final class QueueView extends CommittedView implements Prefetchable {
    * Fills the list with up to {@code max} messages to deliver. The caller reserves or offers all.
    */
   void pick(int max, LongList picked) {
+    pickThrough(Long.MAX_VALUE, max, picked);
+  }
+
+  /** The same, among the messages up to that one. */
+  void pickThrough(long through, int max, LongList picked) {
     picked.clear();
-    long last = lastSequence();
+    long last = Math.min(through, lastSequence());
     if (fifo) {
       pickInGroups(max, last, picked);
       return;
@@ -117,6 +122,10 @@ final class QueueView extends CommittedView implements Prefetchable {
   /** Whether the last pick stopped looking to keep its turn short, so that more may be found. */
   boolean hasMoreToSearch() {
     return isBehindTime() || (groups != null && groups.hasMoreToSearch());
+  }
+
+  boolean hasVisibleThrough(long through) {
+    return nextVisible(1) <= Math.min(through, lastSequence());
   }
 
   /** After an empty pick: whether it passed over a message that another call may yet give up. */
@@ -238,7 +247,7 @@ final class QueueView extends CommittedView implements Prefetchable {
         return;
       }
     }
-    ensureGroups().pick(max, picked);
+    ensureGroups().pick(max, last, picked);
     recharge();
   }
 

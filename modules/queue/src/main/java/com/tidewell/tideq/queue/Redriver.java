@@ -120,16 +120,21 @@ final class Redriver {
     hold.awaitTurn(
         stores.loop(),
         () -> {
-          boolean reads = isUnchanged(view, task) && pickBatch(view, task, hold);
+          boolean reads = mayGoOn(view, task) && pickBatch(view, task, hold);
           if (!reads) hold.set(0);
         });
   }
 
-  /** If not, it starts the step over. */
-  private boolean isUnchanged(QueueView view, Redrive task) {
-    if (shard.leads() && !view.isDiscarded() && task.equals(view.profile().activeRedrive()))
-      return true;
-    stepAfter(0, view.subject());
+  /**
+   * Whether the task is as it was, and no message is due to expire. If not, it starts the step
+   * over.
+   */
+  private boolean mayGoOn(QueueView view, Redrive task) {
+    if (!shard.leads() || view.isDiscarded() || !task.equals(view.profile().activeRedrive()))
+      stepAfter(0, view.subject());
+    else if (shard.retention().isDue(view))
+      shard.retention().enforce(view, sure -> stepAfter(sure ? 0 : WAIT_MILLIS, view.subject()));
+    else return true;
     return false;
   }
 
@@ -140,11 +145,12 @@ final class Redriver {
     long left = task.toMove() - task.moved() - progress.unreadable.size();
     long max = Math.min(left, takeAllowance(progress, task));
     var picked = new LongArrayList();
-    if (max > 0) view.pick((int) max, picked);
+    if (max > 0) view.pickThrough(task.lastSequence(), (int) max, picked);
     if (picked.isEmpty()) {
       if (max > 0 && view.hasMoreToSearch()) stepAfter(WAIT_MILLIS, view.subject());
-      else if (max > 0 && progress.unreadable.isEmpty() && view.visibleCount() > 0)
-        stepAfter(HELD_UP_MILLIS, view.subject());
+      else if (max > 0
+          && progress.unreadable.isEmpty()
+          && view.hasVisibleThrough(task.lastSequence())) stepAfter(HELD_UP_MILLIS, view.subject());
       else endPass(view.subject(), task, progress);
       return false;
     }
@@ -166,7 +172,7 @@ final class Redriver {
         entries,
         bodies -> {
           hold.set(0);
-          if (isUnchanged(view, task)) begin(view, task, candidates, bodies, ended);
+          if (mayGoOn(view, task)) begin(view, task, candidates, bodies, ended);
           else ended.run();
         });
     return true;

@@ -294,4 +294,22 @@ class FifoQueueTest {
     assertThat(queue.newestRedrive().status()).isEqualTo(Redrive.Status.COMPLETED);
     assertThat(destination.drain()).containsExactly("m1", "m2", "m3", "m4");
   }
+
+  @Test
+  void heldUpRedriveSpendsItsCountOnNoNewerMessage() {
+    var destination = shards.queueOn(1, FIFO);
+    queue.sendToGroup(1, numbered("m", 5));
+    var head = queue.receiveOne(60);
+    queue.call(new Call.StartRedrive(7, destination.part, 0, 0));
+    queue.sendToGroup(2, numbered("other", 4));
+    queue.sendToGroup(1, numbered("later", 2));
+    simulation.runFor(10_000);
+
+    queue.delete(head);
+    simulation.runFor(2_000);
+
+    assertThat(queue.newestRedrive().status()).isEqualTo(Redrive.Status.COMPLETED);
+    assertThat(destination.drain()).containsExactly("m1", "m2", "m3", "m4");
+    assertThat(queue.drain()).hasSize(6);
+  }
 }

@@ -1,0 +1,53 @@
+package com.tidewell.tideq.queue;
+
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static com.tidewell.tideq.queue.TestQueue.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.api.Rules;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which messages a redrive may take. */
+class RedriveScopeTest {
+  private final SimulatedShards shards = new SimulatedShards(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newerMessagesDoNotStandInForThoseThatWereDeleted(boolean fifo) {
+    var dead = shards.queueOn(0, fifo ? FIFO : STANDARD);
+    var jobs = shards.queueOn(1, dead.rules);
+    long group = fifo ? 1 : 0;
+    dead.sendToGroup(group, numbered("old", 10));
+    dead.call(new Call.StartRedrive(7, jobs.part, 1, 0));
+    shards.simulation.runFor(500);
+
+    dead.drain();
+    dead.sendToGroup(group, numbered("new", 3));
+    shards.simulation.runFor(10_000);
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+    assertThat(dead.drain()).isEqualTo(numbered("new", 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1_250, 1_500, 1_750})
+  void nothingMovesOnceAShorterRetentionHasExpiredIt(int runMillis) {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    dead.send(numbered("old", 3_000));
+    shards.simulation.runFor(65_000);
+    dead.call(new Call.StartRedrive(7, jobs.part, 0, 0));
+    shards.simulation.runFor(runMillis);
+
+    dead.configure(new Rules(false, 60, STANDARD.maxInFlight(), null));
+    long moved = dead.newestRedrive().moved();
+    shards.simulation.runFor(4_000);
+
+    assertThat(jobs.tally().visible()).isPositive().isEqualTo(moved);
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+  }
+}
