@@ -1,6 +1,6 @@
 # A deletion that was given up ran 40 s later
 
-**Fixed.**
+**Fixed,** and [mended again](bug-cut-off-deletion.md) for a catalog that loses its majority.
 
 **Found by** an independent tester of the catalog. A machine was suspended with a `DeleteQueue` in its sockets. The client gave up, ten more sends were acknowledged, and on waking the queue went with them.
 

@@ -5,6 +5,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 ## Open, or fixed only in part
 
 - [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
+- [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
 - [A device with no room stalls its node](bug-device-with-no-room.md)
 - [A receive was empty while a message waited](bug-empty-while-a-message-waited.md)
 - [The example worker waited on a hung node for longer than its lease](bug-example-worker-outwaited-lease.md)
@@ -51,6 +52,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Lapsed leases stayed charged](bug-lapsed-leases-stayed-charged.md)
 - [A late send or purge reached the name's next queue](bug-late-call-reached-next-queue.md)
 - [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
+- [Changes on a dead shard held up their tenant's other changes](bug-dead-shard-held-turns.md)
 - [A refused or repeated start of a move task moved messages](bug-late-move-task.md)
 - [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
 - [A late heartbeat undid the worker's next extension](bug-late-visibility-change.md)

@@ -167,8 +167,16 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** From a follower: that tenant has spent its share of the follower's memory. */
   record Crowded(long account) implements Call<Reply.Done> {}
 
-  /** Commits the request's version, with these rules, in both of the shard's groups. */
-  record Configure(Rules rules) implements Call<Reply.Done> {}
+  /**
+   * Commits the request's version, with these rules, in both of the shard's groups.
+   *
+   * @param held whether moves to the queue must wait for a later version
+   */
+  record Configure(Rules rules, boolean held) implements Call<Reply.Done> {
+    public Configure(Rules rules) {
+      this(rules, false);
+    }
+  }
 
   /** Seals the subject and closes all its messages for good. */
   record Drop() implements Call<Reply.Done> {}

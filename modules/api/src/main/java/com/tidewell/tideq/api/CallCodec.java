@@ -47,7 +47,7 @@ final class CallCodec {
           CallHead.write(out, CallKind.FIND_ARRIVALS).number(find.sourceSubject());
       case Call.Check _ -> CallHead.write(out, CallKind.CHECK);
       case Call.Configure configure ->
-          CallHead.write(out, CallKind.CONFIGURE).value(configure.rules());
+          CallHead.write(out, CallKind.CONFIGURE).value(configure.rules()).bool(configure.held());
       case Call.Drop _ -> CallHead.write(out, CallKind.DROP);
       case Call.StartRedrive(
               long id,
@@ -100,7 +100,7 @@ final class CallCodec {
       case CROWDED -> new Call.Crowded(in.signed());
       case FIND_ARRIVALS -> new Call.FindArrivals(in.number());
       case CHECK -> new Call.Check();
-      case CONFIGURE -> new Call.Configure(Rules.decode(in));
+      case CONFIGURE -> new Call.Configure(Rules.decode(in), in.bool());
       case DROP -> new Call.Drop();
       case START_REDRIVE ->
           new Call.StartRedrive(

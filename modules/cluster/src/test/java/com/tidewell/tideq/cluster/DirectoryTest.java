@@ -6,8 +6,10 @@ import static com.tidewell.tideq.cluster.TestCluster.settings;
 import static com.tidewell.tideq.cluster.TestCluster.shardOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.AttemptTag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -149,16 +151,40 @@ class DirectoryTest {
   }
 
   @Test
-  void deletionThatTimedOutIsFinishedOnceItsShardIsBack() {
+  void deletionThatNeverReachedItsShardIsGivenUpOnceThatIsBack() {
     var cluster = new TestCluster(10, 5, 5);
-    var queue =
-        cluster.queueOnEachShard(1).stream()
-            .filter(each -> cluster.hosts(shardOf(each)).containsAll(List.of(4, 5)))
-            .findFirst()
-            .orElseThrow();
+    var queue = queueOnNodes4And5(cluster);
+    cluster.send(1, queue, "kept");
     cluster.kill(4, 5);
     assertThat(cluster.refusal(1, node -> node.directory().delete(ACCOUNT, queue.name())))
         .isEqualTo(Refusal.UNAVAILABLE);
+    cluster.kill(1);
+
+    cluster.start(1, 4, 5);
+
+    cluster.eventually(
+        30_000, () -> cluster.node(2).backend(0).directory().known(ACCOUNT, queue.name()) != null);
+    assertThat(cluster.drain(2, cluster.lookUp(2, queue.name()))).containsExactly("kept");
+  }
+
+  private static Queue queueOnNodes4And5(TestCluster cluster) {
+    return cluster.queueOnEachShard(1).stream()
+        .filter(each -> cluster.hosts(shardOf(each)).containsAll(List.of(4, 5)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void deletionThatTimedOutIsFinishedOnceItsShardIsBack() {
+    var cluster = new TestCluster(10, 5, 5);
+    var queue = queueOnNodes4And5(cluster);
+    var gateway = cluster.node(1).backend(1);
+    var call = new CallStamp(1, AttemptTag.ANY, 0, gateway.loop().clusterClock().nowMillis());
+    var deletion = cluster.begin(1, node -> node.directory().delete(ACCOUNT, queue.name(), call));
+    cluster.simulation.runUntil(
+        () -> gateway.directory().lastDeletion(ACCOUNT, queue.name()) != null);
+    cluster.kill(4, 5);
+    assertThat(cluster.refusal(deletion)).isEqualTo(Refusal.UNAVAILABLE);
     cluster.kill(1);
 
     cluster.start(1, 4, 5);

@@ -40,7 +40,7 @@ class LateCatalogWriteTest {
 
   @Test
   void itHasNoEffect() {
-    assertThat(cluster.refusal(shortenRetention(40_000))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(tag(40_000))).isEqualTo(Refusal.UNAVAILABLE);
     cluster.simulation.runFor(45_000);
 
     assertThat(cluster.lookUp(1, "jobs").settings()).isEqualTo(queue.settings());
@@ -48,7 +48,7 @@ class LateCatalogWriteTest {
 
   @Test
   void itHasNoEffectThoughLogTimeHasStoodStillMeanwhile() {
-    var call = shortenRetention(40_000);
+    var call = tag(40_000);
     cluster.simulation.runFor(100);
     for (int from : REPLICAS) for (int to : REPLICAS) if (from != to) cluster.network.cut(from, to);
     cluster.simulation.runFor(36_000);
@@ -61,10 +61,10 @@ class LateCatalogWriteTest {
 
   @Test
   void oneThatIsSlowButInTimeIsMade() {
-    var _ = shortenRetention(5_000);
+    var _ = tag(5_000);
     cluster.simulation.runFor(20_000);
 
-    assertThat(cluster.lookUp(1, "jobs").settings().rules().retentionSeconds()).isEqualTo(60);
+    assertThat(cluster.lookUp(1, "jobs").settings().tags()).containsKey("late");
   }
 
   @Test
@@ -72,7 +72,7 @@ class LateCatalogWriteTest {
     long arrivedMillis = cluster.node(GATEWAY).backend(1).loop().clusterClock().nowMillis();
     cluster.simulation.runFor(12_000);
 
-    var _ = shortenRetention(5_000, new CallStamp(1, AttemptTag.ANY, 0, arrivedMillis));
+    var _ = tag(5_000, new CallStamp(1, AttemptTag.ANY, 0, arrivedMillis));
     cluster.simulation.runFor(20_000);
 
     assertThat(cluster.lookUp(1, "jobs").settings()).isEqualTo(queue.settings());
@@ -101,13 +101,13 @@ class LateCatalogWriteTest {
     cluster.on(1, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED)));
   }
 
-  private CompletableFuture<Queue> shortenRetention(long delayMillis) {
-    return shortenRetention(delayMillis, null);
+  private CompletableFuture<Queue> tag(long delayMillis) {
+    return tag(delayMillis, null);
   }
 
-  private CompletableFuture<Queue> shortenRetention(long delayMillis, @Nullable CallStamp call) {
+  private CompletableFuture<Queue> tag(long delayMillis, @Nullable CallStamp call) {
     UnaryOperator<QueueSettings> change =
-        held(delayMillis, old -> old.with(draft -> draft.retentionSeconds = 60));
+        held(delayMillis, old -> old.with(draft -> draft.tags.put("late", "")));
     return cluster.begin(GATEWAY, node -> node.directory().update(ACCOUNT, "jobs", change, call));
   }
 

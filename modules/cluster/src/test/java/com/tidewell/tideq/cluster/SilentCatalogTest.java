@@ -160,6 +160,33 @@ class SilentCatalogTest {
     assertThat(changes).hasSize(12).filteredOn(each -> !each.isDone()).hasSize(4);
   }
 
+  @Test
+  void changesThatWaitForADeadShardHoldUpNoOthersOfTheirAccount() {
+    var catalog = cluster.hosts(Groups.CATALOG_SHARD);
+    int shard = TestCluster.shardOf(queueAwayFrom(catalog, cluster.queueOnEachShard(6)));
+    int via = catalog.getFirst();
+    var large = SETTINGS.with(draft -> draft.tags.put("large", "x".repeat(20_000)));
+    var stuck =
+        IntStream.range(0, 300)
+            .mapToObj(i -> cluster.create(via, "more-" + i))
+            .filter(queue -> TestCluster.shardOf(queue) == shard)
+            .limit(15)
+            .map(Queue::name)
+            .toList();
+    for (var name : stuck)
+      cluster.on(via, node -> node.directory().update(ACCOUNT, name, _ -> large));
+    killMajority(shard);
+    for (var name : stuck) {
+      var _ = cluster.begin(via, node -> node.directory().update(ACCOUNT, name, _ -> large));
+    }
+    cluster.simulation.runFor(1_000);
+
+    var creation = cluster.begin(via, node -> node.directory().create(ACCOUNT, "new", SETTINGS));
+    cluster.simulation.runFor(3_000);
+
+    assertThat(creation).isCompleted();
+  }
+
   private Queue queueAwayFrom(List<Integer> nodes, List<Queue> queues) {
     return queues.stream()
         .filter(

@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
@@ -22,7 +23,8 @@ final class Arrivals {
 
   /**
    * It skips the route's check: only the stream can say whether a deleted queue had them. A subject
-   * that is neither configured nor sealed is no queue's yet, and its sender waits.
+   * that is neither configured nor sealed is no queue's yet, and its sender waits. So does the
+   * sender to a held queue.
    */
   void admit(Exchange exchange, Call.Admit call) {
     if (!exchange.isLoaded()) return;
@@ -32,6 +34,10 @@ final class Arrivals {
       if (exchange.subject() == Part.NOWHERE.subject()) exchange.answer(new Reply.Admitted(0));
       else if (stores.stream().isSealed(exchange.subject())) appendOnce(exchange, call);
       else exchange.retry();
+      return;
+    }
+    if (view.profile().held()) {
+      exchange.refuse(Refusal.STALE_ROUTE);
       return;
     }
     if (view.profile().arrivalsFrom() != 0) {

@@ -32,7 +32,9 @@ final class Management {
     Runnable save =
         () ->
             stores.updateProfile(
-                subject, profile -> profile.configured(version, call.rules()), done(exchange));
+                subject,
+                profile -> profile.configured(version, call.rules(), call.held()),
+                done(exchange));
     stores.stream()
         .fence(
             subject,

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     other queue a search for delayed messages at a restart.
  * @param arrivalsFrom the same for messages that were moved here, and the search for a dead letter
  * @param redrives the newest first; only that one can be active
+ * @param held whether moves to it must wait, since its messages may be about to be destroyed
  */
 record Profile(
     long version,
@@ -25,9 +26,11 @@ record Profile(
     Rules rules,
     long delaysFrom,
     long arrivalsFrom,
-    List<Redrive> redrives)
+    List<Redrive> redrives,
+    boolean held)
     implements Encodable {
-  static final Profile NONE = new Profile(0, false, new Rules(false, 0, 0, null), 0, 0, List.of());
+  static final Profile NONE =
+      new Profile(0, false, new Rules(false, 0, 0, null), 0, 0, List.of(), false);
 
   private static final int KEPT_REDRIVES = 10;
 
@@ -35,25 +38,25 @@ record Profile(
     return !dropped && routeVersion >= version;
   }
 
-  Profile configured(long newVersion, Rules newRules) {
+  Profile configured(long newVersion, Rules newRules, boolean isHeld) {
     if (dropped || newVersion <= version) return this;
-    return new Profile(newVersion, false, newRules, delaysFrom, arrivalsFrom, redrives);
+    return new Profile(newVersion, false, newRules, delaysFrom, arrivalsFrom, redrives, isHeld);
   }
 
   Profile asDropped() {
-    return new Profile(version, true, rules, delaysFrom, arrivalsFrom, List.of());
+    return new Profile(version, true, rules, delaysFrom, arrivalsFrom, List.of(), false);
   }
 
   Profile withDelaysFrom(long sequence) {
     return delaysFrom != 0
         ? this
-        : new Profile(version, dropped, rules, sequence, arrivalsFrom, redrives);
+        : new Profile(version, dropped, rules, sequence, arrivalsFrom, redrives, held);
   }
 
   Profile withArrivalsFrom(long sequence) {
     return arrivalsFrom != 0
         ? this
-        : new Profile(version, dropped, rules, delaysFrom, sequence, redrives);
+        : new Profile(version, dropped, rules, delaysFrom, sequence, redrives, held);
   }
 
   @Nullable Redrive activeRedrive() {
@@ -74,7 +77,7 @@ record Profile(
       return this;
     var tasks = new ArrayList<>(redrives.subList(0, Math.min(redrives.size(), KEPT_REDRIVES - 1)));
     tasks.addFirst(task);
-    return new Profile(version, false, rules, delaysFrom, arrivalsFrom, tasks);
+    return new Profile(version, false, rules, delaysFrom, arrivalsFrom, tasks, held);
   }
 
   /** Changes that task if it is still active. A null status keeps the one that it has. */
@@ -99,7 +102,7 @@ record Profile(
   private Profile withRedrive(int index, Redrive task) {
     var tasks = new ArrayList<>(redrives);
     tasks.set(index, task);
-    return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, tasks);
+    return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, tasks, held);
   }
 
   @Override
@@ -110,6 +113,7 @@ record Profile(
         .number(delaysFrom)
         .number(arrivalsFrom)
         .list(redrives);
+    if (held) out.bool(true);
   }
 
   static Profile of(Revisioned record) {
@@ -120,6 +124,7 @@ record Profile(
         Rules.decode(in),
         in.number(),
         in.number(),
-        in.list(Redrive::decode));
+        in.list(Redrive::decode),
+        in.remaining() > 0 && in.bool());
   }
 }

@@ -92,10 +92,16 @@ public final class Transfer {
         () ->
             stores.updateProfile(
                 to,
-                profile -> profile.configured(to, rules).withDelaysFrom(1).withArrivalsFrom(1),
+                profile ->
+                    profile
+                        .configured(to, rules, /* isHeld= */ false)
+                        .withDelaysFrom(1)
+                        .withArrivalsFrom(1),
                 ifSure(seal, done));
     stores.updateProfile(
-        from, profile -> profile.configured(to, rules), ifSure(configureFresh, done));
+        from,
+        profile -> profile.configured(to, rules, /* isHeld= */ false),
+        ifSure(configureFresh, done));
   }
 
   private Consumer<Boolean> ifSure(Runnable next, Consumer<Outcome> done) {

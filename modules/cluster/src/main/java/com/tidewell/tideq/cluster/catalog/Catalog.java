@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
   private static final long ANSWER_MILLIS = 1_500;
 
+  /** Beyond every revision, and yet not that of a waiter which needs a barrier. */
+  private static final long UNREACHED = Long.MAX_VALUE - 1;
+
   /** A job that goes on when the copy has reached a revision, or sooner if it shows enough. */
   private static final class Waiter {
     final Job<?> job;
@@ -195,12 +198,26 @@ public final class Catalog {
     });
   }
 
+  /** Goes on once the tables show enough, which takes somebody else's write. */
+  public void await(Job<?> job, BooleanSupplier enough, Runnable next) {
+    home.execute(() -> {
+      if (enough.getAsBoolean()) {
+        job.resume(next);
+      } else if (lobby.admit(job)) {
+        var waiter = new Waiter(job, enough, _ -> next.run());
+        waiter.revision = UNREACHED;
+        waiters.add(waiter);
+      }
+    });
+  }
+
   /**
    * Makes the edits atomically, if none of their keys has changed since {@code asOf}, and goes on
    * once the tables show the outcome. It gives the write's revision, or 0 if a key had changed,
    * which an earlier attempt at this very write may have done. It refuses the job as CATALOG_FULL
    * if the edits would take their owner beyond its share of the budget. No copy of the write enters
-   * the log once the job's time is up.
+   * the log once the job's time is up by the log's clock. Yet one may take effect at any later
+   * time, if the catalog loses its majority meanwhile.
    */
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
     home.execute(() -> {

@@ -5,8 +5,8 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 
 /**
- * A moment of the catalog's log time. That stands still between two leaders, so it measures real
- * time only within its term.
+ * A moment of the catalog's log time. That stands still between two leaders, so it compares only
+ * within its term. It also stands still while its leader is paused.
  */
 record LogTime(long term, long millis) implements Encodable {
   LogTime plus(long moreMillis) {

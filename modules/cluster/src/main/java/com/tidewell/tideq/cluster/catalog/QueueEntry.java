@@ -27,7 +27,12 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
     CONFIGURING,
     SETTLED,
     /** They may still hold the queue. */
-    DELETING
+    DELETING,
+    /**
+     * A change that destroys messages may follow, however late. So this version is nobody's route,
+     * and shards that have it take no message.
+     */
+    HELD
   }
 
   /** The entry that begins a change. */

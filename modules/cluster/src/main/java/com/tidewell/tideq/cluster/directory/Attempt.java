@@ -79,6 +79,12 @@ public final class Attempt {
         });
   }
 
+  /** Writes a harmless step towards its change, with no note. It goes on whatever the outcome. */
+  void prepare(Job<?> job, long asOf, Edit edit, Runnable next) {
+    if (isLate()) job.refuse(Refusal.UNAVAILABLE);
+    else catalog.write(job, asOf, List.of(edit), _ -> next.run());
+  }
+
   /** Whether it may no longer change anything. */
   public boolean isLate() {
     return call != null && (recent.find(call) != null || recent.isOvertaken(call));

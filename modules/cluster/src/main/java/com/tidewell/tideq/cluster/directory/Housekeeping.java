@@ -41,7 +41,7 @@ final class Housekeeping {
             new Chore.Task<>(
                 entry.queue().version(),
                 true,
-                job -> changes.finish(job, entry, () -> job.succeed(entry.queue()))));
+                job -> changes.takeOver(job, entry, () -> job.succeed(entry.queue()))));
   }
 
   /** Those whose dead-letter queue has a new subject. */

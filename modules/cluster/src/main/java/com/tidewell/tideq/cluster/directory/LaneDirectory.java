@@ -54,7 +54,7 @@ public final class LaneDirectory {
             new ShardPicker(loop, router, index, catalog.topology()),
             disks,
             lobby);
-    calls = new QueueCalls(loop, catalog, changes, lobby);
+    calls = new QueueCalls(loop, catalog, changes);
     queues = new RoutedQueues(loop, router, "");
     router.refreshWith(this::refresh);
   }

@@ -211,6 +211,12 @@ public final class LaneTenants implements Tenants {
       job.succeed(removed);
       return;
     }
+    if (current.state() == Tenant.State.ACTIVE) {
+      // The removal may commit however late, and would take all that was sent until then.
+      var suspension = tables.accounts.put(tenant.account(), current.with(Tenant.State.SUSPENDED));
+      attempt.prepare(job, asOf, suspension, () -> remove(job, tenant, attempt));
+      return;
+    }
     var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
     keysOf(tenant.account()).forEach(key -> edits.add(tables.keys.remove(key.id())));
     write(job, asOf, removed, edits, attempt, _ -> remove(job, tenant, attempt));

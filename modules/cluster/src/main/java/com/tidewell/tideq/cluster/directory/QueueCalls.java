@@ -8,7 +8,6 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.rpc.Job;
-import com.tidewell.tideq.cluster.rpc.Lobby;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -20,13 +19,11 @@ final class QueueCalls {
   private final QueueChanges changes;
   private final RecentCalls recent;
   private final RecentCalls creations;
-  private final Turns turns;
 
-  QueueCalls(Loop loop, Catalog catalog, QueueChanges changes, Lobby lobby) {
+  QueueCalls(Loop loop, Catalog catalog, QueueChanges changes) {
     this.changes = changes;
     recent = new RecentCalls(loop, catalog);
     creations = RecentCalls.ofCreations(loop, catalog);
-    turns = new Turns(lobby);
   }
 
   void create(
@@ -73,12 +70,6 @@ final class QueueCalls {
         job,
         name.account(),
         call,
-        (part, attempt) ->
-            turns.<T>take(
-                part,
-                name,
-                changes.textBytesOf(name),
-                turn -> change.accept(turn, attempt),
-                part::succeed));
+        (part, attempt) -> changes.inTurn(part, name, turn -> change.accept(turn, attempt)));
   }
 }

@@ -36,6 +36,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Anyone who meets a pending entry may do the last two, any number of times. A newer change may
  * overwrite a pending one, because it is made from that one's settings.
+ *
+ * <p>The first step can commit long after its call was given up. So before a change that destroys
+ * messages the queue is held, and takes no more. Only a live call goes on from a hold to such a
+ * change. The write that ends an abandoned hold conflicts with that one.
  */
 final class QueueChanges {
   private static final Logger LOG = LoggerFactory.getLogger(QueueChanges.class);
@@ -55,6 +59,7 @@ final class QueueChanges {
   private final ShardPicker picker;
   private final DiskRoom disks;
   private final RecentCalls recent;
+  private final Turns turns;
   private final Turns redirections;
 
   QueueChanges(
@@ -75,11 +80,17 @@ final class QueueChanges {
     this.routes = routes;
     this.picker = picker;
     recent = new RecentCalls(loop, catalog);
-    redirections = new Turns(lobby);
+    turns = new Turns(loop, lobby);
+    redirections = new Turns(loop, lobby);
+  }
+
+  /** Runs a client's change when its turn has come. */
+  <T> void inTurn(Job<T> job, QueueName name, Consumer<Job<T>> change) {
+    turns.take(job, name, textBytesOf(name), change, job::succeed);
   }
 
   /** What the queue's tags and policies weigh. */
-  long textBytesOf(QueueName name) {
+  private long textBytesOf(QueueName name) {
     var entry = queues.get(name);
     return entry == null ? 0 : entry.queue().settings().textBytes();
   }
@@ -194,6 +205,7 @@ final class QueueChanges {
 
   /** Ends a creation, once the queues that name this one for their dead letters point at it. */
   private void link(Job<Queue> job, Queue queue) {
+    turns.stepAsideSoon(job);
     var sources = new ArrayDeque<>(links.misdirectedTo(QueueName.of(queue)));
     int hands = Math.min(LINKS_AT_ONCE, sources.size());
     var done = new Gather<Boolean>(hands, _ -> job.succeed(queue));
@@ -239,24 +251,40 @@ final class QueueChanges {
       return;
     }
     // No other change destroys messages, so in doubt the others are made again.
-    if (settings.rules().retentionSeconds() < old.settings().rules().retentionSeconds()
-        && recent.mayBeRetry(attempt.call())) {
+    boolean destroys =
+        settings.rules().retentionSeconds() < old.settings().rules().retentionSeconds();
+    if (destroys && recent.mayBeRetry(attempt.call())) {
       job.refuse(Refusal.MAY_BE_RETRY);
       return;
     }
     Invariant.check(settings.width() >= old.settings().width(), "queue %s would lose parts", name);
     var changed = old.withSettings(settings, loop.wallMillis() / 1000);
-    picker.extend(
-        job,
-        old.parts(),
-        settings.width(),
-        parts ->
-            replace(
+    Runnable again = () -> update(job, name, change, attempt);
+    Runnable write =
+        () ->
+            picker.extend(
                 job,
-                asOf,
-                changed.widenedTo(parts),
-                attempt,
-                () -> update(job, name, change, attempt)));
+                old.parts(),
+                settings.width(),
+                parts -> replace(job, asOf, changed.widenedTo(parts), attempt, again));
+    if (destroys) whileHeld(job, asOf, entry, attempt, write, again);
+    else if (entry.phase() == QueueEntry.Phase.HELD) finish(job, entry, again);
+    else write.run();
+  }
+
+  /**
+   * Runs the write if all the queue's shards have this entry's hold, whoever began it. Otherwise
+   * the change must look at the queue again.
+   */
+  private void whileHeld(
+      Job<?> job, long asOf, QueueEntry entry, Attempt attempt, Runnable write, Runnable again) {
+    if (entry.phase() == QueueEntry.Phase.HELD) {
+      turns.stepAsideSoon(job);
+      routes.enact(job, entry, write, again);
+    } else {
+      var held = QueueEntry.begin(QueueEntry.Phase.HELD, entry.queue());
+      attempt.prepare(job, asOf, queues.put(QueueName.of(entry.queue()), held), again);
+    }
   }
 
   /** Adds parts unasked, so the queue's settings and its time of change stay as they are. */
@@ -377,14 +405,18 @@ final class QueueChanges {
     } else if (recent.mayBeRetry(call)) {
       job.refuse(Refusal.MAY_BE_RETRY);
     } else {
-      begin(
-          job,
-          asOf,
-          QueueEntry.Phase.DELETING,
-          entry.queue(),
-          attempt,
-          _ -> delete(job, name, target, attempt));
+      Runnable again = () -> delete(job, name, target, attempt);
+      Runnable write =
+          () ->
+              begin(job, asOf, QueueEntry.Phase.DELETING, entry.queue(), attempt, _ -> again.run());
+      if (isRemoved(name.account())) write.run();
+      else whileHeld(job, asOf, entry, attempt, write, again);
     }
+  }
+
+  private boolean isRemoved(long account) {
+    var tenant = catalog.tables().accounts.get(account);
+    return tenant != null && tenant.state() == Tenant.State.REMOVED;
   }
 
   private void endDeletion(Job<Boolean> job, QueueName name, boolean found) {
@@ -401,14 +433,43 @@ final class QueueChanges {
             .anyMatch(part -> later.parts().contains(part) || catalog.topology().isClosed(part));
   }
 
+  /** For a change whose caller has gone. A hold is ended, and what it was for is not done. */
+  void takeOver(Job<?> job, QueueEntry entry, Runnable next) {
+    if (entry.phase() != QueueEntry.Phase.HELD) {
+      finish(job, entry, next);
+      return;
+    }
+    var queue = entry.queue();
+    LongConsumer settle = _ -> finish(job, queues.get(QueueName.of(queue)), next);
+    // A caller that only waits for a slow shard keeps its head start.
+    routes.enact(
+        job,
+        entry,
+        () ->
+            begin(
+                job,
+                queue.version(),
+                QueueEntry.Phase.CONFIGURING,
+                queue,
+                recent.unnoted(),
+                settle),
+        next);
+  }
+
   /** Goes on once the entry's change, or one that has overwritten it, has been carried through. */
-  void finish(Job<?> job, @Nullable QueueEntry entry, Runnable next) {
+  private void finish(Job<?> job, @Nullable QueueEntry entry, Runnable next) {
     if (entry == null || entry.phase() == QueueEntry.Phase.SETTLED) {
       next.run();
       return;
     }
     var queue = entry.queue();
     var name = QueueName.of(queue);
+    Runnable again = () -> finish(job, queues.get(name), next);
+    turns.stepAsideSoon(job);
+    if (entry.phase() == QueueEntry.Phase.HELD) {
+      routes.awaitEndOfHold(job, entry, again);
+      return;
+    }
     routes.enact(
         job,
         entry,
@@ -419,7 +480,7 @@ final class QueueChanges {
                   : queues.put(name, new QueueEntry(QueueEntry.Phase.SETTLED, queue));
           catalog.write(job, queue.version(), List.of(edit), _ -> next.run());
         },
-        () -> finish(job, queues.get(name), next));
+        again);
   }
 
   private void begin(

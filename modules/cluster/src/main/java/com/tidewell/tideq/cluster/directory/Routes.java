@@ -69,7 +69,7 @@ final class Routes {
     return switch (entry.phase()) {
       case SETTLED -> entry.queue();
       case CONFIGURING -> enacted.contains(entry.queue().version()) ? entry.queue() : null;
-      case DELETING -> null;
+      case DELETING, HELD -> null;
     };
   }
 
@@ -81,7 +81,9 @@ final class Routes {
   void find(Job<Queue> job, QueueName name, boolean current) {
     var entry = queues.get(name);
     Runnable again = () -> find(job, name, current);
-    if (entry != null && entry.phase() != QueueEntry.Phase.DELETING) {
+    if (entry != null && entry.phase() == QueueEntry.Phase.HELD) {
+      awaitEndOfHold(job, entry, again);
+    } else if (entry != null && entry.phase() != QueueEntry.Phase.DELETING) {
       enact(job, entry, () -> job.succeed(entry.queue()), again);
     } else if (!current) {
       catalog.syncUnless(job, () -> isLive(queues.get(name)), synced -> find(job, name, synced));
@@ -90,6 +92,11 @@ final class Routes {
     } else {
       enact(job, entry, () -> job.refuse(Refusal.NO_SUCH_QUEUE), again);
     }
+  }
+
+  /** It waits for the shards first, or one that is down would look like a silent catalog. */
+  void awaitEndOfHold(Job<?> job, QueueEntry held, Runnable next) {
+    enact(job, held, () -> catalog.await(job, () -> isNewer(held.queue()), next), next);
   }
 
   /**
@@ -196,11 +203,17 @@ final class Routes {
   private void tellShards(QueueEntry entry) {
     var queue = entry.queue();
     enacting.computeIfAbsent(queue.version(), _ -> new ArrayList<>());
-    Call<?> call = isLive(entry) ? new Call.Configure(queue.settings().rules()) : new Call.Drop();
+    boolean holds = entry.phase() == QueueEntry.Phase.HELD;
+    Call<?> call =
+        isLive(entry) ? new Call.Configure(queue.settings().rules(), holds) : new Call.Drop();
     var watch = loop.schedule(Lobby.STALL_MILLIS, () -> stall(queue.version()));
     Gather.<Part, Reply>all(
         queue.parts(),
-        (part, done) -> router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, done),
+        (part, done) -> {
+          // A closed part takes no message as it is.
+          if (holds && catalog.topology().isClosed(part)) done.accept(new Reply.Done());
+          else router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, done);
+        },
         replies -> {
           watch.cancel();
           var worst = replies.stream().filter(Reply.Refused.class::isInstance).findFirst();

@@ -1,6 +1,8 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
@@ -14,6 +16,8 @@ import java.util.function.Consumer;
  * Lines up one loop's changes of queues. However small its request, a change makes copies of its
  * queue's whole entry, and of those that race for one queue all but one begin again. So a queue has
  * one under way, and an account as many as fit its share. The others hold nothing while they wait.
+ * One that waits long for a shard keeps only its queue's turn, so it holds one copy of an entry
+ * that the catalog's budget has room for.
  */
 final class Turns {
   private static final long BYTES_PER_ACCOUNT = 256 << 10;
@@ -23,6 +27,9 @@ final class Turns {
 
   /** In a long line every turn would otherwise come too late to be finished. */
   private static final long NEEDED_MILLIS = 1_000;
+
+  /** A sound shard has mostly answered by then. */
+  private static final long SHARD_MILLIS = 50;
 
   private static final class Turn {
     final Job<?> job;
@@ -48,10 +55,15 @@ final class Turns {
     long bytesUnderWay;
   }
 
+  private final Loop loop;
   private final Lobby lobby;
   private final Map<Long, Account> accounts = new HashMap<>();
 
-  Turns(Lobby lobby) {
+  /** The turns that count against their accounts' shares. */
+  private final Map<Job<?>, Turn> charged = new HashMap<>();
+
+  Turns(Loop loop, Lobby lobby) {
+    this.loop = loop;
     this.lobby = lobby;
   }
 
@@ -74,8 +86,21 @@ final class Turns {
     }
   }
 
+  /** Unless the job is over soon, its shard may be down, and others get its part of the share. */
+  void stepAsideSoon(Job<?> job) {
+    if (charged.containsKey(job)) loop.schedule(SHARD_MILLIS, () -> stepAside(job));
+  }
+
+  private void stepAside(Job<?> job) {
+    var turn = charged.remove(job);
+    if (turn == null) return;
+    var account = Invariant.present(accounts.get(turn.name.account()), "a turn's account");
+    account.bytesUnderWay -= turn.bytes;
+    beginWhatFits(account);
+  }
+
   private void end(Account account, SequencedSet<Turn> line, Turn turn) {
-    if (turn.begun) account.bytesUnderWay -= turn.bytes;
+    if (charged.remove(turn.job) != null) account.bytesUnderWay -= turn.bytes;
     account.ready.remove(turn);
     line.remove(turn);
     if (line.isEmpty()) account.lines.remove(turn.name);
@@ -88,6 +113,7 @@ final class Turns {
     while (!account.ready.isEmpty() && account.bytesUnderWay < BYTES_PER_ACCOUNT) {
       var turn = account.ready.removeFirst();
       turn.begun = true;
+      charged.put(turn.job, turn);
       account.bytesUnderWay += turn.bytes;
       lobby.leave(turn.job);
       turn.job.resume(
