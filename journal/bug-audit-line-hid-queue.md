@@ -11,3 +11,5 @@
 **Test.** `AuditLogTest.paddingHidesNeitherTheQueueNorTheAddressThatAProxyAdded`. It failed before.
 
 **Cost.** None.
+
+**The fix missed a case at first.** An independent tester of it found that HAProxy adds its address as a second line, and only the first was read. All lines are now joined: `AuditLogTest.aClientsOwnHeaderDoesNotHideTheLineThatAProxyAdded`.

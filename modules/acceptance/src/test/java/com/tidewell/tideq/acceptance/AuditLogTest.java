@@ -89,4 +89,21 @@ class AuditLogTest {
     assertThat(line.path("QueueUrl").asString()).matches(".*/\\d{12}/payroll").hasSize(300);
     assertThat(line.path("forwardedFor").asString()).endsWith("192.0.2.7");
   }
+
+  @Test
+  void aClientsOwnHeaderDoesNotHideTheLineThatAProxyAdded(DevCluster cluster, Tenant tenant)
+      throws Exception {
+    String url = tenant.createQueue("payroll");
+
+    tenant
+        .sqs(1)
+        .purgeQueue(r ->
+            r.queueUrl(url)
+                .overrideConfiguration(
+                    c -> c.putHeader("X-Forwarded-For", List.of("192.0.2.1", "192.0.2.7"))));
+
+    DevCluster.await("the line is written", () -> !done(cluster, tenant).isEmpty());
+    assertThat(done(cluster, tenant).getFirst().path("forwardedFor").asString())
+        .isEqualTo("192.0.2.1, 192.0.2.7");
+  }
 }

@@ -186,7 +186,7 @@ final class Audit {
     facts.append(",\"byKey\":").append(quote(caller.keyId()));
     facts.append(",\"from\":").append(quote(exchange.clientAddress()));
     if (exchange.headers().has(Header.X_FORWARDED_FOR))
-      add(facts, "forwardedFor", quote(exchange.headers().get(Header.X_FORWARDED_FOR)));
+      add(facts, "forwardedFor", quote(exchange.headers().getAll(Header.X_FORWARDED_FOR)));
     if (!caller.isAdmin()) {
       facts.append(",\"byTenant\":").append(quote(caller.tenantName()));
       facts.append(",\"path\":").append(quote(exchange.path()));

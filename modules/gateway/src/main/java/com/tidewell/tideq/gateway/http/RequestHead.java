@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
+import java.util.StringJoiner;
 
 /**
  * A request's line and headers, as offsets into one array. It is used again for a later request.
@@ -72,6 +73,16 @@ public final class RequestHead {
 
   public String get(Header header) {
     return text(start(header), end(header));
+  }
+
+  /** The values of all lines with that name, as the one list that they stand for. */
+  public String getAll(Header header) {
+    var values = new StringJoiner(", ");
+    for (int index = indexOf(header); index >= 0; ) {
+      values.add(text(valueStart(index), valueEnd(index)));
+      index = findHeader(offsets[offsetsOf(index)], offsets[offsetsOf(index) + 1], index + 1);
+    }
+    return values.toString();
   }
 
   public boolean startsWith(Header header, byte[] prefix) {
