@@ -333,4 +333,23 @@ class LossTest {
     assertThat(cluster.<Reply.Counts>on(2, node -> WideCalls.count(node.queues(), fresh)).visible())
         .isEqualTo(4);
   }
+
+  @Test
+  void lossIsNotAcceptedWhileTheSurvivorStillOpensItsReplicas() {
+    var old = cluster.queueOnEachShard(1).get(SHARD);
+    jobs(0, 20).forEach(job -> cluster.send(2, old, job));
+    cluster.simulation.runFor(500);
+    cluster.kill(1, 4, 5);
+    wipeAndStart(1, 5);
+    cluster.simulation.runFor(10_000);
+    cluster.replayMillis = 20_000;
+    cluster.start(4);
+    cluster.simulation.runFor(3_000);
+
+    assertThatThrownBy(() -> acceptLoss(SHARD)).hasMessageContaining("Nodes [4] do not answer");
+
+    cluster.simulation.runFor(30_000);
+    assertThat(acceptLoss(SHARD)).containsExactly(4);
+    assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(0, 20));
+  }
 }

@@ -62,6 +62,9 @@ final class TestCluster {
     }
   }
 
+  /** How long the second loop of a node that starts is busy, while its home loop answers. */
+  long replayMillis;
+
   final Simulation simulation;
   final SimNetwork network;
 
@@ -159,7 +162,10 @@ final class TestCluster {
     var disk = machine.disk.mount(process);
     if (format) NodeStorage.format(disk);
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
-    var loops = List.<Loop>of(process.newLoop(), process.newLoop());
+    var loops =
+        List.<Loop>of(
+            process.newLoop(),
+            replayMillis == 0 ? process.newLoop() : process.newBusyLoop(replayMillis));
     var spec =
         new NodeSpec(
             id, shards, cellSize, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS, WEIGHING);

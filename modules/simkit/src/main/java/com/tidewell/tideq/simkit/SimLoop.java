@@ -79,6 +79,12 @@ final class SimLoop implements Loop {
     return simulation.random();
   }
 
+  /** Call it before the first task. */
+  void beginAfter(long millis) {
+    turnDue = true;
+    simulation.afterMicros(millis * 1_000, this::turn);
+  }
+
   void wake() {
     if (turnDue) return;
     turnDue = true;

@@ -41,6 +41,13 @@ public final class SimProcess {
     return simulation;
   }
 
+  /** Its first turn comes late, as if it had a long log to replay. */
+  public Loop newBusyLoop(long millis) {
+    var loop = (SimLoop) newLoop();
+    loop.beginAfter(millis);
+    return loop;
+  }
+
   public Loop newLoop() {
     var loop = new SimLoop(this);
     loops.add(loop);

@@ -113,17 +113,22 @@ final class LastResort {
       Job<?> job, int shard, Set<Integer> goneNodes, Survey survey, Consumer<List<Integer>> next) {
     var name = Groups.describe(shard);
     var hosts = catalog.topology().placement(shard).hosts();
-    var silent =
-        hosts.stream().filter(node -> !survey.isUp(node) && !goneNodes.contains(node)).toList();
+
     var lost =
         Groups.of(shard).stream()
             .filter(group -> survey.leader(group) == null && !canElect(survey, group))
+            .toList();
+    // A node that is starting answers before it has opened its replicas.
+    var silent =
+        hosts.stream()
+            .filter(node -> !goneNodes.contains(node))
+            .filter(node -> lost.stream().anyMatch(group -> survey.view(group, node) == null))
             .toList();
     if (lost.isEmpty()) {
       job.reject("There is no loss to accept: %s has a majority of sound replicas.", name);
     } else if (!silent.isEmpty()) {
       job.reject(
-          "Nodes %s do not answer, and may still have the data of %s. Start them, or name them as gone.",
+          "Nodes %s do not answer for %s, and may still have its data. Start them and wait until they have opened it, or name them as gone.",
           silent, name);
     } else if (lost.stream().anyMatch(group -> survey.replicas(group).isEmpty())) {
       job.reject(
