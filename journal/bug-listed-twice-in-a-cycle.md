@@ -12,4 +12,4 @@
 
 **Cost.** A longer token.
 
-**What is left.** [A message that goes right round during its own move](bug-listed-twice-while-moving.md).
+**Fixed later.** [A message that goes right round during its own move](bug-listed-twice-while-moving.md).

@@ -57,6 +57,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
 - [A late heartbeat undid the worker's next extension](bug-late-visibility-change.md)
 - [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
+- [A message that went round a cycle during its own move was listed twice](bug-listed-twice-while-moving.md)
 - [A restarted leader set log time back](bug-log-time-lost-at-a-restart.md)
 - [A node exited with "log time would fall"](bug-loop-clock-fell.md)
 - [`accept-loss` could go on from a replica that had been replaced](bug-loss-accepted-by-replaced-node.md)

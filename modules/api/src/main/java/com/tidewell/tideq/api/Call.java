@@ -114,8 +114,18 @@ public sealed interface Call<R extends Reply> extends Encodable {
 
   record Count() implements Call<Reply.Counts> {}
 
-  /** Lists live messages in the order of their sequence numbers, without their bodies. */
-  record ListMessages(long afterSequence, int max) implements Call<Reply.Listing> {}
+  /**
+   * Lists live messages in the order of their sequence numbers, without their bodies.
+   *
+   * @param followsDeadLetters whether the listing has shown dead letters of another part, which may
+   *     be messages that are still leaving this one
+   */
+  record ListMessages(long afterSequence, int max, boolean followsDeadLetters)
+      implements Call<Reply.Listing> {
+    public ListMessages(long afterSequence, int max) {
+      this(afterSequence, max, false);
+    }
+  }
 
   /** Reads a message without claiming it. The reply is empty if it is gone. */
   record Get(long serial, Allowance allowance) implements Fetch {

@@ -31,7 +31,8 @@ final class CallCodec {
       case Call.ListMessages list ->
           CallHead.write(out, CallKind.LIST_MESSAGES)
               .number(list.afterSequence())
-              .number(list.max());
+              .number(list.max())
+              .bool(list.followsDeadLetters());
       case Call.Get get -> CallHead.write(out, CallKind.GET, get.allowance()).number(get.serial());
       case Call.FindDeadLetter find ->
           CallHead.write(out, CallKind.FIND_DEAD_LETTER, find.allowance())
@@ -90,7 +91,7 @@ final class CallCodec {
           new Call.Delete(changes(head, in).changes().stream().map(Call.Change::receipt).toList());
       case CHANGE_VISIBILITY -> changes(head, in);
       case COUNT -> new Call.Count();
-      case LIST_MESSAGES -> new Call.ListMessages(in.number(), in.smallNumber());
+      case LIST_MESSAGES -> new Call.ListMessages(in.number(), in.smallNumber(), in.bool());
       case GET -> new Call.Get(in.number(), head.allowance());
       case FIND_DEAD_LETTER -> new Call.FindDeadLetter(in.number(), in.number(), head.allowance());
       case PURGE -> new Call.Purge(DedupKey.decode(in), in.bool());

@@ -39,6 +39,9 @@ final class FakeShards implements Queues {
   /** The one part at which every attempt is said to hold a claim. */
   @Nullable Part claimedAt;
 
+  /** What every listed message is said to be a dead letter of. */
+  Message.@Nullable Origin listedOrigin;
+
   /** The latest watch on each part. None is ever answered by itself. */
   final Map<Part, CompletableFuture<Reply>> watches = new HashMap<>();
 
@@ -149,7 +152,7 @@ final class FakeShards implements Queues {
             messages.stream()
                 .skip(list.afterSequence())
                 .limit(list.max())
-                .map(each -> new Reply.Listed(each.sequence(), each.state(), 0, 0, 1, null))
+                .map(each -> new Reply.Listed(each.sequence(), each.state(), 0, 0, 1, listedOrigin))
                 .toList();
         long end = list.afterSequence() + page.size();
         yield new Reply.Listing(page, end < messages.size() ? end : 0, 0);

@@ -3,6 +3,8 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
@@ -142,6 +144,21 @@ class WideQueueTest {
                   .text("/Message/Body"))
           .isEqualTo("m" + i);
     }
+  }
+
+  @Test
+  void laterPartsAreToldThatAListingHasShownDeadLetters() {
+    node.shards.listedOrigin = new Message.Origin(9, 1, new Part(0, 9));
+    String token = "";
+    do {
+      var page = node.call("ListMessages", "{'QueueUrl':'wide','NextToken':'" + token + "'}");
+      token = page.json().path("NextToken").asString("");
+      node.shards.listedOrigin = null;
+    } while (!token.isEmpty());
+
+    assertThat(node.shards.callsOf(Call.ListMessages.class))
+        .extracting(Call.ListMessages::followsDeadLetters)
+        .containsExactly(false, true, true);
   }
 
   @Test

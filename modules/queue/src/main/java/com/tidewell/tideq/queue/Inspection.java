@@ -11,6 +11,7 @@ import com.tidewell.tideq.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +25,14 @@ final class Inspection {
   /** How much a page may read of dead letters' bodies, which hold their IDs. */
   private static final int MAX_LISTING_BYTES = 4 << 20;
 
+  private final Shard shard;
+  private final Engine.Courier courier;
   private final Stores stores;
   private final BodyBudget budget;
 
-  Inspection(Shard shard) {
+  Inspection(Shard shard, Engine.Courier courier) {
+    this.shard = shard;
+    this.courier = courier;
     stores = shard.stores();
     budget = shard.bodyBytes();
   }
@@ -57,8 +62,75 @@ final class Inspection {
           long after =
               Math.min(Math.max(call.afterSequence(), view.oldest() - 1), view.lastSequence());
           stores.stream().scan(view.subject(), after, page);
-          readBodies(exchange, page.deadLetters, bodies -> page.answer(exchange, bodies));
+          readBodies(
+              exchange,
+              page.deadLetters,
+              bodies -> {
+                var departed = page.open(bodies);
+                Runnable answer = () -> exchange.answer(page.without(departed));
+                if (departed.isEmpty()) answer.run();
+                else if (call.followsDeadLetters()) departed.askTargets(courier, exchange, answer);
+                else if (!view.takesMoves()) answer.run();
+                else
+                  findReturned(
+                      exchange,
+                      departed,
+                      Math.max(departed.firstSequence(), view.profile().arrivalsFrom() - 1),
+                      page.lastSequence,
+                      answer);
+              });
         });
+  }
+
+  /** Goes through the later tags a stretch at a time, and reads the bodies that may be copies. */
+  private void findReturned(
+      Exchange exchange, Departed departed, long after, long last, Runnable done) {
+    if (after >= last) {
+      done.run();
+      return;
+    }
+    if (!exchange.isOpen()) return;
+    exchange.confirmBoth(view -> {
+      var suspects = new ArrayList<Stores.Entry>();
+      long[] reached = {last};
+      long[] bytes = {0};
+      stores.stream()
+          .scan(
+              view.subject(),
+              after,
+              (sequence, timeMillis, tag, bodyBytes) -> {
+                if (departed.mayHaveReturnedAs(tag) && view.stateOf(sequence) != null) {
+                  suspects.add(new Stores.Entry(sequence, timeMillis, tag, bodyBytes));
+                  bytes[0] += bodyBytes;
+                }
+                boolean full = sequence - after >= MAX_STEPS || bytes[0] >= MAX_LISTING_BYTES;
+                if (full) reached[0] = sequence;
+                return !full && sequence < last;
+              });
+      readBodies(
+          exchange,
+          suspects,
+          bodies -> {
+            envelopes(suspects, bodies)
+                .forEach((sequence, envelope) -> {
+                  if (envelope.origin() != null)
+                    departed.noteDeadLetter(sequence, envelope.origin());
+                });
+            findReturned(exchange, departed, reached[0], last, done);
+          });
+    });
+  }
+
+  /** By sequence number, of those that could be read. */
+  private static Map<Long, Envelope> envelopes(
+      List<Stores.Entry> entries, List<@Nullable Bytes> bodies) {
+    var envelopes = new HashMap<Long, Envelope>();
+    for (int i = 0; i < bodies.size(); i++) {
+      var entry = entries.get(i);
+      var body = bodies.get(i);
+      if (body != null) envelopes.put(entry.sequence(), Envelope.open(entry.tag(), body));
+    }
+    return envelopes;
   }
 
   void get(Exchange exchange, Call.Get call) {
@@ -195,6 +267,7 @@ final class Inspection {
     private final int max;
     private final List<Reply.Listed> listed = new ArrayList<>();
     private final List<Stores.Entry> deadLetters = new ArrayList<>();
+    private final List<Departed.Leaving> leaving = new ArrayList<>();
     private final long lastSequence;
     private long deadLetterBytes;
     private int steps;
@@ -230,6 +303,16 @@ final class Inspection {
               record.allReceives(),
               Envelope.payloadBytes(tag, bodyBytes),
               null));
+      if (record.isMoving() && !record.isRedrive()) {
+        var id =
+            new Message.Origin(
+                view.subject(),
+                stores.stream().serial(view.subject(), sequence),
+                shard.part(view.subject()));
+        leaving.add(
+            new Departed.Leaving(
+                sequence, id, record.allReceives(), record.target(), record.revision()));
+      }
       if (Tag.isDeadLetter(tag)) {
         deadLetters.add(new Stores.Entry(sequence, timeMillis, tag, bodyBytes));
         deadLetterBytes += bodyBytes;
@@ -238,18 +321,24 @@ final class Inspection {
     }
 
     /** Takes the bodies of the page's dead letters. One without is listed under its own number. */
-    void answer(Exchange exchange, List<@Nullable Bytes> bodies) {
-      var envelopes = new HashMap<Long, Envelope>();
-      for (int i = 0; i < bodies.size(); i++) {
-        var entry = deadLetters.get(i);
-        var body = bodies.get(i);
-        if (body != null) envelopes.put(entry.sequence(), Envelope.open(entry.tag(), body));
-      }
+    Departed open(List<@Nullable Bytes> bodies) {
+      var envelopes = envelopes(deadLetters, bodies);
       listed.replaceAll(each -> {
         var envelope = envelopes.get(each.sequence());
         return envelope == null ? each : each.from(envelope.origin(), envelope.payload().length());
       });
-      exchange.answer(new Reply.Listing(listed, resumeAfter, lastSequence));
+      leaving.replaceAll(each -> {
+        var envelope = envelopes.get(each.sequence());
+        return envelope == null || envelope.origin() == null
+            ? each
+            : each.knownAs(envelope.origin());
+      });
+      return new Departed(leaving);
+    }
+
+    Reply.Listing without(Departed departed) {
+      listed.removeIf(each -> departed.hasArrived(each.sequence()));
+      return new Reply.Listing(listed, resumeAfter, lastSequence);
     }
   }
 }

@@ -39,7 +39,7 @@ public final class QueueEngine implements Engine {
     this.shard = new Shard(shard, stores, courier, names, limits, workspace);
     arrivals = new Arrivals(stores, this.shard.views());
     lookUps = new LookUps(stream);
-    inspection = new Inspection(this.shard);
+    inspection = new Inspection(this.shard, courier);
     management = new Management(this.shard);
     this.shard.start();
   }

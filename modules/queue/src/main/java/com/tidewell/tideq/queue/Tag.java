@@ -39,10 +39,19 @@ final class Tag {
 
   /** Only the body can say for sure. */
   static boolean mayHaveId(long tag, long idSubject, long idSequence) {
-    return (tag & ID_MASK) == idHash(idSubject, idSequence);
+    return idHash(tag) == idHash(idSubject, idSequence);
   }
 
-  private static long idHash(long idSubject, long idSequence) {
+  /** Whether a moved message may have been received that often before it came. */
+  static boolean mayHaveHad(long tag, int receives) {
+    return earlierReceives(tag) >= Math.min(receives, NUMBER_MASK);
+  }
+
+  static long idHash(long tag) {
+    return tag & ID_MASK;
+  }
+
+  static long idHash(long idSubject, long idSequence) {
     long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(idSubject) + idSequence) & ID_MASK;
     return hash == 0 ? ID_MASK : hash;
   }

@@ -30,15 +30,21 @@ final class Peeking {
    *
    * @param newest the part's last message at its first page, or 0 before that page. A later dead
    *     letter is left out: it may have been listed already, and come back round a cycle.
+   * @param metDeadLetters whether an earlier page had any. They all lie in the first part.
    */
-  private record Cursor(long subject, long sequence, long newest) {
+  private record Cursor(long subject, long sequence, long newest, boolean metDeadLetters) {
     static Cursor read(Decoder in) {
-      return new Cursor(in.number(), in.number(), in.remaining() > 0 ? in.number() : 0);
+      return new Cursor(
+          in.number(),
+          in.number(),
+          in.remaining() > 0 ? in.number() : 0,
+          in.remaining() > 0 && in.bool());
     }
 
     void write(Encoder out) {
       out.number(subject).number(sequence);
-      if (newest != 0) out.number(newest);
+      if (newest != 0 || metDeadLetters) out.number(newest);
+      if (metDeadLetters) out.bool(true);
     }
 
     boolean lists(Reply.Listed listed) {
@@ -54,10 +60,12 @@ final class Peeking {
     var token = QueueListings.token(exchange, Handles.Kind.MESSAGE_PAGE);
     var given = token == null ? null : Cursor.read(token);
     return queue -> {
-      var after = given != null ? given : new Cursor(queue.parts().getFirst().subject(), 0, 0);
+      var after =
+          given != null ? given : new Cursor(queue.parts().getFirst().subject(), 0, 0, false);
       var part = Routes.partOf(queue, after.subject());
       if (part == null) throw QueueListings.invalidToken();
-      var call = new Call.ListMessages(after.sequence(), max);
+      boolean isFirst = part.equals(queue.parts().getFirst());
+      var call = new Call.ListMessages(after.sequence(), max, after.metDeadLetters() && !isFirst);
       return exchange
           .call(queue, part, call)
           .thenApply(page ->
@@ -119,8 +127,14 @@ final class Peeking {
     int next = queue.parts().indexOf(part) + (resumeAfter == 0 ? 1 : 0);
     if (next == queue.parts().size()) return null;
     long newest = before.newest() == 0 ? page.lastSequence() : before.newest();
+    boolean metDeadLetters =
+        before.metDeadLetters() || page.messages().stream().anyMatch(each -> each.origin() != null);
     var cursor =
-        new Cursor(queue.parts().get(next).subject(), resumeAfter, resumeAfter == 0 ? 0 : newest);
+        new Cursor(
+            queue.parts().get(next).subject(),
+            resumeAfter,
+            resumeAfter == 0 ? 0 : newest,
+            metDeadLetters);
     return exchange.context().handles().seal(Handles.Kind.MESSAGE_PAGE, cursor::write);
   }
 
