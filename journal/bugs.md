@@ -28,6 +28,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A padded URL hid the queue from the audit log](bug-audit-line-hid-queue.md)
 - [A one-way cut of only the bulk link failed all calls between two ready nodes](bug-bulk-link-cut.md)
 - [Bursts of small changes ran nodes out of heap](bug-bursts-of-queue-changes.md)
+- [A cancelled wide move task went on](bug-cancel-overtook-start.md)
 - [A second press of Purge in the console took newer messages](bug-console-purged-twice.md)
 - [A node away from the catalog kept old routes, and beside a busy one old keys](bug-copy-not-borrowed.md)
 - [A cut-off node with no replica stayed ready](bug-cut-off-node-stayed-ready.md)
@@ -96,6 +97,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Shards stayed closed after their volumes came back](bug-volumes-brought-back.md)
 - [A rolled-back replica voted before its witness was heard](bug-vote-before-the-witness.md)
 - [A wide move task began with a burst](bug-wide-move-task-burst.md)
+- [A wide move task ran on its first part only, and showed COMPLETED](bug-wide-move-task-half-started.md)
 - [Long polls on wide queues got a neighbour's calls refused](bug-wide-polls-shut-out-neighbours.md)
 - [After widenings, idle small nodes refused a large send](bug-widened-refuses-large-send.md)
 - [Replicas that shared a zone were never moved apart](bug-zones-never-parted.md)

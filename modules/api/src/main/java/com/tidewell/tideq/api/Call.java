@@ -208,8 +208,17 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
   }
 
-  /** Stops the task if it is running. */
-  record CancelRedrive(long id) implements Call<Reply.Redrives> {}
+  /**
+   * Stops the task if it is running.
+   *
+   * @param barsStart whether a part that lacks the task records it as cancelled, so that a start
+   *     which is still under way does nothing
+   */
+  record CancelRedrive(long id, boolean barsStart) implements Call<Reply.Redrives> {
+    public CancelRedrive(long id) {
+      this(id, false);
+    }
+  }
 
   record ListRedrives() implements Call<Reply.Redrives> {}
 

@@ -61,7 +61,9 @@ final class CallCodec {
         out.number(perSecond).number(inAllParts).value(start);
       }
       case Call.CancelRedrive cancel ->
-          CallHead.write(out, CallKind.CANCEL_REDRIVE).fixed64(cancel.id());
+          CallHead.write(out, CallKind.CANCEL_REDRIVE)
+              .fixed64(cancel.id())
+              .bool(cancel.barsStart());
       case Call.ListRedrives _ -> CallHead.write(out, CallKind.LIST_REDRIVES);
       case Call.Admit admit ->
           CallHead.write(out, CallKind.ADMIT)
@@ -110,7 +112,7 @@ final class CallCodec {
               in.smallNumber(),
               in.number(),
               Redrive.Start.decode(in));
-      case CANCEL_REDRIVE -> new Call.CancelRedrive(in.fixed64());
+      case CANCEL_REDRIVE -> new Call.CancelRedrive(in.fixed64(), in.bool());
       case LIST_REDRIVES -> new Call.ListRedrives();
       case ADMIT -> new Call.Admit(in.number(), in.list(CallCodec::moved));
     };

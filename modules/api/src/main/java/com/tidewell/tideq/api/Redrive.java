@@ -58,6 +58,16 @@ public record Redrive(
       this(doubtfulCall, part, width, destinationName, 0);
     }
 
+    /** Whether this is the first of several parts, which decides and answers for them all. */
+    public boolean leadsOthers() {
+      return part == 0 && width > 1 && !equals(UNKNOWN);
+    }
+
+    /** The same start on another part. Only the first needs to know a doubtful call. */
+    public Start onPart(int index) {
+      return new Start(0, index, width, destinationName, follows);
+    }
+
     @Override
     public void encode(Encoder out) {
       out.fixed64(doubtfulCall).number(part).number(width).text(destinationName).fixed64(follows);
@@ -83,6 +93,16 @@ public record Redrive(
     public boolean isActive() {
       return this == RUNNING || this == CANCELLING;
     }
+  }
+
+  /** Stands for a task that was cancelled before it began on this part. */
+  public static Redrive barred(long id) {
+    return new Redrive(id, Status.CANCELLED, null, 0, 0, 0, 0, 0, Start.UNKNOWN, 0);
+  }
+
+  /** The call that begins this task, a first part's, on another part. */
+  public Call.StartRedrive startOn(int part) {
+    return new Call.StartRedrive(id, destination, perSecond, inAllParts, start.onPart(part));
   }
 
   /** It keeps its status if that is final or none is given. A cancelled task never completes. */
@@ -113,9 +133,8 @@ public record Redrive(
    * and its own share may have ended before the others have begun.
    */
   public boolean shutsOut(Redrive next) {
-    boolean decidesForOthers = start.part == 0 && start.width > 1 && !start.equals(Start.UNKNOWN);
     return status.isActive()
-        || (decidesForOthers
+        || (start.leadsOthers()
             && next.start.follows != id
             && Math.abs(next.startedWallMillis - startedWallMillis) < STARTING_MILLIS);
   }

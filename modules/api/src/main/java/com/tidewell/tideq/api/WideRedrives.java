@@ -31,18 +31,14 @@ public final class WideRedrives {
    * @param doubtfulCall as in {@link Redrive.Start}
    */
   public record Order(long id, long doubtfulCall, @Nullable Queue destination, int perSecond) {
-    private Call.StartRedrive forPart(int part, int width, long inAllParts, long follows) {
+    private Call.StartRedrive forFirstPart(int width, long inAllParts, long follows) {
       return new Call.StartRedrive(
           id,
           destination == null ? null : destination.parts().getFirst(),
           perSecond,
           inAllParts,
           new Redrive.Start(
-              part == 0 ? doubtfulCall : 0,
-              part,
-              width,
-              destination == null ? "" : destination.name(),
-              follows));
+              doubtfulCall, 0, width, destination == null ? "" : destination.name(), follows));
     }
   }
 
@@ -83,10 +79,23 @@ public final class WideRedrives {
         .thenApply(WideRedrives::merged);
   }
 
-  /** Gives the task, unless it is unknown or had ended by itself. */
+  /**
+   * Gives the task, unless it is unknown or had ended by itself. Until the first part has completed
+   * it, a start may still be on its way to the others.
+   */
   public static CompletableFuture<Optional<Redrive>> cancel(Queues via, Queue queue, long id) {
-    return WideCalls.onEveryPart(via, queue, new Call.CancelRedrive(id))
-        .thenApply(parts -> find(merged(parts), id).filter(WideRedrives::isCancelled));
+    var parts = queue.parts();
+    return via.call(queue, parts.getFirst(), new Call.CancelRedrive(id))
+        .thenCompose(first -> {
+          boolean barsStart =
+              find(first.tasks(), id)
+                  .filter(task -> task.status() != Redrive.Status.COMPLETED)
+                  .isPresent();
+          return parts.size() == 1
+              ? CompletableFuture.completedFuture(List.of(first))
+              : WideCalls.onEveryPart(via, queue, new Call.CancelRedrive(id, barsStart));
+        })
+        .thenApply(all -> find(merged(all), id).filter(WideRedrives::isCancelled));
   }
 
   /**
@@ -96,16 +105,13 @@ public final class WideRedrives {
   private static CompletableFuture<List<Redrive>> startParts(
       Queues via, Queue queue, Order order, long inAllParts, long follows) {
     var parts = queue.parts();
-    return via.call(queue, parts.getFirst(), order.forPart(0, parts.size(), inAllParts, follows))
+    return via.call(queue, parts.getFirst(), order.forFirstPart(parts.size(), inAllParts, follows))
         .thenCompose(first -> {
-          int width =
-              find(first.tasks(), order.id)
-                  .map(task -> Math.min(task.start().width(), parts.size()))
-                  .orElse(0);
+          var task = find(first.tasks(), order.id).orElse(null);
+          if (task == null) return CompletableFuture.completedFuture(first.tasks());
           var others =
-              IntStream.range(1, width)
-                  .mapToObj(i ->
-                      via.call(queue, parts.get(i), order.forPart(i, width, inAllParts, follows)))
+              IntStream.range(1, Math.min(task.start().width(), parts.size()))
+                  .mapToObj(i -> via.call(queue, parts.get(i), task.startOn(i)))
                   .toArray(CompletableFuture<?>[]::new);
           return CompletableFuture.allOf(others).thenApply(_ -> first.tasks());
         });

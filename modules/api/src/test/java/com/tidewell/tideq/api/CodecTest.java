@@ -41,7 +41,7 @@ class CodecTest {
         new Call.StartRedrive(-2, PART, 500, 77, new Redrive.Start(-3, 1, 4, "jobs")),
         new Call.Receive(1, 30, 0, 7, false, Allowance.ANY, true, 3),
         new Call.StartRedrive(2, null, 0, 0),
-        new Call.CancelRedrive(-2),
+        new Call.CancelRedrive(-2, true),
         new Call.ListRedrives(),
         new Call.Admit(9, List.of(new Call.Moved(8, -7, BODY))));
   }

@@ -254,6 +254,44 @@ class WideQueueTest {
     assertThat(cluster.drain(1, target)).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void taskWhoseGatewayStoppedAfterTheFirstPartDrainsThemAll(boolean firstLeaderDies) {
+    send(1, 3);
+    send(3, 2);
+    var start = new Redrive.Start(99, 0, 4, "target");
+    cluster.finish(
+        cluster.call(1, wide, new Call.StartRedrive(7, target.parts().getFirst(), 0, 5, start)));
+    if (firstLeaderDies) {
+      int leader = cluster.leader(wide.parts().getFirst().shard());
+      cluster.kill(leader);
+      cluster.start(leader);
+    }
+    cluster.simulation.runFor(15_000);
+
+    assertThat(latestRedrive())
+        .returns(Redrive.Status.COMPLETED, Redrive::status)
+        .returns(5L, Redrive::moved);
+    assertThat(cluster.drain(1, target)).hasSize(5);
+  }
+
+  @Test
+  void cancellationThatOvertakesTheStartOnOtherPartsStopsThemToo() {
+    send(0, 20);
+    send(1, 20);
+    // It names no width, so the first part's leader leaves the order of the calls to this test.
+    var start = new Call.StartRedrive(7, target.parts().getFirst(), 1, 40);
+    cluster.finish(cluster.call(1, wide, start));
+
+    Optional<Redrive> cancelled =
+        cluster.on(2, node -> WideRedrives.cancel(node.queues(), wide, 7));
+    cluster.on(1, node -> node.queues().call(wide, wide.parts().get(1), start));
+    cluster.simulation.runFor(10_000);
+
+    assertThat(latestRedrive().status()).isEqualTo(Redrive.Status.CANCELLED);
+    assertThat(cluster.drain(1, target)).hasSize((int) cancelled.orElseThrow().moved());
+  }
+
   private static Queues holdingStarts(Queues real, int fromPart, CompletableFuture<Void> until) {
     return new Queues() {
       @Override

@@ -30,6 +30,9 @@ public interface Engine {
     /** Empty if no queue has the subject. */
     String nameOf(long subject);
 
+    /** Those of the queue that has the subject. Empty if none has. */
+    List<Part> partsOf(long subject);
+
     /**
      * The part that stands for this one now: itself while a queue has it, or else one of the queue
      * that has taken its queue's name.

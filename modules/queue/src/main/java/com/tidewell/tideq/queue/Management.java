@@ -128,7 +128,9 @@ final class Management {
     exchange.confirmState(_ ->
         changeRedrives(
             exchange,
-            profile -> profile.withRedriveChanged(call.id(), Redrive.Status.CANCELLING, 0)));
+            profile ->
+                (call.barsStart() ? profile.withRedriveBarred(call.id()) : profile)
+                    .withRedriveChanged(call.id(), Redrive.Status.CANCELLING, 0)));
   }
 
   void listRedrives(Exchange exchange) {

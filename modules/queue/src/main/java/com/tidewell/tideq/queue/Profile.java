@@ -75,8 +75,18 @@ record Profile(
                     || other.mayBeFrom(task.start().doubtfulCall(), task.startedWallMillis()));
     if (dropped || known || (!redrives.isEmpty() && redrives.getFirst().shutsOut(task)))
       return this;
+    return withRedriveAdded(0, task);
+  }
+
+  /** Records the task as cancelled, unless it is known. An active one stays the first. */
+  Profile withRedriveBarred(long id) {
+    if (dropped || redrives.stream().anyMatch(task -> task.id() == id)) return this;
+    return withRedriveAdded(activeRedrive() == null ? 0 : 1, Redrive.barred(id));
+  }
+
+  private Profile withRedriveAdded(int index, Redrive task) {
     var tasks = new ArrayList<>(redrives.subList(0, Math.min(redrives.size(), KEPT_REDRIVES - 1)));
-    tasks.addFirst(task);
+    tasks.add(index, task);
     return new Profile(version, false, rules, delaysFrom, arrivalsFrom, tasks, held);
   }
 

@@ -41,6 +41,7 @@ final class Redriver {
   private static final class Progress {
     long pickedMillis;
     int rereads;
+    @Nullable OtherParts others;
 
     /** Ends the reservations that keep unreadable messages out of the way of the others. */
     final List<Runnable> unreadable = new ArrayList<>();
@@ -54,13 +55,15 @@ final class Redriver {
   private final Shard shard;
   private final Stores stores;
   private final Views views;
+  private final Engine.Courier courier;
   private final Engine.Names names;
   private final MoveMemory memory;
 
   /** By subject. */
   private final Long2ObjectMap<Progress> running = new Long2ObjectOpenHashMap<>();
 
-  Redriver(Shard shard, Engine.Names names, MoveMemory memory) {
+  Redriver(Shard shard, Engine.Courier courier, Engine.Names names, MoveMemory memory) {
+    this.courier = courier;
     this.names = names;
     this.shard = shard;
     this.stores = shard.stores();
@@ -104,7 +107,10 @@ final class Redriver {
     var task = view == null ? null : view.profile().activeRedrive();
     if (view == null || task == null) {
       running.remove(subject).releaseUnreadable();
-    } else if (!current || view.departures() != null) {
+      return;
+    }
+    if (current) others(subject, task).tell(subject, task, stores.loop().nowMillis());
+    if (!current || view.departures() != null) {
       stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
     } else if (task.status() == Status.CANCELLING || names.isClosed(shard.part(subject))) {
       end(subject, task, Status.CANCELLED);
@@ -113,6 +119,13 @@ final class Redriver {
     } else {
       takeTurn(view, task);
     }
+  }
+
+  private OtherParts others(long subject, Redrive task) {
+    var progress = running.get(subject);
+    if (progress.others == null || !progress.others.isFor(task))
+      progress.others = new OtherParts(courier, names, task.id());
+    return progress.others;
   }
 
   private void takeTurn(QueueView view, Redrive task) {
@@ -259,7 +272,12 @@ final class Redriver {
     running.get(view.subject()).unreadable.add(() -> view.unreserve(sequence));
   }
 
+  /** A wide queue's task has not ended while some part has yet to hear of it. */
   private void end(long subject, Redrive task, Status status) {
+    if (!others(subject, task).allHave(task) && !names.isClosed(shard.part(subject))) {
+      stepAfter(WAIT_MILLIS, subject);
+      return;
+    }
     // The queue's next task may begin before this one's end is noticed.
     running.put(subject, new Progress()).releaseUnreadable();
     stores.updateProfile(

@@ -43,7 +43,7 @@ final class Shard implements Views.Observer {
     sweeper = new Sweeper(stores, views, retention);
     deadLetters = new DeadLetters(this);
     mover = new Mover(id, stores, views, courier, names, limits.bodyBytes().moves);
-    redriver = new Redriver(this, names, limits.bodyBytes().moves);
+    redriver = new Redriver(this, courier, names, limits.bodyBytes().moves);
   }
 
   void start() {

@@ -42,6 +42,11 @@ final class SimulatedShards {
         }
 
         @Override
+        public List<Part> partsOf(long subject) {
+          return List.of();
+        }
+
+        @Override
         public Part successorOf(Part part, String name, long neighbour) {
           return part;
         }

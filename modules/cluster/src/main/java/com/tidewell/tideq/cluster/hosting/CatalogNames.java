@@ -6,6 +6,7 @@ import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.queue.Engine;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tells an engine where a queue has gone that was made again, or was salvaged after a loss. */
@@ -14,6 +15,12 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
   public String nameOf(long subject) {
     var queue = index.withSubject(subject);
     return queue == null ? "" : queue.name();
+  }
+
+  @Override
+  public List<Part> partsOf(long subject) {
+    var queue = index.withSubject(subject);
+    return queue == null ? List.of() : queue.parts();
   }
 
   @Override
