@@ -6,7 +6,7 @@
 
 **Cause.** Changes were applied in their order of arrival at the shard. Only the router's own repeats were recognised, not a client's.
 
-**Fix.** A lease keeps the call and attempt number of its last four changes. An attempt that a later one has overtaken does nothing, and gets 503.
+**Fix.** A lease keeps the call and attempt number of its last changes, four at first and [now 128](bug-fifth-change-forgets.md). An attempt that a later one has overtaken does nothing, and gets 503.
 For calls with no ID, or that are no longer kept, the router dates each change in log time. One that is over 3 s old, and arrived before the lease's last change, is refused likewise.
 
 **Wrong guess.** That time alone would do, read from the call's deadline. A node knows an arrival only to within 2 s, and an idle router's deadline starts up to 8 s early, so plain heartbeats would have been refused.
@@ -18,4 +18,4 @@ The two that we read were changes that a fault had held for 1.1 s and 3 s. So lo
 
 **What remains.** A change with no ID that is under 3 s old cannot be told from a new one. That takes a client with a timeout below 3 s.
 
-**Cost.** A changed lease's record grows by 11 to 23 bytes. A change that a failover holds for 3 s, just after another, must be retried.
+**Cost.** A changed lease's record grows by 7 bytes, and 4 for each change that is kept. A change that a failover holds for 3 s, just after another, must be retried.

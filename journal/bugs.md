@@ -10,9 +10,11 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A receive was empty while a message waited](bug-empty-while-a-message-waited.md)
 - [The example worker waited on a hung node for longer than its lease](bug-example-worker-outwaited-lease.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bug-failed-reads-and-syncs.md)
+- [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
 - [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [Markers of deleted queues stay for ever](bug-markers-stay.md)
 - [A node can take more memory than `memoryMb`](bug-memory-off-the-heap.md)
+- [A node that had woken refused new heartbeats as late](bug-new-change-refused-after-pause.md)
 - [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
 - [A refusal can follow an unmarked attempt that took effect](bug-refusal-after-unmarked-attempt.md)
@@ -26,6 +28,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 - [A queue that existed was said not to](bug-absent-after-recreation.md)
 - [A padded URL hid the queue from the audit log](bug-audit-line-hid-queue.md)
+- [A batch took its own stamp for an earlier attempt's](bug-batch-meets-own-stamp.md)
 - [A one-way cut of only the bulk link failed all calls between two ready nodes](bug-bulk-link-cut.md)
 - [Bursts of small changes ran nodes out of heap](bug-bursts-of-queue-changes.md)
 - [A cancelled wide move task went on](bug-cancel-overtook-start.md)

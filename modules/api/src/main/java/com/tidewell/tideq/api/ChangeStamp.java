@@ -13,6 +13,15 @@ public final class ChangeStamp {
     return (callHash & ~NUMBER_MASK) | Math.clamp(number, 1, NUMBER_MASK);
   }
 
+  /** Of a request with no ID, whose retries cannot be recognised. */
+  public static int anonymous(int requestHash) {
+    return requestHash & ~NUMBER_MASK;
+  }
+
+  public static boolean hasId(int stamp) {
+    return number(stamp) > 0;
+  }
+
   public static boolean areOfOneCall(int stamp, int other) {
     return stamp != NONE && other != NONE && ((stamp ^ other) & ~NUMBER_MASK) == 0;
   }

@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -137,6 +138,86 @@ class LateChangeTest {
     assertThat(change(receipt, 0, release)).isEqualTo(Reply.Verdict.UNKNOWN);
     assertThat(change(receipt, 0, ChangeStamp.of(2 << 10, 1)))
         .isEqualTo(Reply.Verdict.STALE_RECEIPT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 127})
+  void attemptThatTheNetworkHeldDoesNotUndoManyLaterChanges(int later) {
+    var receipt = receiveOne();
+    assertThat(change(receipt, 0, ChangeStamp.of(1 << 10, 2))).isEqualTo(Reply.Verdict.OK);
+    for (int i = 0; i < later; i++)
+      assertThat(change(receipt, 600, ChangeStamp.of((2 + i) << 10, 1)))
+          .isEqualTo(Reply.Verdict.OK);
+
+    assertThat(change(receipt, 0, ChangeStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OVERTAKEN);
+    assertThat(cluster.drain(leader, queue)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("A late change of visibility wins once 128 more have followed its retry")
+  void attemptThatTheNetworkHeldDoesNotUndoAnyNumberOfLaterChanges() {
+    attemptThatTheNetworkHeldDoesNotUndoManyLaterChanges(128);
+  }
+
+  @Test
+  void heartbeatThatAWokenNodeDatesTooEarlyIsMade() {
+    assertThat(changeThatSeemsLate(600, ChangeStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  void heartbeatWithNoIdThatSeemsLateIsRefused() {
+    assertThat(changeThatSeemsLate(600, ChangeStamp.anonymous(2 << 10)))
+        .isEqualTo(Reply.Verdict.OVERTAKEN);
+  }
+
+  @Test
+  @KnownBug("Just after a node's pause, a new change to another visibility timeout can get 503")
+  void otherTimeoutThatAWokenNodeDatesTooEarlyIsSet() {
+    assertThat(changeThatSeemsLate(900, ChangeStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  void callThatWasHeldUpAndNeverRetriedDoesNotShortenTheLease() {
+    assertThat(changeThatSeemsLate(5, ChangeStamp.of(2 << 10, 1)))
+        .isEqualTo(Reply.Verdict.OVERTAKEN);
+  }
+
+  @Test
+  void batchDoesNotTakeItsOwnStampForAnEarlierAttempts() {
+    var old = receiveOne();
+    cluster.finish(change(gateway, old, 0));
+    var next = cluster.finish(cluster.poll(leader, queue, 0)).messages().getFirst();
+    var changes =
+        List.of(
+            new Call.Change(new Receipt(next.sequence(), next.claim()), 60),
+            new Call.Change(old, 60));
+
+    var call = new Call.ChangeVisibility(changes, ChangeStamp.of(1 << 10, 1));
+
+    assertThat(cluster.finish(cluster.call(gateway, queue, call)).verdicts())
+        .containsExactly(Reply.Verdict.OK, Reply.Verdict.STALE_RECEIPT);
+  }
+
+  /** It is dated 4 s back, to before a change to 600 s. */
+  private Reply.Verdict changeThatSeemsLate(int seconds, int stamp) {
+    var receipt = receiveOne();
+    var backend = cluster.node(gateway).backend(0);
+    long arrivedMillis = backend.loop().clusterClock().nowMillis();
+    cluster.simulation.runFor(1_000);
+    assertThat(change(receipt, 600, ChangeStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+    cluster.simulation.runFor(3_000);
+    var call = new Call.ChangeVisibility(List.of(new Call.Change(receipt, seconds)), stamp);
+    var answer = new CompletableFuture<Reply.Verdicts>();
+    backend
+        .loop()
+        .execute(() -> {
+          var _ =
+              backend
+                  .queues()
+                  .call(queue, queue.parts().getFirst(), call, arrivedMillis, 0)
+                  .thenAccept(answer::complete);
+        });
+    return cluster.finish(answer).verdicts().getFirst();
   }
 
   private Reply.Verdict change(Receipt receipt, int seconds, int stamp) {

@@ -15,7 +15,7 @@ import com.tidewell.tideq.base.Encoder;
  * </pre>
  */
 final class LeaseChanges implements Encodable {
-  private static final int KEPT = 4;
+  private static final int KEPT = 128;
 
   private final int[] stamps = new int[KEPT];
   private int count;
@@ -31,9 +31,13 @@ final class LeaseChanges implements Encodable {
 
   /**
    * Whether the attempt may be older than a change that was made. Its stamp tells, if its call is
-   * still kept. If not, it must have been held up, and have arrived before the last change.
+   * still kept. If not, it must have been held up, and have arrived before the last change. That is
+   * a guess, since a node that has just woken dates new requests too early. So it spares a call
+   * with an ID that asks for the same timeout as the last change, and thus undoes nothing.
+   *
+   * @param sameTimeoutFromMillis when a change to this timeout would have given the lease its end
    */
-  boolean overtake(int stamp, long arrivedMillis, long nowMillis) {
+  boolean overtake(int stamp, long sameTimeoutFromMillis, long arrivedMillis, long nowMillis) {
     if (count == 0) return false;
     int at = indexOf(stamp);
     if (at < count) {
@@ -41,6 +45,7 @@ final class LeaseChanges implements Encodable {
       if (lead < 0 || (lead == 0 && at > 0)) return true;
       if (at == 0) return false;
     }
+    if (ChangeStamp.hasId(stamp) && sameTimeoutFromMillis == changedMillis) return false;
     return arrivedMillis <= changedMillis && nowMillis - arrivedMillis > CallLimits.PROMPT_MILLIS;
   }
 

@@ -39,8 +39,14 @@ final class ReceiptUse implements WriteListener {
 
   Verdict judge(QueueView view, MessageRecord record, long nowMillis) {
     var verdict = judgeAttempt(view, record, nowMillis);
-    boolean mayHaveActed = visibilitySeconds != DELETE && record.changes().include(call().stamp());
-    return mayHaveActed && verdict == Verdict.STALE_RECEIPT ? Verdict.UNKNOWN : verdict;
+    if (verdict != Verdict.STALE_RECEIPT || visibilitySeconds == DELETE) return verdict;
+    boolean mayHaveActed = record.changes().include(call().stamp()) && !call().hasSuccessorOf(this);
+    return mayHaveActed ? Verdict.UNKNOWN : verdict;
+  }
+
+  /** Whether this is from a later receive of the same message. */
+  boolean succeeds(ReceiptUse other) {
+    return sequence == other.sequence && claim > other.claim;
   }
 
   /** Whether the verdict holds only once a swap has committed. */
@@ -54,7 +60,7 @@ final class ReceiptUse implements WriteListener {
       return visibilitySeconds == DELETE ? Verdict.OK : Verdict.ALREADY_DELETED;
     if (!record.isLeased() || sequence <= view.floor()) return Verdict.STALE_RECEIPT;
     if (record.claim() != claim) return Verdict.STALE_RECEIPT;
-    if (visibilitySeconds != DELETE && call().isOvertakenBy(record.changes(), nowMillis))
+    if (visibilitySeconds != DELETE && call().isOvertakenIn(record, visibilitySeconds, nowMillis))
       return Verdict.OVERTAKEN;
     if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
     boolean tooLong = visibilitySeconds > 0 && untilMillis(nowMillis) > record.latestUntilMillis();

@@ -73,8 +73,17 @@ final class Receipts extends Operation implements Encodable {
     return stamp;
   }
 
-  boolean isOvertakenBy(LeaseChanges changes, long nowMillis) {
-    return changes.overtake(stamp, arrivedMillis, nowMillis);
+  boolean isOvertakenIn(MessageRecord lease, int visibilitySeconds, long nowMillis) {
+    long fromMillis = lease.untilMillis() - visibilitySeconds * 1000L;
+    return lease.changes().overtake(stamp, fromMillis, arrivedMillis, nowMillis);
+  }
+
+  /**
+   * If so, the receipt was void before the call was first made, and no attempt can have used it.
+   */
+  boolean hasSuccessorOf(ReceiptUse receipt) {
+    for (var use = first; use != null; use = use.next) if (use.succeeds(receipt)) return true;
+    return false;
   }
 
   void swapWritten(ReceiptUse use) {

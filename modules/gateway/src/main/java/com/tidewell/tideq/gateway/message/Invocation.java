@@ -88,7 +88,8 @@ public final class Invocation {
     long hash = hasId() ? 0 : request;
     for (int at = id.start(); at < id.end(); at++)
       hash = (hash ^ id.array()[at]) * GOLDEN_RATIO + 1;
-    return ChangeStamp.of((int) ((hash * GOLDEN_RATIO) >>> Integer.SIZE), attempt);
+    int mixed = (int) ((hash * GOLDEN_RATIO) >>> Integer.SIZE);
+    return hasId() ? ChangeStamp.of(mixed, attempt) : ChangeStamp.anonymous(mixed);
   }
 
   /** The {@link AttemptTag} for a hash that covers the ID. */
