@@ -13,7 +13,7 @@ For calls with no ID, or that are no longer kept, the router dates each change i
 
 **Tests.** `LateChangeTest.changeThatWasHeldUpDoesNotUndoOneThatCameThroughAnotherNode` failed before. `attemptThatItsRetryOrAProxysRepeatHasOvertakenDoesNotUndoTheNextChange` fails without the stamps' rule.
 
-The simulator first recorded the new 503 as a receipt that was found void, and so failed `VALID_RECEIPT_ACCEPTED` on 4 of 400 seeds. It now records an unknown outcome, as the harness does for that answer.
+The simulator first recorded the new 503 as a receipt that was found void, and so failed `VALID_RECEIPT_ACCEPTED` on 4 of 400 seeds. Recording an unknown outcome instead was too weak, as an independent reviewer found. Now the checker is told nothing of such a change, so it must have done nothing, and `ChangeOrder` demands another change that may have overtaken it. The workers send stamps and late repeats.
 The two that we read were changes that a fault had held for 1.1 s and 3 s. So log time can make a change look older than it is, which costs a retry.
 
 **What remains.** A change with no ID that is under 3 s old cannot be told from a new one. That takes a client with a timeout below 3 s.
