@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,5 +71,13 @@ class SurveyTest {
     assertThat(status.nodes())
         .map(ClusterStatus.NodeStatus::outOfReach)
         .containsExactly(true, false, false);
+  }
+
+  @Test
+  @KnownBug("can-stop says yes though the two replicas that would remain cannot reach each other")
+  void aLeaderWhoseFollowersAreCutOffFromEachOtherCannotStop() {
+    cutBetween(2, 3);
+
+    assertThat(obstaclesToStop(1)).isNotEmpty();
   }
 }
