@@ -64,9 +64,9 @@ before the point that it had reported as synced, and no send is acknowledged aga
 
 [Cluster performance](cluster-figures-of-0.1.0.md) has faults and growth at 27 and 1,000 nodes.
 
-## Open: a queue that was not found
+## A queue that was not found
 
 `random --seed 1`, at the test suite's size, broke `CHANGES_HOLD` once on the product of `757266d1`. The same test had passed in the suite's three runs before.
 Node 1 restarted on damaged pages at 34.4 s. A queue was deleted at about 40.9 s, to be created again. What node 1 sent was cut from 43.2 to 46.25 s.
 Four calls that began through it from 45.4 s on were told at 46.4 s that the queue did not exist, and no recorded re-creation overlaps them.
-**The cause is not known,** nor whether the product or the check is wrong. The check reported nothing else.
+The check reported nothing else. [The likely cause](bug-absent-after-recreation.md) is fixed.

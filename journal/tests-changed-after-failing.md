@@ -199,3 +199,19 @@ This one covers the changes after `0a5289b`. **Two eased tests had hidden faults
 | `ArchitectureTest` lets the gateway use the transport; `FifoTest` expects SQS's code | Follow the product. |
 
 `LocalDiskTest`, `RetriedChangeTest`, `ShutOutTest` and `DamageTest` are as the section above says. The rest followed a new parameter, or gained assertions.
+
+## The review of 0.2.0
+
+An independent tester read every change to an existing test, rule or planted bug from `b58331c9` to `af4c293d`, and ran none. No test was deleted, and no rule of the harness changed. These were not as strict:
+
+| Change | Verdict |
+|---|---|
+| The simulator recorded an overtaken change of visibility as unknown, after 4 of 400 seeds failed | **Weaker:** a valid receipt could be refused without limit. A [real bug](bug-late-visibility-change.md) hid behind it. |
+| `ClusterClockTest.aRestartCostsTheOthersNothing` has 0.9 s of skew, not 600 | Rightly narrower. Such a restart [cannot be told from a sleep](bug-sleeper-met-a-restarted-node.md). |
+| `RepairTest.anInterruptedSnapshot...` allows 756, not 700 | The old bound left out the second donor. Its exact count of copies stays. |
+| `Repeaters` has a new story | `sendAndRepeat` runs half as often, and the new story passes on any failure. |
+| `old-catalog-job-writes`, `revocation-retry-rejected` and `change-retry-undoes-newer` remove more | Easier to catch. `dropped-replica-reads-profile` no longer covers the guard in `Stores.updateProfile`. |
+| `ConnectionTest.halfReadHeads...` no longer said which heads are kept | [Put back](bug-half-sent-bodies.md) as it was. |
+
+`SharedKeyTest`, `StreamWritesTest`, `StandardQueueTest`, `SuspensionTest`, `RetriesTest` and `RepeatedCallTest` changed too, and are as strict or stricter. Changes after `af4c293d` have not been reviewed:
+among them `DirectoryTest.deletionThatTimedOut...` and `LateCatalogWriteTest`, which follow [the hold before a deletion](bug-cut-off-deletion.md).
