@@ -91,6 +91,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Every first attempt of the current SDK for Ruby was taken for a retry](bug-ruby-first-attempts.md)
 - [After `accept-loss`, moves hung or were made twice, and delays were forgotten](bug-salvage-forgot-what-was-under-way.md)
 - [`accept-loss` never ended for a deep queue, or one with an unreadable dead letter](bug-salvage-never-ended.md)
+- [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
 - [`tideq send` exited with 0, having mangled an attribute or sent nothing](bug-send-command-mangled.md)
 - [A suspended node woke to a restarted peer, and ran its old calls](bug-sleeper-met-a-restarted-node.md)
 - [A snapshot on a slow disk outgrew the heap](bug-snapshot-outgrew-the-heap.md)

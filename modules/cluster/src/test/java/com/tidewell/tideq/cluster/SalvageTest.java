@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** What becomes of moves, tasks and delays when shard 1, on nodes 1, 4 and 5, loses two disks. */
 class SalvageTest {
   private static final int SHARD = 1;
+  private static final long DISK_BYTES = 8 << 20;
 
   private TestCluster cluster;
   private String healthy;
@@ -208,12 +209,8 @@ class SalvageTest {
         .isEqualTo(poison);
   }
 
-  @Test
-  void queueThatHasFilledItsDisksIsSalvaged() {
-    cluster.kill(1, 4, 5);
-    List.of(1, 4, 5).forEach(node -> cluster.disk(node).setCapacity(8 << 20));
-    cluster.start(1, 4, 5);
-    cluster.awaitReady();
+  private List<String> fillDisks() {
+    restartWithDisksOf(DISK_BYTES);
     var jobs = new ArrayList<String>();
     for (int refusals = 0; refusals < 50; ) {
       var job = jobs.size() + "x".repeat(8_000);
@@ -221,8 +218,36 @@ class SalvageTest {
       else refusals++;
       cluster.simulation.runFor(20);
     }
+    return jobs;
+  }
+
+  private void restartWithDisksOf(long bytes) {
+    cluster.kill(1, 4, 5);
+    List.of(1, 4, 5).forEach(node -> cluster.disk(node).setCapacity(bytes));
+    cluster.start(1, 4, 5);
+    cluster.awaitReady();
+  }
+
+  @Test
+  void queueThatHasFilledItsDisksIsSalvaged() {
+    var jobs = fillDisks();
 
     acceptLoss();
+    awaitSalvage();
+
+    assertThat(cluster.drain(2, queue(lost))).hasSizeGreaterThan(600).isEqualTo(jobs);
+  }
+
+  @Test
+  void queueOnDisksThatAreUnderTheirReserveIsSalvaged() {
+    var jobs = fillDisks();
+    cluster.simulation.runFor(10_000);
+    // With the ballast, this leaves about three quarters of the reserve of 512 KiB.
+    restartWithDisksOf(cluster.disk(1).usedBytes() + (320 << 10));
+
+    acceptLoss();
+    // There is room for one page at a time, so each of some 30 waits for cleanup.
+    cluster.simulation.runFor(180_000);
     awaitSalvage();
 
     assertThat(cluster.drain(2, queue(lost))).hasSizeGreaterThan(600).isEqualTo(jobs);

@@ -119,6 +119,16 @@ final class Followers {
     return group.storage.isExhausted() ? 0 : roomOfMajority();
   }
 
+  /**
+   * A majority is not enough: while that is full, an exhausted follower is sent new entries too.
+   */
+  boolean haveReserveToLend() {
+    for (var follower : all) {
+      if (follower.exhausted && isActive(follower)) return false;
+    }
+    return !group.storage.isExhausted();
+  }
+
   /** Without a majority nothing commits, and the disks are not to be blamed for that. */
   long roomOfMajority() {
     long own = group.storage.roomBytes();

@@ -94,6 +94,12 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public boolean hasReserveToLend() {
+    var leadership = core.leadership();
+    return leadership != null && leadership.followers.haveReserveToLend();
+  }
+
+  @Override
   public void catchUp(Runnable step) {
     var leadership = core.leadership();
     group.catchUp(

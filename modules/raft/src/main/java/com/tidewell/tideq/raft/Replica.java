@@ -56,6 +56,9 @@ public interface Replica<W extends Waiter> {
    */
   long roomBytes();
 
+  /** Whether this replica leads, and it and every follower that answers have half their reserve. */
+  boolean hasReserveToLend();
+
   /**
    * Runs a step of giving or taking a snapshot: in the background, unless this replica knows that
    * commits wait for it. It is dropped if the replica is closed first.

@@ -111,7 +111,8 @@ public final class Holdings implements DiskRoom {
     if (hasRoomForAll(roomBytes)) return true;
     var queue = index.withSubject(subject);
     if (queue != null) return hasRoomFor(queue.account(), stream.heldBytes(subject), roomBytes);
-    return fits(isBeingFilled(subject) ? 0 : stream.heldBytes(subject), storedBytes(), roomBytes);
+    if (isBeingFilled(subject)) return roomBytes > 0 || stream.replica().hasReserveToLend();
+    return fits(stream.heldBytes(subject), storedBytes(), roomBytes);
   }
 
   /** A salvage gives up as much as it takes, and nobody can drain its queue until it is over. */
