@@ -13,6 +13,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
 - [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [Markers of deleted queues stay for ever](bug-markers-stay.md)
+- [A refused purge of a wide queue took newer messages](bug-refused-wide-purge-took-messages.md)
 - [A node can take more memory than `memoryMb`](bug-memory-off-the-heap.md)
 - [A node that had woken refused new heartbeats as late](bug-new-change-refused-after-pause.md)
 - [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
@@ -59,6 +60,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Changes on a dead shard held up their tenant's other changes](bug-dead-shard-held-turns.md)
 - [A refused or repeated start of a move task moved messages](bug-late-move-task.md)
 - [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
+- [On a wide queue a long poll outlived its retry](bug-wide-poll-outlived-its-retry.md)
+- [A new purge with an ID and no number was refused](bug-new-purge-with-no-number-refused.md)
+- [A deleter's slow clock let a repeated purge empty the next queue](bug-slow-deleter-unguarded-purge.md)
 - [A late heartbeat undid the worker's next extension](bug-late-visibility-change.md)
 - [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
 - [A message that went round a cycle during its own move was listed twice](bug-listed-twice-while-moving.md)

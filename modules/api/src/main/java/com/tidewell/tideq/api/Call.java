@@ -168,8 +168,11 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /** Looks for an earlier purge that has this key or bars it, and purges nothing. */
   record FindPurge(DedupKey key) implements Call<Reply.Found> {}
 
-  /** Looks for the first message that a receive's earlier attempts hold, and claims nothing. */
-  record FindClaim(long attempt) implements Call<Reply.Found> {}
+  /**
+   * Looks for the first message that a receive's earlier attempts hold, and claims nothing. Those
+   * with a lower number claim nothing more in this part.
+   */
+  record FindClaim(long attempt, int number) implements Call<Reply.Found> {}
 
   /** Confirms with a quorum that the route is current. */
   record Check() implements Call<Reply.Done> {}

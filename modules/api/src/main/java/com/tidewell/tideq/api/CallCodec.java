@@ -42,7 +42,8 @@ final class CallCodec {
           CallHead.write(out, CallKind.PURGE).value(purge.key()).bool(purge.mayBegin());
       case Call.FindSends find -> CallHead.write(out, CallKind.FIND_SENDS).list(find.keys());
       case Call.FindPurge find -> CallHead.write(out, CallKind.FIND_PURGE).value(find.key());
-      case Call.FindClaim find -> CallHead.write(out, CallKind.FIND_CLAIM).fixed64(find.attempt());
+      case Call.FindClaim find ->
+          CallHead.write(out, CallKind.FIND_CLAIM).fixed64(find.attempt()).number(find.number());
       case Call.Crowded crowded -> CallHead.write(out, CallKind.CROWDED).signed(crowded.account());
       case Call.FindArrivals find ->
           CallHead.write(out, CallKind.FIND_ARRIVALS).number(find.sourceSubject());
@@ -99,7 +100,7 @@ final class CallCodec {
       case PURGE -> new Call.Purge(DedupKey.decode(in), in.bool());
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
-      case FIND_CLAIM -> new Call.FindClaim(in.fixed64());
+      case FIND_CLAIM -> new Call.FindClaim(head.attempt(), head.number());
       case CROWDED -> new Call.Crowded(in.signed());
       case FIND_ARRIVALS -> new Call.FindArrivals(in.number());
       case CHECK -> new Call.Check();

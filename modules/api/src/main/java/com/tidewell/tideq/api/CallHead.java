@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
  * | kind 1 | flags 1 | count 4 | wait 4 | allowance 4 | a receive's attempt, or a dated call's arrival, 8 |
  * | a receive's number |
  * </pre>
+ *
+ * <p>The search for a receive's claim has its attempt and number too.
  */
 public final class CallHead {
   private static final int FLAGS_AT = 1;
@@ -50,8 +52,9 @@ public final class CallHead {
     count = call.fixed32();
     waitMillis = call.fixed32();
     allowanceBytes = call.fixed32();
-    attempt = kind == CallKind.RECEIVE ? call.fixed64() : 0;
-    number = kind == CallKind.RECEIVE ? call.smallNumber() : 0;
+    boolean isOfReceive = kind == CallKind.RECEIVE || kind == CallKind.FIND_CLAIM;
+    attempt = isOfReceive ? call.fixed64() : 0;
+    number = isOfReceive ? call.smallNumber() : 0;
     arrivedMillis = kind.isDated() ? call.fixed64() : 0;
     if (count < 0) throw new MalformedException("a call with " + count + " items");
     return this;

@@ -32,7 +32,7 @@ class CodecTest {
         new Call.Check(),
         new Call.FindSends(List.of(KEY)),
         new Call.FindPurge(KEY),
-        new Call.FindClaim(-7),
+        new Call.FindClaim(-7, 2),
         new Call.Crowded(-1),
         new Call.FindArrivals(4),
         new Call.Configure(new Rules(true, 60, 100, new Rules.DeadLetter(PART, 5))),

@@ -9,7 +9,10 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +69,26 @@ class LatePurgeTest {
 
     assertThat(mayHavePurgedFormer(10)).isTrue();
     assertThat(mayHavePurgedFormer(20)).isFalse();
+  }
+
+  @Test
+  @KnownBug("A refused purge of a wide queue can take newer messages after an outage")
+  void aPurgeThatIsRefusedAfterItsFirstPartHadAnOutageTakesNothing() {
+    var queue = create(2);
+    int slow = AttemptTag.ANONYMOUS_AND_SLOW;
+    cluster.finish(purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(slow, 1))));
+    fill(queue);
+    int group = Groups.stream(queue.parts().getFirst().shard());
+    for (int id : cluster.running()) cluster.starve(id, group);
+    cluster.simulation.runFor(60_000);
+    cluster.feedAll();
+    cluster.simulation.runFor(265_000);
+
+    queue = cluster.lookUp(1, "jobs");
+    var second = purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(slow, 2)));
+    boolean isDone = cluster.finish(second.handle((_, failure) -> failure == null));
+
+    assertThat(visible(queue)).isEqualTo(isDone ? 0 : 2);
   }
 
   private boolean mayHavePurgedFormer(long call) {

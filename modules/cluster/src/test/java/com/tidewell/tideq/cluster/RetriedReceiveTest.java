@@ -118,6 +118,20 @@ class RetriedReceiveTest {
   }
 
   @Test
+  void retryThatOnlyLooksForItsClaimInAPartEndsItsEarlierAttemptsThere() {
+    start(1);
+    var waiting = poll(leader, 7, 20_000, false);
+    cluster.simulation.runFor(100);
+    cluster.finish(cluster.call(leader, queue, new Call.FindClaim(7, 2)));
+    cluster.finish(cluster.call(leader, queue, new Call.FindClaim(8, 2)));
+    cluster.send(leader, queue, "job");
+
+    assertThat(cluster.refusal(waiting.reply)).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(numbered(8, 1))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(bodies(cluster.finish(numbered(8, 2)))).containsExactly("job");
+  }
+
+  @Test
   void replayHidesNoLongerThanTwelveHoursFromTheReceive() {
     start(1);
     cluster.send(leader, queue, "job");

@@ -293,6 +293,33 @@ class RetriesTest {
   }
 
   @Test
+  void aDeletersSlowClockDoesNotLetARepeatedPurgeReachTheNextQueue() {
+    String purge = node.request("PurgeQueue", JOBS, attempt(BOTO, 1));
+    node.exchange(purge);
+    node.catalog.formerPurges = List.of(node.shards.callsOf(Call.Purge.class).getFirst().key());
+    node.loop.runFor(3_000);
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+    node.catalog.deletionSignedSeconds = node.catalog.deletedSeconds - 30;
+    node.call("SendMessage", SEND);
+
+    assertThat(node.exchange(purge).status()).isEqualTo(403);
+  }
+
+  @Test
+  void aPurgeWithAnIdAndNoNumberIsRefusedOnlyIfTheDeletedQueueHadIt() {
+    String[] repeated = {"User-Agent", BOTO, "amz-sdk-invocation-id", "one"};
+    node.call("PurgeQueue", JOBS, repeated);
+    node.catalog.formerPurges = List.of(node.shards.callsOf(Call.Purge.class).getFirst().key());
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+    node.call("SendMessage", SEND);
+
+    assertThat(node.call("PurgeQueue", JOBS, "amz-sdk-invocation-id", "two").status())
+        .isEqualTo(200);
+    node.call("SendMessage", SEND);
+    assertThat(node.call("PurgeQueue", JOBS, repeated).status()).isEqualTo(403);
+  }
+
+  @Test
   void aClientWithASlowClockCanPurgeAQueueThatItHasMadeAgain() {
     node.call("SendMessage", SEND);
     node.catalog.deletionSignedSeconds = node.loop.wallMillis() / 1000;

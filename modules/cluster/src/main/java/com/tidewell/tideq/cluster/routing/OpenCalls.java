@@ -81,6 +81,7 @@ final class OpenCalls {
     call.begin(this, ask, head);
     if (call.isExclusive) exclusive.put(call.id, call);
     if (head.waitMillis() > 0) call.waitUntilMillis = nowMillis() + head.waitMillis();
+    if (head.kind() == CallKind.FIND_CLAIM) endEarlier(keyOf(ask.subject, head), head.number());
     if (call.isReceive && !admit(call, ask.subject, head)) {
       end(call, UNAVAILABLE);
       return;
@@ -130,7 +131,7 @@ final class OpenCalls {
    * could otherwise claim messages that nobody gets.
    */
   private boolean admit(OpenCall call, long subject, CallHead head) {
-    long key = head.attempt() ^ HashCommon.mix(subject);
+    long key = keyOf(subject, head);
     call.attemptKey = key;
     call.isRetry = call.number == 1 && head.isReplay();
     if (head.isWatch()) return true;
@@ -146,9 +147,21 @@ final class OpenCalls {
       return false;
     }
     if (twin != null && head.isReplay()) dismiss(twin, UNAVAILABLE);
-    if (number > 1) retried.put(key, number);
-    if (retried.size() > MOST_RETRIED) retried.removeFirstInt();
+    endEarlier(key, number);
     return true;
+  }
+
+  /** A wide queue's retry may claim in one part only, but its earlier attempts could in any. */
+  private void endEarlier(long key, int number) {
+    if (number <= 1 || number <= retried.get(key)) return;
+    retried.put(key, number);
+    if (retried.size() > MOST_RETRIED) retried.removeFirstInt();
+    var earlier = receives.get(key);
+    if (earlier != null && earlier.clientsNumber < number) dismiss(earlier, UNAVAILABLE);
+  }
+
+  private static long keyOf(long subject, CallHead head) {
+    return head.attempt() ^ HashCommon.mix(subject);
   }
 
   /** The engine has answered. If that is only for want of room, the call waits for some. */

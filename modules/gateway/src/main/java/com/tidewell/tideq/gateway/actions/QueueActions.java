@@ -90,13 +90,7 @@ final class QueueActions {
     LongFunction<DedupKey> keyFor =
         subject -> exchange.context().keys().purge(subject, exchange.invocation());
     var key = keyFor.apply(queue.parts().getFirst().subject());
-    boolean isSuspect = mayHaveMetFormerQueue(exchange, queue, key);
-    // Where number 1 may be on a repeat too, only the former queues can tell.
-    var mayHaveMet =
-        !isSuspect && exchange.invocation().mayBeRepeat()
-            ? exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor)
-            : completedFuture(isSuspect);
-    return mayHaveMet
+    return mayHaveMetFormerQueue(exchange, queue, key, keyFor)
         .thenCompose(met ->
             met
                 ? WideCalls.finishPurge(exchange, queue, key)
@@ -121,15 +115,26 @@ final class QueueActions {
   }
 
   /** Whether an earlier attempt may have gone to a queue of this name whose keys died with it. */
-  private static boolean mayHaveMetFormerQueue(Exchange exchange, Queue queue, DedupKey key) {
-    var deletion = exchange.directory().lastDeletion(queue.account(), queue.name());
-    if (deletion == null
-        || exchange.wallSeconds() - deletion.seconds() > AttemptTag.lockOutSeconds(key.attempt()))
-      return false;
+  private static CompletableFuture<Boolean> mayHaveMetFormerQueue(
+      Exchange exchange, Queue queue, DedupKey key, LongFunction<DedupKey> keyFor) {
     var call = exchange.invocation();
-    // A proxy repeats a first attempt as it was signed. A slow clock must not look like that.
-    long deletedSeconds = Math.min(deletion.seconds(), deletion.signedSeconds());
-    return call.attempt() != 1 || call.signedSeconds() + CLOCK_SLACK_SECONDS < deletedSeconds;
+    boolean mayBeRepeat = call.mayBeRepeat();
+    var deletion = exchange.directory().lastDeletion(queue.account(), queue.name());
+    if (deletion != null
+        && exchange.wallSeconds() - deletion.seconds()
+            <= AttemptTag.lockOutSeconds(key.attempt())) {
+      // A proxy repeats a first attempt as it was signed. A slow clock can look like that.
+      long signedSeconds = call.signedSeconds() + CLOCK_SLACK_SECONDS;
+      if (call.isRetry()
+          || AttemptTag.isAnonymous(key.attempt())
+          || signedSeconds < Math.min(deletion.seconds(), deletion.signedSeconds()))
+        return completedFuture(true);
+      mayBeRepeat |= signedSeconds < Math.max(deletion.seconds(), deletion.signedSeconds());
+    }
+    // Where the headers and clocks leave it open, only the former queues can tell.
+    return mayBeRepeat
+        ? exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor)
+        : completedFuture(false);
   }
 
   /** With nothing to purge, it does not matter whether the call is new. */

@@ -203,7 +203,7 @@ final class Receive extends MessageAction {
   }
 
   private WideReceive wide() {
-    return new WideReceive(exchange(), this, route().queue(), attempt);
+    return new WideReceive(exchange(), this, route().queue(), attempt, number);
   }
 
   private void show(CompletableFuture<WideReceive.Found> search) {
