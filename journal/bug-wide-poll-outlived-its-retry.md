@@ -8,6 +8,6 @@
 
 **Fix.** The retry's search for an earlier claim, which goes to every part, carries its number. Each part ends the earlier attempts before it looks.
 
-**Test.** `RetriedReceiveTest.retryThatOnlyLooksForItsClaimInAPartEndsItsEarlierAttemptsThere`.
+**Test.** `RetriedReceiveTest.retryThatOnlyLooksForItsClaimInAPartEndsItsEarlierAttemptsThere` fails without it.
 
 **Cost.** One byte a search. A retry takes one of a leader's 1,024 places in each part.

@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once one attempt at a purge has had its answer, the purge is whole, and takes nothing more. */
 class LatePurgeTest {
-  private final TestCluster cluster = new TestCluster(1, 3, 3);
+  private TestCluster cluster = new TestCluster(1, 3, 3);
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "2, false", "2, true"})
@@ -74,21 +73,22 @@ class LatePurgeTest {
   @Test
   @KnownBug("A refused purge of a wide queue can take newer messages after an outage")
   void aPurgeThatIsRefusedAfterItsFirstPartHadAnOutageTakesNothing() {
-    var queue = create(2);
+    cluster = new TestCluster(1, 5, 5);
+    var queue = create(5);
     int slow = AttemptTag.ANONYMOUS_AND_SLOW;
     cluster.finish(purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(slow, 1))));
     fill(queue);
-    int group = Groups.stream(queue.parts().getFirst().shard());
-    for (int id : cluster.running()) cluster.starve(id, group);
+    var paused = cluster.hosts(TestCluster.shardOf(queue)).subList(0, 2);
+    for (int id : paused) cluster.process(id).pause();
     cluster.simulation.runFor(60_000);
-    cluster.feedAll();
+    for (int id : paused) cluster.process(id).resume();
     cluster.simulation.runFor(265_000);
 
     queue = cluster.lookUp(1, "jobs");
     var second = purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(slow, 2)));
     boolean isDone = cluster.finish(second.handle((_, failure) -> failure == null));
 
-    assertThat(visible(queue)).isEqualTo(isDone ? 0 : 2);
+    assertThat(visible(queue)).isEqualTo(isDone ? 0 : 5);
   }
 
   private boolean mayHavePurgedFormer(long call) {
