@@ -10,7 +10,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - A second loss during a salvage can lose pages, if the survivor's stream is behind its state store. `accept-loss` is not bound to the preview that was confirmed.
 - The catalog's leap of 2^32 after a loss may meet a later epoch after a cold restore. A broken restoration that only removed entries is not noticed.
 - A copy of a cluster that keeps a live founder's address still reaches the original.
-- A late FIFO receive with a `ReceiveRequestAttemptId` has no order against its retry, and the table of retried receives is lost at a failover.
+- The table of retried receives is lost at a failover.
 - Timers may run on under stalled disks. The lock-out of purges after a deletion goes by the nodes' wall clocks.
 - A backup can switch nodes between pages without being marked stale.
 - A grant outlives its owner's suspension, and a reused account ID inherits grants. The manual says so.
