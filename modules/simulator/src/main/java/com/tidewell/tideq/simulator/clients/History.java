@@ -12,6 +12,7 @@ import com.tidewell.tideq.simulator.world.World;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What clients have seen, in the checker's terms. */
 public final class History {
@@ -19,6 +20,7 @@ public final class History {
 
   private final World world;
   private final List<Event> events = new ArrayList<>();
+  private final ChangeOrder changeOrder = new ChangeOrder();
   private int batches;
 
   public History(World world) {
@@ -75,7 +77,28 @@ public final class History {
     }
   }
 
-  void changed(Job job, int seconds, Answer<Reply.Verdicts> answer) {
+  int newChange() {
+    return changeOrder.newCall();
+  }
+
+  /** Notes that an attempt begins, and gives what takes its answer. */
+  Consumer<Answer<Reply.Verdicts>> changing(Job job, int seconds, int stamp) {
+    var attempt = changeOrder.begin(job, stamp, world.nowNanos());
+    return answer -> {
+      if (answer.ok()) {
+        var verdict = answer.get().verdicts().getFirst();
+        changeOrder.end(attempt, verdict, answer.endNanos());
+        // It did nothing and says nothing of the receipt, so the checker must do without it.
+        if (verdict == Reply.Verdict.OVERTAKEN) {
+          world.trace.say("client", "a change of %s to %d s was overtaken", job, seconds);
+          return;
+        }
+      }
+      changed(job, seconds, answer);
+    };
+  }
+
+  private void changed(Job job, int seconds, Answer<Reply.Verdicts> answer) {
     add(
         new Event.ChangeVisibility(
             judged(job, answer, 0), job.key(), job.receipt().claim(), seconds * 1000));
@@ -123,8 +146,6 @@ public final class History {
     return switch (answer.get().verdicts().get(position)) {
       case OK -> call;
       case UNKNOWN -> call.with(Outcome.REFUSED_IN_DOUBT);
-      // A plain 503, which says nothing of the receipt.
-      case OVERTAKEN -> call.with(Outcome.UNKNOWN);
       default -> call.with(Outcome.REFUSED);
     };
   }
