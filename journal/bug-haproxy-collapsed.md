@@ -1,6 +1,6 @@
 # The shipped HAProxy file never recovered from a burst of connections
 
-**Fixed.**
+**Fixed** for the first case. For a second, which the fix caused, a change is made but not confirmed.
 
 **Found by** the project's own load test, which got only a warning in the manual. An independent tester of clients then reproduced it in 5 of 5 runs, and traced it.
 At 500 messages a second, clients stood still for 8 s and caught up on 5,500 new connections. HAProxy, on three cores, then answered nothing.
@@ -14,6 +14,9 @@ Health checks waited in the same queue, so sound nodes were marked down and thei
 
 **A wrong guess.** We first left HAProxy's pools of idle connections as they were. The new test then failed in its second run, with 522 connections for 900 clients:
 past a quarter of its open files, HAProxy keeps none. The file now raises that to 90%.
+
+**What the fix caused.** An independent tester of it started 4,500 boto3 workers with the manual's connect timeout of 2 s. Each gave up in the kernel's line before its turn, and still spent it, so under half got in.
+`backlog 256` now keeps that line under a second. In our one rerun, on a machine with three times as much work as cores, a new producer got through but the workers still did not.
 
 **Test.** `HaproxyTest.aBurstOfClientsIsLetInAtASteadyRateAndSharesConnectionsToNodes` checks both mechanisms. It failed before on the second. The collapse itself depends on the machine's speed, and is not in CI.
 

@@ -4,26 +4,35 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 ## Open, or fixed only in part
 
+- [A small call writes a large audit line](bug-audit-log-has-no-budget.md)
 - [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
+- [`can-stop` says yes though the replicas that would remain cannot reach each other](bug-can-stop-beside-cut-followers.md)
 - [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
 - [A device with no room stalls its node](bug-device-with-no-room.md)
 - [A receive was empty while a message waited](bug-empty-while-a-message-waited.md)
 - [The example worker waited on a hung node for longer than its lease](bug-example-worker-outwaited-lease.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bug-failed-reads-and-syncs.md)
 - [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
+- [The shipped HAProxy file never recovered from a burst of connections](bug-haproxy-collapsed.md)
+- [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
 - [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [Markers of deleted queues stay for ever](bug-markers-stay.md)
-- [A refused purge of a wide queue took newer messages](bug-refused-wide-purge-took-messages.md)
 - [A node can take more memory than `memoryMb`](bug-memory-off-the-heap.md)
+- [Starting a move task needed the catalog's majority](bug-move-task-needed-the-catalog.md)
+- [With a `ReceiveRequestAttemptId`, a late first attempt claims for nobody](bug-named-receive-has-no-order.md)
+- [Just after an outage, a new change of visibility can be refused as late](bug-new-change-refused-after-outage.md)
 - [A node that had woken refused new heartbeats as late](bug-new-change-refused-after-pause.md)
 - [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
 - [A refusal can follow an unmarked attempt that took effect](bug-refusal-after-unmarked-attempt.md)
+- [A refused purge of a wide queue took newer messages](bug-refused-wide-purge-took-messages.md)
 - [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
 - [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
 - [A replaced node deleted the last good copy of a body on its return](bug-returning-node-deleted-last-copy.md)
+- [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
 - [The SDKs for PHP and Kotlin stored a send twice when a node died](bug-silent-resends.md)
 - [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
+- [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
 
 ## Fixed
 
@@ -35,10 +44,13 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A cancelled wide move task went on](bug-cancel-overtook-start.md)
 - [A second press of Purge in the console took newer messages](bug-console-purged-twice.md)
 - [A node away from the catalog kept old routes, and beside a busy one old keys](bug-copy-not-borrowed.md)
+- [A copy of a cluster at new addresses talked to the original](bug-copy-reaches-original.md)
 - [A cut-off node with no replica stayed ready](bug-cut-off-node-stayed-ready.md)
 - [A listed dead letter was called gone](bug-dead-letter-before-its-queue.md)
 - [Dead letters went to a subject that no queue had](bug-dead-letters-to-nowhere.md)
+- [Changes on a dead shard held up their tenant's other changes](bug-dead-shard-held-turns.md)
 - [Dead letters for a dead shard held up others](bug-dead-shard-held-up-moves.md)
+- [Calls for a dead shard got a healthy queue's calls refused](bug-dead-shard-refused-healthy-calls.md)
 - [`AddPermission` answered 500 after a deeply nested policy](bug-deep-policy.md)
 - [The SDK for .NET repeats a call as attempt 1](bug-dotnet-unnumbered-repeats.md)
 - [A nearly full disk and one crash closed a stream](bug-exhausted-replica-left-out.md)
@@ -49,33 +61,34 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A FIFO redrive moved messages past their group's first](bug-fifo-redrive-overtook.md)
 - [One start on another cluster's data closed every shard](bug-foreign-data-directory.md)
 - [A purge that was cut off was never finished, or was finished late](bug-half-done-purge.md)
+- [A restoration that lost its donor left a mixture of two catalogs](bug-half-restored-catalog.md)
 - [A client with no key shut out every tenant's sends](bug-half-sent-bodies.md)
-- [The shipped HAProxy file never recovered from a burst of connections](bug-haproxy-collapsed.md)
 - [A held refusal kept a copy of its request](bug-held-refusal-kept-its-request.md)
+- [Honest large uploads cut each other off](bug-honest-uploads-cut-off.md)
 - [`inspect` and a start disagreed on damage](bug-inspect-and-start-disagree.md)
 - [`join` put back an old cluster file, and so destroyed the only admin key](bug-join-lost-admin-key.md)
 - [Lapsed leases stayed charged](bug-lapsed-leases-stayed-charged.md)
 - [A late send or purge reached the name's next queue](bug-late-call-reached-next-queue.md)
-- [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
-- [Changes on a dead shard held up their tenant's other changes](bug-dead-shard-held-turns.md)
 - [A refused or repeated start of a move task moved messages](bug-late-move-task.md)
 - [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
-- [On a wide queue a long poll outlived its retry](bug-wide-poll-outlived-its-retry.md)
-- [A new purge with an ID and no number was refused](bug-new-purge-with-no-number-refused.md)
-- [A deleter's slow clock let a repeated purge empty the next queue](bug-slow-deleter-unguarded-purge.md)
 - [A late heartbeat undid the worker's next extension](bug-late-visibility-change.md)
 - [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
 - [A message that went round a cycle during its own move was listed twice](bug-listed-twice-while-moving.md)
 - [A restarted leader set log time back](bug-log-time-lost-at-a-restart.md)
 - [A node exited with "log time would fall"](bug-loop-clock-fell.md)
 - [`accept-loss` could go on from a replica that had been replaced](bug-loss-accepted-by-replaced-node.md)
+- [`accept-loss` kept an empty replica while the whole one was starting](bug-loss-accepted-while-survivor-started.md)
+- [`delete-lost` trusted what a silent replica had once said](bug-lost-on-an-old-word.md)
 - [A malformed receipt for an absent queue got 404, not 400](bug-malformed-receipt-for-absent-queue.md)
+- [Delays or leases that ended together stalled other tenants](bug-mass-deadlines-stalled-a-loop.md)
 - [A move between two dead nodes never ended](bug-move-between-dead-nodes.md)
 - [A move task moved expired messages](bug-move-task-moved-expired.md)
 - [A held-up move task spent its count on newer messages](bug-move-task-took-newer-messages.md)
 - [Move tasks ran nodes out of heap](bug-move-tasks-stopped-nodes.md)
+- [A new purge with an ID and no number was refused](bug-new-purge-with-no-number-refused.md)
 - [No queue could be created on slow links, and no wide one beside eight dead shards](bug-no-shard-for-a-new-queue.md)
 - [A damaged node deleted the last good copy of a body](bug-old-log-deleted-for-room.md)
+- [A shard with one replica raised no alert](bug-one-replica-no-alert.md)
 - [A late first attempt brought back a deleted queue, or a withdrawn grant](bug-overtaken-catalog-change.md)
 - [A first attempt was stored after its own retry](bug-overtaken-first-attempt.md)
 - [`tideq peek` called a queue of 5,000 messages empty](bug-peek-said-empty.md)
@@ -84,6 +97,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A purged message appeared later in its move's target](bug-purged-message-appeared-in-target.md)
 - [`queue set --dead-letter` silently reset `maxReceiveCount`](bug-queue-set-reset-deliveries.md)
 - [Two racing move tasks on a wide queue both started](bug-racing-move-tasks.md)
+- [A node back from a long cut was ready while it refused every call](bug-ready-while-refusing.md)
 - [A redrive said that its source did not exist](bug-redrive-to-recreated-source.md)
 - [A node that had missed very many deletions stopped at each start](bug-reload-outgrew-a-record.md)
 - [A replayed FIFO receive left out a message](bug-replay-cut-short.md)
@@ -95,17 +109,20 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Every first attempt of the current SDK for Ruby was taken for a retry](bug-ruby-first-attempts.md)
 - [After `accept-loss`, moves hung or were made twice, and delays were forgotten](bug-salvage-forgot-what-was-under-way.md)
 - [`accept-loss` never ended for a deep queue, or one with an unreadable dead letter](bug-salvage-never-ended.md)
-- [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
 - [`tideq send` exited with 0, having mangled an attribute or sent nothing](bug-send-command-mangled.md)
 - [A suspended node woke to a restarted peer, and ran its old calls](bug-sleeper-met-a-restarted-node.md)
+- [A deleter's slow clock let a repeated purge empty the next queue](bug-slow-deleter-unguarded-purge.md)
 - [A snapshot on a slow disk outgrew the heap](bug-snapshot-outgrew-the-heap.md)
 - [`accept-loss` overwrote a complete replica with a stale one](bug-stale-survivor-chosen.md)
+- [One turn's state writes outgrew a simulated link](bug-state-entry-outgrew-its-link.md)
 - [`can-stop` and `status` called a replica up to date that was not](bug-status-missed-stalls-and-cuts.md)
 - [A stuck dead letter blocked its queue for a tenant past its memory share](bug-stuck-moves-blocked-receives.md)
+- [An unnumbered repeat of a purge emptied the name's next queue](bug-unnumbered-purge-hit-next-queue.md)
 - [Shards stayed closed after their volumes came back](bug-volumes-brought-back.md)
 - [A rolled-back replica voted before its witness was heard](bug-vote-before-the-witness.md)
 - [A wide move task began with a burst](bug-wide-move-task-burst.md)
 - [A wide move task ran on its first part only, and showed COMPLETED](bug-wide-move-task-half-started.md)
+- [On a wide queue a long poll outlived its retry](bug-wide-poll-outlived-its-retry.md)
 - [Long polls on wide queues got a neighbour's calls refused](bug-wide-polls-shut-out-neighbours.md)
 - [After widenings, idle small nodes refused a large send](bug-widened-refuses-large-send.md)
 - [Replicas that shared a zone were never moved apart](bug-zones-never-parted.md)

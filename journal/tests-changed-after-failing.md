@@ -206,7 +206,7 @@ An independent tester read every change to an existing test, rule or planted bug
 
 | Change | Verdict |
 |---|---|
-| The simulator recorded an overtaken change of visibility as unknown, after 4 of 400 seeds failed | **Weaker:** a valid receipt could be refused without limit. A [real bug](bug-late-visibility-change.md) hid behind it. |
+| The simulator recorded an overtaken change of visibility as unknown, after 4 of 400 seeds failed | **Weaker:** a valid receipt could be refused without limit. `ChangeOrder` replaces it: such a change did nothing, and must have had a rival. That found [a bug](bug-new-change-refused-after-outage.md) at once, whose seed is now an expected failure. |
 | `ClusterClockTest.aRestartCostsTheOthersNothing` has 0.9 s of skew, not 600 | Rightly narrower. Such a restart [cannot be told from a sleep](bug-sleeper-met-a-restarted-node.md). |
 | `RepairTest.anInterruptedSnapshot...` allows 756, not 700 | The old bound left out the second donor. Its exact count of copies stays. |
 | `Repeaters` has a new story | `sendAndRepeat` runs half as often, and the new story passes on any failure. |
@@ -214,4 +214,4 @@ An independent tester read every change to an existing test, rule or planted bug
 | `ConnectionTest.halfReadHeads...` no longer said which heads are kept | [Put back](bug-half-sent-bodies.md) as it was. |
 
 `SharedKeyTest`, `StreamWritesTest`, `StandardQueueTest`, `SuspensionTest`, `RetriesTest` and `RepeatedCallTest` changed too, and are as strict or stricter. Changes after `af4c293d` have not been reviewed:
-among them `DirectoryTest.deletionThatTimedOut...` and `LateCatalogWriteTest`, which follow [the hold before a deletion](bug-cut-off-deletion.md).
+among them `ChangeOrder`, the longer wait of a new `SalvageTest`, and `DirectoryTest.deletionThatTimedOut...` and `LateCatalogWriteTest`, which follow [the hold before a deletion](bug-cut-off-deletion.md).
