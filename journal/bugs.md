@@ -14,7 +14,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A bad sector stopped every start, and a failed sync was forgotten](bug-failed-reads-and-syncs.md)
 - [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
 - [The shipped HAProxy file never recovered from a burst of connections](bug-haproxy-collapsed.md)
+- [With no invocation ID, a change that the network held undoes a newer one](bug-held-change-with-no-id.md)
 - [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
+- [A purge's late first attempt empties the name's next queue](bug-late-purge-beside-a-deletion.md)
 - [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [Markers of deleted queues stay for ever](bug-markers-stay.md)
 - [A node can take more memory than `memoryMb`](bug-memory-off-the-heap.md)

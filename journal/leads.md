@@ -26,6 +26,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - With one node out and commits near 3 s, receives get 503, some after claiming. With a cut link and a slow third disk, a shard's two leads stayed apart for 90 s.
 - A target with full disks is sent each batch of moves again every second. A drained node with a full disk stayed unready.
 - A salvage on disks with under half of their reserve left keeps its queues closed until room is added.
+- Slow commits of the catalog may let the takeover of a hold starve `DeleteQueue`. A restart just after all nodes woke made the others answer 503 for half a second.
 - A bad sector under `pages/` stops its node at every start. Links between members are not counted among the open files.
 - `join` into a folder with data admits the node before it fails. `dev` exits once its first tenant's key is revoked. `bench` once ended on a 503.
 - Delayed messages can expire without counting in `tideq_nearing_retention_messages`.

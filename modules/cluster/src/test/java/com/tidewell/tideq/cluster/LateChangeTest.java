@@ -160,6 +160,19 @@ class LateChangeTest {
   }
 
   @Test
+  @KnownBug(
+      "With no invocation ID, a change of visibility that the network held can undo a newer one")
+  void changeWithNoIdThatTheNetworkHeldDoesNotUndoANewerOne() {
+    var receipt = receiveOne();
+    var _ = change(receipt, 5, ChangeStamp.anonymous(2 << 10));
+    var _ = change(receipt, 600, ChangeStamp.anonymous(3 << 10));
+    cluster.simulation.runFor(6_000);
+
+    assertThat(change(receipt, 5, ChangeStamp.anonymous(1 << 10)))
+        .isEqualTo(Reply.Verdict.OVERTAKEN);
+  }
+
+  @Test
   void heartbeatThatAWokenNodeDatesTooEarlyIsMade() {
     assertThat(changeThatSeemsLate(600, ChangeStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
   }

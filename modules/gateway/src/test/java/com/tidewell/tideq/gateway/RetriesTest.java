@@ -383,4 +383,19 @@ class RetriesTest {
       "User-Agent", "aws-sdk-php/3.391.0", "aws-sdk-invocation-id", "id-1", "aws-sdk-retry", retry
     };
   }
+
+  @Test
+  @KnownBug(
+      "A purge's late first attempt can empty a queue that was deleted just after it and created again")
+  void aFirstAttemptFromTheSecondOfADeletionSparesTheNextQueue() {
+    String held = node.request("PurgeQueue", JOBS, attempt(BOTO, 1));
+    node.call("PurgeQueue", JOBS, attempt(BOTO, 2));
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+    node.loop.runFor(3_500);
+    node.call("SendMessage", SEND);
+
+    node.exchange(held);
+
+    assertThat(node.shards.callsOf(Call.Purge.class).getLast().mayBegin()).isFalse();
+  }
 }
