@@ -16,7 +16,6 @@ import com.tidewell.tideq.client.Client;
 import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -156,7 +155,6 @@ class TenantAdminTest {
   }
 
   @Test
-  @KnownBug("A tenant's refused calls can write many times their size to the audit log")
   void aRefusedCallWritesNoMoreThanTwiceItsSizeToTheAuditLog() throws Exception {
     var sqs = sdk(1, cluster.tideq("tenant", "create", name));
     String url = sqs.createQueue(r -> r.queueName("jobs")).queueUrl();

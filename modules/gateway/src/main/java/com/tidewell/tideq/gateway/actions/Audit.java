@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.gateway.http.Header;
+import com.tidewell.tideq.gateway.settings.Documents;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes a line of JSON before and after each action that changes the cluster or its tenants, or
  * that can destroy messages or share them. The first is there in case the node stops between them.
+ * An action whose tenant has no budget left for its lines is not run.
  */
 final class Audit {
   static final String POLICY = "Policy";
@@ -41,6 +43,9 @@ final class Audit {
 
   /** As much as a policy can hold, so that no grant can hide behind the cut. */
   private static final int MAX_GRANT_CHARACTERS = 8_192;
+
+  /** What a line has beside its facts: the time, the thread and the outcome. */
+  private static final int LINE_BYTES = 128;
 
   private static final long COUNT_PATIENCE_MILLIS = 1_000;
 
@@ -88,6 +93,7 @@ final class Audit {
   static Action of(Action action) {
     return exchange -> {
       String facts = facts(exchange);
+      exchange.chargeAudit(2L * (facts.length() + LINE_BYTES));
       write(facts, "started");
       try {
         return action
@@ -200,9 +206,14 @@ final class Audit {
     }
     attributes(params)
         .forEach((name, value) -> {
-          if (ATTRIBUTES.contains(name)) add(facts, name, quote(value, MAX_GRANT_CHARACTERS));
+          if (ATTRIBUTES.contains(name)) add(facts, name, quoteAttribute(value));
         });
     return facts.toString();
+  }
+
+  /** Only a document can grant anything. */
+  private static String quoteAttribute(String value) {
+    return Documents.isWellFormed(value) ? quote(value, MAX_GRANT_CHARACTERS) : quote(value);
   }
 
   private static void add(StringBuilder facts, String name, String quoted) {

@@ -241,6 +241,10 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     http.forgoReuse();
   }
 
+  void chargeAudit(long bytes) {
+    permit.chargeAudit(bytes);
+  }
+
   void dropBody() {
     http.dropBody();
   }

@@ -12,12 +12,22 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads the attributes whose values are JSON documents. */
-final class Documents {
+public final class Documents {
   private static final int MAX_BYTES = 8_192;
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   private Documents() {}
+
+  /** Any other text is refused, whichever attribute it is for. */
+  public static boolean isWellFormed(String text) {
+    try {
+      var _ = parse("", text);
+      return true;
+    } catch (SqsException _) {
+      return false;
+    }
+  }
 
   static ObjectNode parse(String attribute, String text) {
     if (Bytes.utf8(text).length() > MAX_BYTES)

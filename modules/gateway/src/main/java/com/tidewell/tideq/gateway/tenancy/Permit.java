@@ -54,6 +54,11 @@ public final class Permit {
     return !caller.isAdmin() && gate.isOneTooMany(caller.usage.unrouted);
   }
 
+  /** Throws if the tenant may add nothing to the audit log just now. */
+  public void chargeAudit(long bytes) {
+    gate.chargeAudit(caller, bytes);
+  }
+
   /** Throws if the key has stopped working, as it may have during a long poll. */
   public void checkStanding() {
     gate.checkStanding(caller);

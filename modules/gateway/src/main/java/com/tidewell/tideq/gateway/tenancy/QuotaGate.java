@@ -1,6 +1,7 @@
 package com.tidewell.tideq.gateway.tenancy;
 
 import com.tidewell.tideq.api.Calls;
+import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
@@ -23,6 +24,8 @@ public final class QuotaGate {
   private final SqsException overConnections =
       SqsError.THROTTLED.because(
           "The tenant is over its quota of connections with a call under way.");
+  private final SqsException overAudit =
+      SqsError.THROTTLED.because("The tenant is over its budget of bytes in the audit log.");
 
   final LongPolls longPolls;
 
@@ -68,6 +71,13 @@ public final class QuotaGate {
   public void checkStanding(Caller caller) {
     var objection = callers.objection(caller, loop.wallMillis());
     if (objection != null) throw objection;
+  }
+
+  void chargeAudit(Caller caller, long bytes) {
+    if (caller.isAdmin()) return;
+    boolean manages = caller.scope().rights().contains(Scope.Right.MANAGE);
+    var budget = manages ? caller.meter.managersAudit : caller.meter.othersAudit;
+    if (!budget.trySpend(bytes, loop.nowMillis())) throw overAudit;
   }
 
   boolean isInGoodStanding(Caller caller) {

@@ -50,6 +50,11 @@ public final class Usage {
     private static final AtomicLongFieldUpdater<Meter> PAID_UNTIL =
         AtomicLongFieldUpdater.newUpdater(Meter.class, "paidUntilNanos");
 
+    /** Apart, so that a key whose audited calls are all denied cannot get real ones throttled. */
+    final AuditBudget managersAudit = new AuditBudget();
+
+    final AuditBudget othersAudit = new AuditBudget();
+
     volatile int connections;
 
     /** Its calls that are under way or waiting, beyond each loop's slack. */
