@@ -145,7 +145,8 @@ public final class LocalDisk implements Disk {
   public DiskFile openToWrite(String name, boolean aligned) {
     var path = root.resolve(name);
     createDirectory(Objects.requireNonNull(path.getParent()));
-    return new LocalFile(path, Io.take(path, () -> openChannel(path, aligned)), 1);
+    var channel = Io.take(path, () -> openChannel(path, aligned));
+    return new LocalFile(path, channel, aligned && direct ? settings.blockBytes() : 1);
   }
 
   @Override

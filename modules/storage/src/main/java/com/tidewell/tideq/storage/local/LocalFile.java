@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.disk.DiskFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -15,11 +16,13 @@ final class LocalFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
-  private final int readUnitBytes;
+  private final int unitBytes;
 
-  /** Reads of the channel start and end at multiples of the unit, as {@code O_DIRECT} demands. */
-  LocalFile(Path path, FileChannel channel, int readUnitBytes) {
-    this.readUnitBytes = readUnitBytes;
+  /**
+   * Transfers start, end and lie in memory at multiples of the unit, as {@code O_DIRECT} demands.
+   */
+  LocalFile(Path path, FileChannel channel, int unitBytes) {
+    this.unitBytes = unitBytes;
     this.path = path;
     this.channel = channel;
   }
@@ -44,14 +47,14 @@ final class LocalFile implements DiskFile {
 
   @Override
   public Bytes read(long position, int bytes) {
-    int skipped = (int) (position % readUnitBytes);
+    int skipped = (int) (position % unitBytes);
     long start = position - skipped;
-    var array = new byte[Math.ceilDiv(skipped + bytes, readUnitBytes) * readUnitBytes];
+    var array = new byte[Math.ceilDiv(skipped + bytes, unitBytes) * unitBytes];
     int done = 0;
     // Part of a unit means that the file has ended.
-    while (done < array.length && done % readUnitBytes == 0) {
+    while (done < array.length && done % unitBytes == 0) {
       var piece = ByteBuffer.wrap(array, done, Math.min(array.length - done, MAX_READ_BYTES));
-      int count = Io.get(path, () -> channel.read(piece, start + piece.position()));
+      int count = Io.get(path, () -> readAt(start + piece.position(), piece));
       if (count < 0) break;
       done += count;
     }
@@ -60,6 +63,12 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void write(long position, ByteBuffer data) {
+    if (unitBytes > 1 && !data.isDirect()) {
+      try (var arena = Arena.ofConfined()) {
+        write(position, aligned(arena, data.remaining()).put(data).flip());
+      }
+      return;
+    }
     long end = position + data.remaining();
     try {
       while (data.hasRemaining()) channel.write(data, end - data.remaining());
@@ -81,5 +90,20 @@ final class LocalFile implements DiskFile {
   @Override
   public void close() {
     Io.run(path, channel::close);
+  }
+
+  private int readAt(long position, ByteBuffer onHeap) throws IOException {
+    if (unitBytes == 1) return channel.read(onHeap, position);
+    try (var arena = Arena.ofConfined()) {
+      var buffer = aligned(arena, onHeap.remaining());
+      int count = channel.read(buffer, position);
+      onHeap.put(buffer.flip());
+      return count;
+    }
+  }
+
+  /** JDK 25 would make one by itself, but never frees a cached buffer that it finds unaligned. */
+  private ByteBuffer aligned(Arena arena, int bytes) {
+    return arena.allocate(bytes, unitBytes).asByteBuffer();
   }
 }
