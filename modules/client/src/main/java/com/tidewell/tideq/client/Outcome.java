@@ -31,7 +31,7 @@ public sealed interface Outcome {
 
     private static final Pattern XML_CODE = Pattern.compile("<.*?<Code>([^<]*)</Code>");
 
-    static Answered of(int status, byte[] body, @Nullable String leader, int leaderId) {
+    public static Answered of(int status, byte[] body, @Nullable String leader, int leaderId) {
       String type = status == 200 ? "" : errorType(body);
       return new Answered(status, type.substring(type.indexOf('#') + 1), body, leader, leaderId);
     }

@@ -21,7 +21,11 @@ public final class Admin {
   private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(10);
 
   /** The owner of some test queues. */
-  public record Tenant(String name, String accountId, Credentials key) {}
+  public record Tenant(String name, String accountId, Credentials key) {
+    String arnOf(String queue) {
+      return "arn:aws:sqs:us-east-1:%s:%s".formatted(accountId, queue);
+    }
+  }
 
   /** What one replica found when it read its bodies, and what it still lacked afterwards. */
   public record BodyCheck(int node, long read, long bad, long missing) {}

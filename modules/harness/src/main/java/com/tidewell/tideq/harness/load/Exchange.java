@@ -1,6 +1,6 @@
 package com.tidewell.tideq.harness.load;
 
-import com.tidewell.tideq.client.Actions;
+import com.tidewell.tideq.client.Credentials;
 import com.tidewell.tideq.client.Invocation;
 import com.tidewell.tideq.client.Outcome.Answered;
 import com.tidewell.tideq.client.Outcome.NeverSent;
@@ -40,12 +40,24 @@ final class Exchange {
   /** The body is missing unless the call succeeded. A call that was not sent has no history. */
   record Result(Call call, boolean sent, JsonNode body) {}
 
+  /** Takes an attempt to its node. */
+  interface Courier {
+    com.tidewell.tideq.client.Outcome carry(
+        int node, Credentials key, String action, Object request, @Nullable Invocation invocation);
+  }
+
   private final Wire wire;
   private final Report report;
+  private volatile Courier courier;
 
   Exchange(Wire wire, Report report) {
     this.wire = wire;
     this.report = report;
+    courier = wire::callSqs;
+  }
+
+  void use(Courier another) {
+    courier = another;
   }
 
   Result call(
@@ -63,7 +75,7 @@ final class Exchange {
   private Result timeCall(
       TestQueue queue, int node, String action, Object request, @Nullable Invocation invocation) {
     long start = report.nowNanos();
-    var result = wire.call(node, queue.tenant().key(), Actions.sqs(action), request, invocation);
+    var result = courier.carry(node, queue.tenant().key(), action, request, invocation);
     var call = new Call(queue.id(), node, start, report.nowNanos(), Outcome.UNKNOWN);
     if (!(result instanceof Answered answer)) {
       return new Result(call, !(result instanceof NeverSent), MissingNode.getInstance());

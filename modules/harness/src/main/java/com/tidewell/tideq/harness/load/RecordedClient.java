@@ -33,6 +33,10 @@ public final class RecordedClient {
     exchange = new Exchange(wire, report);
   }
 
+  void use(Exchange.Courier courier) {
+    exchange.use(courier);
+  }
+
   /** How many deletes have been acknowledged. */
   public long deleted() {
     return deleted.sum();

@@ -79,6 +79,19 @@ public final class Recording implements Closeable {
     return new LeaseHoarder(wire, traffic, admin.createTenant());
   }
 
+  public Caller caller(Admin.Tenant tenant, Sdk sdk, int node) {
+    return new Caller(wire, tenant, sdk, node);
+  }
+
+  /** From now on, recorded calls meet {@link Impatience}. */
+  public void beImpatient() {
+    client.use(new Impatience(wire, traffic, report));
+  }
+
+  public void bePatient() {
+    client.use(wire::callSqs);
+  }
+
   public int anyNode() {
     return wire.anyNode();
   }

@@ -9,7 +9,7 @@ public record TestQueue(Event.Queue declared, Admin.Tenant tenant, String url) {
   }
 
   String arn() {
-    return "arn:aws:sqs:us-east-1:%s:%s".formatted(tenant.accountId(), name());
+    return tenant.arnOf(name());
   }
 
   public String name() {

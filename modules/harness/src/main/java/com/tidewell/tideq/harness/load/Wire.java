@@ -36,6 +36,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,7 +49,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Blocking calls to chosen nodes, over as many connections as there are calls under way. */
 public final class Wire implements AutoCloseable {
   /** A node answers within 10 s, if only to say that it cannot. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private static final int NO_NODE = 0;
   private static final int DIALS_AT_ONCE = 100;
@@ -170,6 +171,11 @@ public final class Wire implements AutoCloseable {
     }
   }
 
+  Outcome callSqs(
+      int node, Credentials key, String action, Object request, @Nullable Invocation invocation) {
+    return call(node, key, Actions.sqs(action), request, invocation);
+  }
+
   Outcome call(
       int node, Credentials key, String target, Object request, @Nullable Invocation invocation) {
     return call(node, key, target, request, invocation, TIMEOUT);
@@ -199,17 +205,23 @@ public final class Wire implements AutoCloseable {
    * errors named.
    */
   JsonNode insist(Credentials key, String action, Object request, Set<String> harmlessErrors) {
-    var invocation = new AtomicReference<>(Invocation.first());
+    return insist(
+        action,
+        Invocation.first(),
+        harmlessErrors,
+        invocation -> callSqs(anyNode(), key, action, request, invocation));
+  }
+
+  static JsonNode insist(
+      String action,
+      Invocation first,
+      Set<String> harmlessErrors,
+      Function<Invocation, Outcome> attempt) {
+    var invocation = new AtomicReference<>(first);
     return Wait.toGet(
         action,
         () -> {
-          Outcome outcome =
-              call(
-                  anyNode(),
-                  key,
-                  Actions.sqs(action),
-                  request,
-                  invocation.getAndUpdate(Invocation::next));
+          Outcome outcome = attempt.apply(invocation.getAndUpdate(Invocation::next));
           return outcome instanceof Outcome.Answered answer
                   && harmlessErrors.contains(
                       Exchange.lastRefusal(answer.errorMessage()).orElse(answer.errorCode()))

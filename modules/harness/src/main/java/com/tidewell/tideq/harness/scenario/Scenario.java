@@ -24,6 +24,8 @@ public enum Scenario {
   RESTARTED_FOLLOWER(StaleReads::restartedFollower),
   PAUSED_LEADER(StaleReads::pausedLeader),
   SUSPENDED_LEADER(Suspensions::suspendedLeader),
+  LATE_ATTEMPTS(LateAttempts::everyCall),
+  IMPATIENT_CLIENTS(LateAttempts::impatientClients),
   CONTENDED_RECEIVE(Leases::contendedReceive),
   EXPIRY_RACE(Leases::expiryRace),
   DEEP_PURGE(Backlogs::deepPurge),

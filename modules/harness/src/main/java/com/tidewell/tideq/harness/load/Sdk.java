@@ -1,0 +1,14 @@
+package com.tidewell.tideq.harness.load;
+
+/** The kinds of client in docs/retries.md, by what a node can make of their invocation IDs. */
+public enum Sdk {
+  UNIQUE_ID("Boto3/1.35.0 md/Botocore#1.35.0 Botocore/1.35.0"),
+  DOUBTFUL_ID("aws-sdk-cpp/1.11.400"),
+  NO_ID("aws-sdk-go/1.55.5");
+
+  final String userAgent;
+
+  Sdk(String userAgent) {
+    this.userAgent = userAgent;
+  }
+}
