@@ -9,8 +9,10 @@ import com.tidewell.tideq.simulator.checks.RaftWatch;
 import com.tidewell.tideq.simulator.checks.StallBound;
 import com.tidewell.tideq.simulator.clients.Handouts;
 import com.tidewell.tideq.simulator.clients.History;
+import com.tidewell.tideq.simulator.clients.Redrives;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.faults.ColdBackup;
+import com.tidewell.tideq.simulator.faults.MajorityLoss;
 import com.tidewell.tideq.simulator.faults.Nemesis;
 import com.tidewell.tideq.simulator.faults.TightDisks;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -79,8 +81,33 @@ final class Run {
     checkHistory();
     audit.demandEqualReplicas();
     audit.demandEmptyLogs();
-    if (dice.oneIn(4)) restoreOneBackupAgainAndAgain();
+    if (MajorityLoss.isPartOf(world.simulation.seed())) acceptALoss();
+    else if (dice.oneIn(4)) restoreOneBackupAgainAndAgain();
     else if (dice.oneIn(2)) boundAStall();
+  }
+
+  /** It comes last, since a loss undoes what the history has been promised. */
+  private void acceptALoss() {
+    phase("a majority loses its data");
+    recover();
+    var accounts = workload.turnToRedrives();
+    workload.hustle();
+    world.simulation.runFor(dice.between(2_000, 8_000));
+    boolean survivorsHaveAll = !dice.oneIn(3);
+    if (!survivorsHaveAll) accounts.forEach(Redrives::expectUndoing);
+    var loss = new MajorityLoss(world);
+    loss.strike(survivorsHaveAll);
+    if (!survivorsHaveAll) raftWatch.forgetThePast();
+    accounts.forEach(Redrives::disksAreLost);
+    loss.accept();
+    for (int strikes = dice.between(0, 6); strikes > 0; strikes--) nemesis.strike();
+    recover();
+    world.simulation.runFor(dice.between(0, 20_000));
+    workload.rest();
+    accounts.forEach(Redrives::drain);
+    workload.rest();
+    audit.demandEqualReplicas();
+    audit.demandEmptyLogs();
   }
 
   private void boundAStall() {

@@ -13,6 +13,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.cluster.control.Steward;
 import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simulator.clients.Workload;
+import com.tidewell.tideq.simulator.faults.MajorityLoss;
 import com.tidewell.tideq.simulator.world.Shape;
 import com.tidewell.tideq.simulator.world.World;
 import java.io.IOException;
@@ -73,6 +74,12 @@ class SimulationTest {
             "floods that ended paced",
             "floods that ended short of credit",
             "sends of a flood refused");
+  }
+
+  @Test
+  void anAcceptedLossKeepsWhatItsSurvivorsHave() {
+    assertThat(passing(MajorityLoss.FIRST_SEED, 100).tally())
+        .containsKeys("lost catalogs", "lost shards", "redriven deliveries");
   }
 
   @Test

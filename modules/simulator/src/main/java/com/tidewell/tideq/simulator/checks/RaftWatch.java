@@ -22,6 +22,12 @@ public final class RaftWatch {
     final Map<Long, Integer> leaderByTerm = new HashMap<>();
     final NavigableMap<Long, Long> appliedByTerm = new TreeMap<>();
     final Map<Long, Long> timeByIndex = new HashMap<>();
+
+    void clear() {
+      leaderByTerm.clear();
+      appliedByTerm.clear();
+      timeByIndex.clear();
+    }
   }
 
   private final World world;
@@ -45,9 +51,9 @@ public final class RaftWatch {
     }
   }
 
-  /** For a cluster that is stopped, and will go back to a backup. */
+  /** For a cluster that will go back to a backup, or to a replica that was behind. */
   public void forgetThePast() {
-    groups.clear();
+    groups.values().forEach(Seen::clear);
   }
 
   private final class Watch {

@@ -2,6 +2,9 @@ package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
@@ -11,48 +14,80 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * Sends messages round between a queue and its dead-letter queue. A redrive gives a message a new
  * ID, which a history cannot follow, so this keeps its own account: each is deleted exactly once.
  */
-final class Redrives {
-  private static final String SOURCE = "invoices";
-  private static final String DEAD = "dead-invoices";
+public final class Redrives {
+  private record Place(Part part, long sequence) {}
 
-  private record Place(String queue, long sequence) {}
+  private record Received(Part part, List<Message> messages) {}
 
   private final Client client;
   private final Dice dice;
   private final Set<Long> owed = new TreeSet<>();
   private final Map<Long, Place> deleted = new HashMap<>();
+  private final String source;
+  private final String dead;
+  private final boolean fifo;
+
+  /** Messages whose delete may have won, in a part that a loss has closed since. */
+  private final Set<Long> perhapsDeleted = new TreeSet<>();
+
+  /** Messages that an accepted loss may have stored twice, or brought back. */
+  private final Set<Long> perhapsRepeated = new TreeSet<>();
+
+  private final Set<Long> unanswered = new TreeSet<>();
+  private boolean undoing;
   private long lastKey;
 
-  Redrives(Client client, Tenant tenant) {
+  Redrives(Client client, Tenant tenant, String name, boolean fifo) {
     this.client = client;
     dice = client.dice();
-    var dead = tenant.create(DEAD, Tenant.rules(false, null));
-    tenant.create(SOURCE, Tenant.rules(false, new Rules.DeadLetter(dead, 1)));
+    this.fifo = fifo;
+    source = name;
+    dead = "dead-" + name;
+    var target = tenant.create(dead, Tenant.rules(fifo, null));
+    tenant.create(source, Tenant.rules(fifo, new Rules.DeadLetter(target, 1)));
+  }
+
+  /** The coming loss may undo sends, deletes and moves. */
+  public void expectUndoing() {
+    undoing = true;
+  }
+
+  /** A loss forgets dedup keys, so a send that has no answer yet may be stored on both sides. */
+  public void disksAreLost() {
+    perhapsRepeated.addAll(unanswered);
+    if (!undoing) return;
+    for (long key = 1; key <= lastKey; key++) {
+      perhapsDeleted.add(key);
+      perhapsRepeated.add(key);
+    }
   }
 
   void act() {
     switch (dice.between(0, 9)) {
       case 0, 1, 2 -> send();
       case 3 -> redrive();
-      case 4 -> receive(DEAD, 4);
-      default -> receive(SOURCE, 4);
+      case 4 -> receive(dead, 4);
+      default -> receive(source, 4);
     }
   }
 
-  void drain() {
+  public void drain() {
     var world = client.world();
     world.demand(
         "redrives lose no message",
         Workload.PATIENCE_MILLIS,
         () -> {
-          receive(SOURCE, 1);
-          receive(DEAD, 1);
-          return deleted.keySet().containsAll(owed) && isEmpty(SOURCE) && isEmpty(DEAD);
+          receive(source, 1);
+          receive(dead, 1);
+          owed.removeAll(perhapsDeleted);
+          return deleted.keySet().containsAll(owed) && isEmpty(source) && isEmpty(dead);
         });
   }
 
@@ -63,14 +98,18 @@ final class Redrives {
   }
 
   private void send() {
-    var letter = Letter.plain(++lastKey, dice);
+    long key = ++lastKey;
+    var letter = Letter.write(key, Letter.newDedupKey(dice), fifo ? (int) key % 8 + 1 : 0, 0, dice);
+    unanswered.add(key);
     client
         .wire()
         .call(
-            SOURCE,
+            source,
             letter.alone(),
             answer -> {
-              if (answer.ok()) owed.add(letter.key());
+              if (!answer.ok()) return;
+              owed.add(key);
+              unanswered.remove(key);
             });
   }
 
@@ -79,48 +118,63 @@ final class Redrives {
     client
         .wire()
         .call(
-            DEAD,
+            dead,
             new Call.StartRedrive(id, null, dice.anyScale(100), 0),
             _ -> {
               if (dice.oneIn(3))
                 client.within(
-                    500, () -> client.wire().call(DEAD, new Call.CancelRedrive(id), _ -> {}));
+                    500, () -> client.wire().call(dead, new Call.CancelRedrive(id), _ -> {}));
             });
   }
 
   private void receive(String queue, int deleteOneIn) {
     var call = new Call.Receive(10, dice.between(0, 1), 0, dice.random().nextLong() | 1, false);
+    BiFunction<Queues, Queue, CompletableFuture<Received>> step =
+        (via, route) -> {
+          var part = route.parts().getFirst();
+          return via.call(route, part, call).thenApply(got -> new Received(part, got.messages()));
+        };
     client
         .wire()
-        .call(
+        .onRoute(
             queue,
-            call,
+            step,
             answer -> {
-              for (var message : History.messages(answer)) {
+              if (!answer.ok()) return;
+              for (var message : answer.get().messages()) {
                 if (message.redrivenWallMillis() != 0)
                   client.world().trace.count("redriven deliveries", 1);
-                if (dice.oneIn(deleteOneIn)) delete(queue, message);
+                if (dice.oneIn(deleteOneIn)) delete(queue, answer.get().part(), message);
               }
             });
   }
 
-  private void delete(String queue, Message message) {
+  private void delete(String queue, Part part, Message message) {
     var call = new Call.Delete(List.of(new Receipt(message.sequence(), message.claim())));
+    long key = Letter.keyIn(message.payload());
+    BiFunction<Queues, Queue, CompletableFuture<Boolean>> step =
+        (via, route) -> {
+          if (route.parts().contains(part))
+            return via.call(route, part, call)
+                .thenApply(got -> got.verdicts().getFirst() == Reply.Verdict.OK);
+          perhapsDeleted.add(key);
+          return CompletableFuture.completedFuture(false);
+        };
     client
         .wire()
-        .call(
+        .onRoute(
             queue,
-            call,
+            step,
             answer -> {
-              if (!answer.ok()) {
-                client.within(1_000, () -> delete(queue, message));
-              } else if (answer.get().verdicts().getFirst() == Reply.Verdict.OK) {
-                var place = new Place(queue, message.sequence());
-                var first = deleted.computeIfAbsent(Letter.keyIn(message.payload()), _ -> place);
-                if (!first.equals(place))
-                  throw new AssertionError(
-                      "redrives: one message was deleted as %s and as %s".formatted(first, place));
-              }
+              if (!answer.ok()) client.within(1_000, () -> delete(queue, part, message));
+              else if (answer.get()) noteDeleted(key, new Place(part, message.sequence()));
             });
+  }
+
+  private void noteDeleted(long key, Place place) {
+    var first = deleted.computeIfAbsent(key, _ -> place);
+    if (!first.equals(place) && !perhapsRepeated.contains(key))
+      throw new AssertionError(
+          "redrives: message %d was deleted as %s and as %s".formatted(key, first, place));
   }
 }

@@ -75,7 +75,7 @@ public final class Workload {
     }
     if (world.simulation.seed() >= FIRST_WIDE_SEED) serveWide(tenant.declare("wide", false, null));
     if (dice.oneIn(4)) {
-      redrives = new Redrives(client, tenant);
+      redrives = new Redrives(client, tenant, "invoices", false);
       weigh(30, redrives::act);
     }
     if (dice.oneIn(4)) weigh(8, new Expiry(client, tenant)::act);
@@ -96,6 +96,17 @@ public final class Workload {
     }
     if (world.simulation.seed() / 1_000_000 == FIRST_FLOODING_SEED / 1_000_000)
       flooder = new Flooder(client);
+  }
+
+  /** From now on all calls go to new queues, between which messages move. */
+  public List<Redrives> turnToRedrives() {
+    var pairs =
+        List.of(
+            new Redrives(client, tenant, "refunds", false),
+            new Redrives(client, tenant, "payouts", dice.oneIn(2)));
+    actions.clear();
+    pairs.forEach(pair -> actions.add(pair::act));
+    return pairs;
   }
 
   /** Calls come in bursts, over connections that fail. */

@@ -59,7 +59,7 @@ final class Operator {
   }
 
   /** Says whether the request succeeded, unless the node that took it dies. */
-  private void ask(Function<Admin, CompletableFuture<?>> request, Consumer<Boolean> done) {
+  void ask(Function<Admin, CompletableFuture<?>> request, Consumer<Boolean> done) {
     var boot = dice.anyOf(world.machines()).boot();
     if (!boot.isListening()) return;
     var backend = boot.node().backend(0);

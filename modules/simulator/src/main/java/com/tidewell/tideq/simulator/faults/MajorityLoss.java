@@ -1,0 +1,88 @@
+package com.tidewell.tideq.simulator.faults;
+
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.simulator.world.Dice;
+import com.tidewell.tideq.simulator.world.Machine;
+import com.tidewell.tideq.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Two nodes of a sound cluster lose their disks, and an operator accepts the loss. */
+public final class MajorityLoss {
+  /** The million seeds from this one on end with such a loss. */
+  public static final long FIRST_SEED = 3_000_000;
+
+  private static final long PATIENCE_MILLIS = 120_000;
+
+  private final World world;
+  private final Dice dice;
+  private final Operator operator;
+
+  public MajorityLoss(World world) {
+    this.world = world;
+    dice = world.dice;
+    operator = new Operator(world);
+  }
+
+  public static boolean isPartOf(long seed) {
+    return seed / 1_000_000 == FIRST_SEED / 1_000_000;
+  }
+
+  /**
+   * Wipes two replicas of some shard, and starts their nodes again.
+   *
+   * @param survivorsHaveAll whether one stops well before the other, so that no commit rests on
+   *     those two alone. Otherwise a third node is cut off while they go on.
+   */
+  public void strike(boolean survivorsHaveAll) {
+    int group = dice.anyOf(world.groups());
+    var hosts = new ArrayList<>(world.machines());
+    hosts.removeIf(machine -> !machine.boot().replicas().containsKey(group));
+    var victims = List.of(takeAny(hosts), takeAny(hosts));
+    world.trace.say("fault", "%s will lose their disks", victims);
+    if (survivorsHaveAll) {
+      victims.getFirst().kill();
+      world.simulation.runFor(dice.between(2_000, 4_000));
+    } else {
+      world.network.isolate(takeAny(hosts).id());
+      world.simulation.runFor(dice.anyScale(3_000));
+    }
+    victims.forEach(victim -> victim.tamper().wipe());
+    world.network.heal();
+    for (var victim : victims) {
+      world.simulation.runFor(dice.anyScale(3_000));
+      victim.start();
+    }
+  }
+
+  /**
+   * Asks any node to accept the loss of the catalog and of each shard, until all have leaders. It
+   * is for the product to refuse where there is no loss, or where it is too early to tell.
+   */
+  public void accept() {
+    world.demand(
+        "an accepted loss reopens every group",
+        PATIENCE_MILLIS,
+        () -> {
+          for (int shard = Admin.CATALOG; shard < world.shape.shards(); shard++) accept(shard);
+          // Long enough for a leader with no majority to step down.
+          world.simulation.runFor(dice.between(2_000, 4_000));
+          return world.groups().stream().allMatch(group -> world.leader(group).isPresent());
+        });
+  }
+
+  private void accept(int shard) {
+    operator.ask(
+        admin -> admin.acceptLoss(shard, Set.of()),
+        accepted -> {
+          if (!accepted) return;
+          world.trace.say("fault", "the loss of shard %d is accepted", shard);
+          world.trace.count(shard == Admin.CATALOG ? "lost catalogs" : "lost shards", 1);
+        });
+  }
+
+  private Machine takeAny(List<Machine> machines) {
+    return machines.remove(dice.random().nextInt(machines.size()));
+  }
+}
