@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +35,8 @@ class HaproxyTest {
   @TempDir private Path dir;
 
   private String config = Files.readString(DevCluster.ROOT.resolve("deploy/haproxy.cfg"));
+
+  private int maxConnections = 200;
 
   HaproxyTest() throws IOException {}
 
@@ -104,6 +110,32 @@ class HaproxyTest {
 
         assertThat(burst.elapsed()).isGreaterThan(Duration.ofSeconds(2));
         assertThat(ports).hasSizeBetween(1, clients / 2);
+      } finally {
+        haproxy.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  /** In a longer line each client has given up before its turn, and still spends it. */
+  @Test
+  void noMoreClientsWaitInTheKernelThanAreLetInWithinASecond() throws Exception {
+    assertThat(config).contains("maxsslrate 300");
+    maxConnections = 400;
+    var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), FreePorts.take(1));
+    try (var cluster = DevCluster.start(3, "--shards", "1", "--tls");
+        var clients = Closer.create()) {
+      var haproxy = startHaproxy(cluster, address.getPort());
+      try {
+        DevCluster.await(
+            "it listens", () -> catchThrowable(() -> SocketChannel.open(address).close()) == null);
+        signal("STOP", haproxy.pid());
+        int waiting = 0;
+        for (int i = 0; i < maxConnections; i++) {
+          var client = clients.register(SocketChannel.open());
+          client.configureBlocking(false);
+          if (client.connect(address) || client.finishConnect()) waiting++;
+        }
+        assertThat(waiting).isBetween(1, 300);
       } finally {
         haproxy.destroyForcibly().waitFor();
       }
@@ -187,9 +219,9 @@ class HaproxyTest {
     for (int node : cluster.ids())
       replace("10.0." + node + ".5:9324", cluster.endpoint(node).getAuthority());
     var file = Files.writeString(dir.resolve("haproxy.cfg"), config).toString();
-    assertThat(Program.run(program, "-c", "-dW", "-n", 200, "-f", file).succeeds())
+    assertThat(Program.run(program, "-c", "-dW", "-n", maxConnections, "-f", file).succeeds())
         .doesNotContain("WARNING");
-    return new ProcessBuilder(program, "-db", "-n", "200", "-f", file)
+    return new ProcessBuilder(program, "-db", "-n", "" + maxConnections, "-f", file)
         .redirectErrorStream(true)
         .redirectOutput(dir.resolve("haproxy.log").toFile())
         .start();
