@@ -10,4 +10,6 @@
 
 **Test.** `CommandLineTest.aSendThatWouldNotStoreWhatItWasGivenFails`. It failed before.
 
-**Cost.** An argument that really holds U+FFFD is refused. A body that is exactly `-h` still asks for help.
+**Cost.** An argument that really holds U+FFFD is refused. Help that is asked for after an argument, as in `tideq send jobs --help`, is printed, but the exit status is 2.
+
+**The first fix missed** bodies that are a whole option: `-h`, `-h=true` and `--version` still gave status 0. Its tester noted that. Now no command succeeds if it was given an argument and only printed its help. The same test has these cases, and failed on them before.

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.tidewell.tideq.client.ClusterFile;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,6 +173,20 @@ class CommandLineTest {
   }
 
   @Test
+  void devStartsAgainWhateverHasBecomeOfItsFirstTenant() throws Exception {
+    try (var first = DevCluster.start(1, "--shards", "1")) {
+      first.admin("RevokeKey", Map.of("accessKey", first.file().accessKey()));
+      first.stop(1);
+      var dir = Files.createTempDirectory("tideq-test");
+      Program.run("cp", "-a", first.clusterFile().getParent() + "/.", dir).succeeds();
+
+      try (var again = new DevCluster(DevCluster.LAUNCHER, dir, 1, first.endpoint(1).getPort())) {
+        assertThat(again.tideq("tenant", "list").toString()).contains("dev");
+      }
+    }
+  }
+
+  @Test
   void aNodeRefusesAMistypedLogSettingByName() throws Exception {
     var node = List.of(DevCluster.LAUNCHER, "node", "--dir", ".");
 
@@ -216,6 +231,8 @@ class CommandLineTest {
 
     assertThat(tideq("send", "jobs", "-hold load 7").fails()).contains("-hold load 7");
     assertThat(tideq("send", "jobs", "-Vq3x").fails()).contains("-Vq3x");
+    for (String body : List.of("--version", "-h=true", "-h"))
+      assertThat(tideq("send", "jobs", body).fails()).contains("nothing was done");
     // The shell makes the bytes, whatever the locale of this test.
     String send = "LC_ALL=C $0 send jobs 'load 7' --attribute $'depot=Z\\xc3\\xbcrich'";
     assertThat(

@@ -53,7 +53,9 @@ final class DevCommand implements Callable<Integer> {
             for (var node : started) changed = changed.withNode(node);
             return changed;
           });
-      carryOneMessage(client, ClusterFile.read(options.clusterFile()).tenant().orElseThrow());
+      // Later the tenant is the user's, who may have shut it out or filled its quota.
+      if (cluster.tenant().isEmpty())
+        carryOneMessage(client, ClusterFile.read(options.clusterFile()).tenant().orElseThrow());
     }
     System.out.printf(
         "ready: %s, with keys in %s and a console at %s/console. Ctrl-C stops the cluster.%n",

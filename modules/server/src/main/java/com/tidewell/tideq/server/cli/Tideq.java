@@ -101,7 +101,7 @@ public final class Tideq implements ClusterSource {
         .setExpandAtFiles(false)
         // Nor may one that starts with -h be taken for a call for help, which succeeds.
         .setPosixClusteredShortOptionsAllowed(false)
-        .setExecutionStrategy(Tideq::runIfDecoded)
+        .setExecutionStrategy(Tideq::runAsGiven)
         .setOut(new PrintWriter(System.out, true, UTF_8))
         .setParameterExceptionHandler(Tideq::reportMisuse)
         .setExecutionExceptionHandler(Tideq::report);
@@ -139,15 +139,24 @@ public final class Tideq implements ClusterSource {
     }
   }
 
-  /** The JVM decodes arguments by the locale, and silently replaces what it cannot. */
-  private static int runIfDecoded(CommandLine.ParseResult parsed) {
+  /**
+   * Success means that the arguments were used as given. The JVM silently replaces what the locale
+   * cannot decode, and a message's body may read like a call for help.
+   */
+  private static int runAsGiven(CommandLine.ParseResult parsed) {
     if (parsed.originalArgs().stream().anyMatch(word -> word.indexOf(REPLACEMENT_CHARACTER) >= 0))
       throw new CommandLine.ExecutionException(
           parsed.commandSpec().commandLine(),
           "undecodable",
           new UserException(
               "the locale cannot decode an argument. Set LC_ALL=C.UTF-8. A body can also come on standard input."));
-    return new CommandLine.RunLast().execute(parsed);
+    int status = new CommandLine.RunLast().execute(parsed);
+    var last = parsed.asCommandLineList().getLast();
+    if ((last.isUsageHelpRequested() || last.isVersionHelpRequested())
+        && !last.getParseResult().matchedPositionals().isEmpty())
+      throw new CommandLine.ParameterException(
+          last, "nothing was done. If an argument was taken for an option, put -- before it.");
+    return status;
   }
 
   private static int reportMisuse(CommandLine.ParameterException misuse, String[] arguments) {
