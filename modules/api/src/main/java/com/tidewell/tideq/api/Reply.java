@@ -146,7 +146,9 @@ public sealed interface Reply extends Encodable {
       /** So is a recent one that it cannot be told from, which other parts may still lack. */
       POSSIBLY_OWN,
       /** It has begun nothing, and never will. */
-      BARRED
+      BARRED,
+      /** As {@link #POSSIBLY_OWN}, but so long ago that other parts may have forgotten it. */
+      POSSIBLY_OWN_LONG_AGO
     }
   }
 

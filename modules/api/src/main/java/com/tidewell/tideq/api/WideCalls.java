@@ -161,27 +161,52 @@ public final class WideCalls {
   private static CompletableFuture<Reply.Done> purge(
       Queues via, Queue queue, int width, Call.Purge call) {
     return via.call(queue, queue.parts().getFirst(), call)
-        .thenCompose(first -> {
-          var rest = new Call.Purge(admitted(call.key(), first.attempt()));
-          var others = queue.parts().subList(1, first.standing() == Standing.BARRED ? 1 : width);
-          return all(others.stream().map(part -> via.call(queue, part, rest)).toList())
-              .thenApply(_ -> {
-                if (first.standing() == Standing.OWN) return new Reply.Done();
-                throw new RefusedException(Refusal.MAY_BE_RETRY);
-              });
-        });
+        .thenCompose(first ->
+            purgeOthers(via, queue, width, call.key(), first)
+                .thenApply(_ -> {
+                  if (first.standing() == Standing.OWN) return new Reply.Done();
+                  throw new RefusedException(Refusal.MAY_BE_RETRY);
+                }));
   }
 
-  private static DedupKey admitted(DedupKey key, long attempt) {
-    return AttemptTag.isDoubtful(attempt)
-        ? new DedupKey(key.high() ^ attempt, key.low(), AttemptTag.ANY)
-        : key;
+  /**
+   * Each part forgets a key by its own log time, and would then purge anew. So a purge that locks
+   * others out is noted as whole in the first part before it is answered, and is then left alone.
+   * The note is a bar on a key of its own.
+   */
+  private static CompletableFuture<?> purgeOthers(
+      Queues via, Queue queue, int width, DedupKey key, Reply.Purged first) {
+    if (width == 1 || first.standing() == Standing.BARRED) return CompletableFuture.allOf();
+    var others = queue.parts().subList(1, width);
+    if (!AttemptTag.isDoubtful(first.attempt()))
+      return onEach(via, queue, others, new Call.Purge(key));
+    var admitted = new DedupKey(key.high() ^ first.attempt(), key.low(), AttemptTag.ANY);
+    var whole = new DedupKey(admitted.high(), ~admitted.low(), AttemptTag.ANY);
+    var judge = queue.parts().getFirst();
+    var isWhole =
+        first.standing() == Standing.OWN
+            ? completedFuture(false)
+            : via.call(queue, judge, new Call.FindPurge(whole)).thenApply(found -> found.has(0));
+    return isWhole.thenCompose(done -> {
+      if (done) return CompletableFuture.allOf();
+      // Its lock-out is about to end, and the next attempt is then a purge of its own.
+      if (first.standing() == Standing.POSSIBLY_OWN_LONG_AGO)
+        throw new RefusedException(Refusal.UNAVAILABLE);
+      return onEach(via, queue, others, new Call.Purge(admitted))
+          .thenCompose(_ -> via.call(queue, judge, new Call.Purge(whole, /* mayBegin= */ false)))
+          .thenAccept(_ -> {});
+    });
   }
 
   /** Succeeds on every part or fails. The replies are in the order of the parts. */
   public static <R extends Reply> CompletableFuture<List<R>> onEveryPart(
       Queues via, Queue queue, Call<R> call) {
-    return all(queue.parts().stream().map(part -> via.call(queue, part, call)).toList());
+    return onEach(via, queue, queue.parts(), call);
+  }
+
+  private static <R extends Reply> CompletableFuture<List<R>> onEach(
+      Queues via, Queue queue, List<Part> parts, Call<R> call) {
+    return all(parts.stream().map(part -> via.call(queue, part, call)).toList());
   }
 
   /** For each other part, the indexes of the keys that picked it at some former width. */

@@ -9,7 +9,6 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +70,6 @@ class LatePurgeTest {
   }
 
   @Test
-  @KnownBug("A refused purge of a wide queue can take newer messages after an outage")
   void aPurgeThatIsRefusedAfterItsFirstPartHadAnOutageTakesNothing() {
     cluster = new TestCluster(1, 5, 5);
     var queue = create(5);
@@ -89,6 +87,25 @@ class LatePurgeTest {
     boolean isDone = cluster.finish(second.handle((_, failure) -> failure == null));
 
     assertThat(visible(queue)).isEqualTo(isDone ? 0 : 5);
+  }
+
+  @Test
+  void aRetryAtTheEndOfTheLockOutIsNotToldThatAHalfDonePurgeHasHadItsEffect() {
+    var queue = create(2);
+    fill(queue);
+    int slow = AttemptTag.ANONYMOUS_AND_SLOW;
+    var cutOff =
+        new Call.Purge(WideCalls.atWidth(new DedupKey(1, 1, AttemptTag.doubtful(slow, 1)), 2));
+    cluster.on(1, node -> node.queues().call(queue, queue.parts().getFirst(), cutOff));
+    cluster.simulation.runFor(305_000);
+
+    assertThat(cluster.refusal(purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(slow, 2)))))
+        .isEqualTo(Refusal.UNAVAILABLE);
+
+    cluster.simulation.runFor(30_000);
+    var current = cluster.lookUp(1, "jobs");
+    cluster.finish(purge(current, new DedupKey(1, 1, AttemptTag.doubtful(slow, 3))));
+    assertThat(visible(current)).isZero();
   }
 
   private boolean mayHavePurgedFormer(long call) {

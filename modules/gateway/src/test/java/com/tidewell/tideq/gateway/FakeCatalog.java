@@ -17,6 +17,7 @@ import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import java.util.ArrayList;
@@ -166,7 +167,11 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public CompletableFuture<Boolean> mayHavePurgedFormer(
       long account, String name, LongFunction<DedupKey> keyFor) {
-    return completedFuture(formerPurges.contains(keyFor.apply(1)));
+    var key = keyFor.apply(1);
+    return completedFuture(
+        formerPurges.stream()
+            .anyMatch(made ->
+                made.high() == key.high() && AttemptTag.mayRepeat(key.attempt(), made.attempt())));
   }
 
   @Override

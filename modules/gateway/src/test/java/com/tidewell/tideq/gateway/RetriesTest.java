@@ -385,12 +385,13 @@ class RetriesTest {
   }
 
   @Test
-  @KnownBug(
-      "A purge's late first attempt can empty a queue that was deleted just after it and created again")
   void aFirstAttemptFromTheSecondOfADeletionSparesTheNextQueue() {
+    long signedSeconds = node.loop.wallMillis() / 1000;
     String held = node.request("PurgeQueue", JOBS, attempt(BOTO, 1));
     node.call("PurgeQueue", JOBS, attempt(BOTO, 2));
-    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+    node.catalog.formerPurges = List.of(node.shards.callsOf(Call.Purge.class).getFirst().key());
+    node.catalog.deletedSeconds = signedSeconds;
+    node.catalog.deletionSignedSeconds = signedSeconds;
     node.loop.runFor(3_500);
     node.call("SendMessage", SEND);
 

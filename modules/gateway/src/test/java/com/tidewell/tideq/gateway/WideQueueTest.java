@@ -47,7 +47,7 @@ class WideQueueTest {
     node.call("PurgeQueue", "{'QueueUrl':'wide'}");
 
     assertThat(counted.text("/Attributes/ApproximateNumberOfMessages")).isEqualTo("" + MESSAGES);
-    assertThat(node.shards.callsOf(Call.Purge.class)).hasSize(3);
+    assertThat(node.shards.callsOf(Call.Purge.class)).filteredOn(Call.Purge::mayBegin).hasSize(3);
   }
 
   @Test

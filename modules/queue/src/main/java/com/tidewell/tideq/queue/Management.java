@@ -82,20 +82,17 @@ final class Management {
 
   /** A refusal says that the earlier purge has had its effect, and that may have been cut off. */
   private void finishEarlier(Exchange exchange, Stream.Key key) {
-    var barred = new Reply.Purged(Standing.BARRED, key.attempt());
     var earlier = stores.stream().lastMark(exchange.subject(), key);
     if (earlier == null) {
-      exchange.answer(barred);
+      exchange.answer(new Reply.Purged(Standing.BARRED, key.attempt()));
       return;
     }
     exchange.markWritten();
     // Later, the other parts could forget their marks before the call is over, and make new ones.
     boolean isKnown =
         earlier.ageMillis() < Stream.DEDUP_WINDOW_MILLIS - CallLimits.UNDER_WAY_MILLIS;
-    finishPurge(
-        exchange,
-        earlier.sequence(),
-        isKnown ? new Reply.Purged(Standing.POSSIBLY_OWN, earlier.attempt()) : barred);
+    var standing = isKnown ? Standing.POSSIBLY_OWN : Standing.POSSIBLY_OWN_LONG_AGO;
+    finishPurge(exchange, earlier.sequence(), new Reply.Purged(standing, earlier.attempt()));
   }
 
   private void finishPurge(Exchange exchange, long last, Reply reply) {

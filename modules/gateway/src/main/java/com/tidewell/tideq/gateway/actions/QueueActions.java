@@ -114,11 +114,10 @@ final class QueueActions {
                     : failure));
   }
 
-  /** Whether an earlier attempt may have gone to a queue of this name whose keys died with it. */
+  /** Whether another attempt may have gone to a queue of this name whose keys died with it. */
   private static CompletableFuture<Boolean> mayHaveMetFormerQueue(
       Exchange exchange, Queue queue, DedupKey key, LongFunction<DedupKey> keyFor) {
     var call = exchange.invocation();
-    boolean mayBeRepeat = call.mayBeRepeat();
     var deletion = exchange.directory().lastDeletion(queue.account(), queue.name());
     if (deletion != null
         && exchange.wallSeconds() - deletion.seconds()
@@ -129,10 +128,9 @@ final class QueueActions {
           || AttemptTag.isAnonymous(key.attempt())
           || signedSeconds < Math.min(deletion.seconds(), deletion.signedSeconds()))
         return completedFuture(true);
-      mayBeRepeat |= signedSeconds < Math.max(deletion.seconds(), deletion.signedSeconds());
     }
-    // Where the headers and clocks leave it open, only the former queues can tell.
-    return mayBeRepeat
+    // Even a first attempt may have been overtaken by its retry. Only the former queues can tell.
+    return call.hasId()
         ? exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor)
         : completedFuture(false);
   }
