@@ -18,9 +18,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What becomes of moves, tasks and delays when shard 1, on nodes 1, 4 and 5, loses two disks. */
@@ -268,6 +270,51 @@ class SalvageTest {
     awaitSalvage();
 
     assertThat(cluster.drain(2, queue(lost))).isEqualTo(jobs);
+  }
+
+  /** Nodes 4 and 5 are rebuilt and go on with the salvage, of which node 1 misses the rest. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void secondLossLosesNothingThatASurvivorWhichMissedTheCopyHolds(
+      boolean inBothStores, boolean toItsEnd) {
+    var jobs = send(lost, 1_600, 0, "x".repeat(20_000));
+    long old = queue(lost).parts().getFirst().subject();
+    cluster.simulation.runFor(500);
+    acceptLoss();
+    // Without the catalog the salvage waits.
+    cluster.kill(2, 3);
+    cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
+    cluster.kill(1);
+    cluster.starve(1, Groups.stream(SHARD));
+    if (inBothStores) cluster.starve(1, Groups.state(SHARD));
+    List.of(4, 5).forEach(node -> cluster.disk(node).setLatency(20_000, 20_000));
+    cluster.start(1, 2, 3);
+    var stream = cluster.node(4).shards().getLast().stream();
+    long missedFrom = stream.releasedThrough(old);
+    cluster.simulation.runUntil(() -> stream.releasedThrough(old) > missedFrom + 200);
+    if (toItsEnd) cluster.simulation.runFor(60_000);
+    assertThat(cluster.node(2).backend(0).directory().queueOf(old) == null).isEqualTo(toItsEnd);
+
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    acceptLoss();
+    awaitSalvage();
+
+    assertThat(numbers(cluster.drain(2, queue(lost)))).isEqualTo(numbers(jobs));
+    var survivor = cluster.node(1).shards().getLast().stream();
+    cluster.eventually(30_000, () -> survivor.releasedThrough(old) == jobs.size());
+  }
+
+  private boolean isRebuilt(int node) {
+    var shard = cluster.node(node).shards().getLast();
+    return Stream.of(shard.stream().replica().status(), shard.state().replica().status())
+        .allMatch(status ->
+            !status.suspect()
+                && status.members().stream().filter(member -> member.voter()).count() == 3);
+  }
+
+  private static List<String> numbers(List<String> jobs) {
+    return jobs.stream().map(job -> job.replace("x", "")).toList();
   }
 
   /** The survivor has every entry, so every message must end in just one of the two queues. */

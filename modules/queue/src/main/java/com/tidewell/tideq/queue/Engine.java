@@ -49,6 +49,12 @@ public interface Engine {
      * go. Null if it is closed and they went nowhere, since its queue was deleted.
      */
     @Nullable Part heirOf(Part part);
+
+    /**
+     * The subjects that a closed part's messages may have been copied to, if a second loss may have
+     * undone some of that copy and this has yet to be made good. Otherwise empty.
+     */
+    List<Long> doubtedCopiesOf(Part part);
   }
 
   /** A call that has not been answered. It is another call's once this one has been. */

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Part;
 final class Shard implements Views.Observer {
   private final int id;
   private final Stores stores;
+  private final Engine.Names names;
   private final Quota openReceives;
   private final Quota openOtherCalls;
   private final Views views;
@@ -34,13 +35,14 @@ final class Shard implements Views.Observer {
     openReceives = new Quota(limits.receives());
     openOtherCalls = limits.otherCalls().newPart();
     this.stores = stores;
+    this.names = names;
     bodyBytes = new BodyBudget(stores.loop(), limits.bodyBytes());
     offers = new Offers(stores.loop());
     admission = new Admission(id, stores.loop(), courier, limits.memory());
     views = new Views(stores, this, limits);
     retention = new Retention(stores);
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
-    sweeper = new Sweeper(stores, views, retention);
+    sweeper = new Sweeper(stores, views, retention, this::lastSurelyCopied);
     deadLetters = new DeadLetters(this);
     mover = new Mover(id, stores, views, courier, names, limits.bodyBytes().moves);
     redriver = new Redriver(this, courier, names, limits.bodyBytes().moves);
@@ -65,6 +67,20 @@ final class Shard implements Views.Observer {
 
   Part part(long subject) {
     return new Part(id, subject);
+  }
+
+  /**
+   * For a subject whose copy a second loss has put in doubt: the last message that the stream shows
+   * to be copied. The state store may have closed later ones, whose copies are gone. For any other
+   * subject, {@link SequenceSet#NONE}.
+   */
+  long lastSurelyCopied(long subject) {
+    var copies = names.doubtedCopiesOf(part(subject));
+    if (copies.isEmpty()) return SequenceSet.NONE;
+    return copies.stream()
+        .mapToLong(copy -> stores.stream().lastNumber(copy, subject))
+        .max()
+        .orElseThrow();
   }
 
   Stores stores() {

@@ -3,6 +3,7 @@ package com.tidewell.tideq.queue;
 import com.google.common.math.LongMath;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.stream.StreamOutcome;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,10 @@ final class Sweeper {
   private final Retention retention;
   private final Retirement retirement;
   private final Agenda agenda;
+
+  /** See {@link Shard#lastSurelyCopied}. */
+  private final LongUnaryOperator lastSurelyCopied;
+
   private Loop.@Nullable Timer timer;
   private long timerMillis = Chores.NEVER;
   private long pausedUntilMillis;
@@ -37,7 +42,8 @@ final class Sweeper {
   private final Runnable endOne = this::endOne;
   private boolean closed;
 
-  Sweeper(Stores stores, Views views, Retention retention) {
+  Sweeper(Stores stores, Views views, Retention retention, LongUnaryOperator lastSurelyCopied) {
+    this.lastSurelyCopied = lastSurelyCopied;
     this.stores = stores;
     this.loop = stores.loop();
     this.views = views;
@@ -138,10 +144,11 @@ final class Sweeper {
       retention.enforce(view, _ -> enforced.run());
     }
     releases.takeFinished(view);
-    releases.addPrefix(view);
+    long limit = lastSurelyCopied.applyAsLong(view.subject());
+    releases.addPrefix(view, limit);
     boolean wrote = retirement.step(view, budget);
     if (budget.isSpent()) return 0;
-    if (wrote) return Agenda.GATHER_MILLIS;
+    if (wrote || limit != SequenceSet.NONE) return Agenda.GATHER_MILLIS;
     long expiry = QueueView.millisUntil(retention.nextExpiryMillis(view), stores.streamMillis());
     long retire = QueueView.millisUntil(view.retireMillis, stores.stateMillis());
     // Leases are lapsed as they end, so that no later call has to do millions at once.

@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The old subject is sealed, and its task and moves have ended, before a message is copied. So
  * nothing comes or goes by another way. Its floor follows the copy, which so needs little room.
+ *
+ * <p>A second loss can leave that floor ahead of the copy. The stream alone then says what is left.
  */
 public final class Transfer {
   private static final Logger LOG = LoggerFactory.getLogger(Transfer.class);
@@ -119,6 +121,7 @@ public final class Transfer {
     /** Each has the tag that its copy is to have. */
     private final List<Stores.Entry> entries = new ArrayList<>();
 
+    private long first;
     private long through;
     private long bytes;
     private int steps;
@@ -131,7 +134,10 @@ public final class Transfer {
 
     void copy() {
       old.catchUpWithTime();
-      stores.stream().scan(from, Math.max(old.floor(), stores.stream().lastNumber(to, from)), this);
+      long after = shard.lastSurelyCopied(from);
+      if (after == SequenceSet.NONE)
+        after = Math.max(old.floor(), stores.stream().lastNumber(to, from));
+      stores.stream().scan(from, after, this);
       if (steps == 0) done.accept(Outcome.COMPLETE);
       else if (entries.isEmpty()) close();
       else stores.readBodies(from, entries, this::append);
@@ -139,12 +145,16 @@ public final class Transfer {
 
     @Override
     public boolean visit(long sequence, long timeMillis, long tag, int bodyBytes) {
+      if (steps == 0) first = sequence;
       through = sequence;
       var state = old.stateOf(sequence);
-      if (state != null) {
+      boolean isUnknown = sequence <= old.floor();
+      if (state != null || isUnknown) {
         long dueMillis = timeMillis + Tag.delaySeconds(tag) * 1000L;
         long leftMillis =
-            state == Message.State.DELAYED ? Math.max(0, dueMillis - stores.streamMillis()) : 0;
+            isUnknown || state == Message.State.DELAYED
+                ? Math.max(0, dueMillis - stores.streamMillis())
+                : 0;
         long copyTag = Tag.delayedAtMost(tag, Math.ceilDiv(leftMillis, 1000));
         entries.add(new Stores.Entry(sequence, timeMillis, copyTag, bodyBytes));
         bytes += bodyBytes;
@@ -187,8 +197,18 @@ public final class Transfer {
                   stored.accept(outcomes.stream().allMatch(StreamOutcome.Done.class::isInstance)));
     }
 
+    /** A copy in doubt ignores the floor, so what it has passed over must leave the stream. */
     private void close() {
-      stores.raiseFloor(from, through, ifSure(() -> done.accept(Outcome.ADVANCED), done));
+      Runnable raiseFloor =
+          () -> stores.raiseFloor(from, through, ifSure(() -> done.accept(Outcome.ADVANCED), done));
+      if (shard.lastSurelyCopied(from) >= through) {
+        raiseFloor.run();
+        return;
+      }
+      var released = ifSure(raiseFloor, done);
+      stores.release(
+          List.of(new Stream.Range(from, first, through)),
+          outcome -> released.accept(outcome instanceof StreamOutcome.Done));
     }
   }
 }

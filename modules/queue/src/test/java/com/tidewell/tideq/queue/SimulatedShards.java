@@ -60,6 +60,11 @@ final class SimulatedShards {
         public Part heirOf(Part part) {
           return part;
         }
+
+        @Override
+        public List<Long> doubtedCopiesOf(Part part) {
+          return List.of();
+        }
       };
 
   private static final long ATTEMPT_MILLIS = 3000;

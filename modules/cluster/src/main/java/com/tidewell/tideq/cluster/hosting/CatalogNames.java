@@ -43,4 +43,15 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
     var salvage = tables.heirs.get(part.subject());
     return salvage == null ? null : heirOf(salvage.fresh());
   }
+
+  @Override
+  public List<Long> doubtedCopiesOf(Part part) {
+    var first = isClosed(part) ? tables.heirs.get(part.subject()) : null;
+    if (first == null || !isClosed(first.fresh())) return List.of();
+    long heir = first.fresh().subject();
+    if (index.withSubject(part.subject()) == null && index.withSubject(heir) == null)
+      return List.of();
+    var second = tables.heirs.get(heir);
+    return second == null ? List.of(heir) : List.of(heir, second.fresh().subject());
+  }
 }

@@ -138,22 +138,66 @@ final class Salvager {
       // If a second loss has closed the fresh subject too, it is filled first and salvaged next.
       var parts = queue.parts().stream().map(part -> part.equals(old) ? fresh : part).toList();
       var switchOver = tables.queues.put(QueueName.of(queue), QueueEntry.begin(queue, parts));
-      survivors.copy(
+      Runnable finish = () -> write.accept(List.of(switchOver));
+      copy(
           job,
           queue,
           subject,
-          fresh.subject(),
-          outcome -> {
-            switch (outcome) {
-              case COMPLETE -> write.accept(List.of(switchOver));
-              case ADVANCED -> done.run();
-              case WAITING, UNREADABLE -> {
-                resting.put(subject, local.loop().nowMillis() + IDLE_MILLIS);
-                done.run();
-              }
-            }
+          subject,
+          fresh,
+          done,
+          () -> {
+            long ancestor = ancestorOf(old);
+            if (ancestor == 0 || !survivors.holdsMessages(ancestor)) finish.run();
+            else
+              copy(
+                  job,
+                  queue,
+                  subject,
+                  ancestor,
+                  fresh,
+                  done,
+                  () -> survivors.drop(job, ancestor, finish));
           });
     }
+  }
+
+  /** Takes a turn at one source of that subject's salvage. */
+  private void copy(
+      Job<?> job,
+      Queue queue,
+      long subject,
+      long source,
+      Part fresh,
+      Runnable later,
+      Runnable complete) {
+    survivors.copy(
+        job,
+        queue,
+        source,
+        fresh.subject(),
+        outcome -> {
+          switch (outcome) {
+            case COMPLETE -> complete.run();
+            case ADVANCED -> later.run();
+            case WAITING, UNREADABLE -> {
+              resting.put(subject, local.loop().nowMillis() + IDLE_MILLIS);
+              later.run();
+            }
+          }
+        });
+  }
+
+  /**
+   * The subject that an earlier salvage copied to this part, or 0. A survivor that missed the end
+   * of that copy still has the messages there.
+   */
+  private long ancestorOf(Part part) {
+    return tables.heirs.sorted().entrySet().stream()
+        .filter(entry -> entry.getValue().fresh().equals(part))
+        .mapToLong(Map.Entry::getKey)
+        .findAny()
+        .orElse(0);
   }
 
   private boolean isBeingDeleted(Queue queue) {

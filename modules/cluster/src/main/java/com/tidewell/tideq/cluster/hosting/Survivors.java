@@ -39,6 +39,11 @@ final class Survivors {
     copyUntil(job, transfer, from, local.loop().nowMillis() + TURN_MILLIS, done);
   }
 
+  boolean holdsMessages(long subject) {
+    var stream = local.stream();
+    return stream.releasedThrough(subject) < stream.last(subject);
+  }
+
   /** Goes straight to the engine, which leads or fails. A step that fails just stops. */
   void drop(Job<?> job, long subject, Runnable done) {
     if (closed) return;
