@@ -1,9 +1,13 @@
-# `can-stop` says yes though the replicas that would remain cannot reach each other
+# `can-stop` said yes though the replicas that would remain could not reach each other
 
-**Open.** No fix was tried. Nothing is lost, and the shard serves again when the node or the link is back.
+**Fixed.**
 
 **Found by** an independent tester of the fixes to `can-stop`. One node led every group that three shared, and the link between the other two was cut. After the stop all calls got 503.
 
-**Cause.** `Survey.obstaclesToStop` takes only the leader's view of each follower. Followers do not talk to each other, so nobody knows of the cut. A fix needs each to probe the others when asked.
+**Cause.** `Survey.obstaclesToStop` took only the leader's view of each follower. Followers do not talk to each other, so nobody knew of the cut.
 
-**Test.** `SurveyTest.aLeaderWhoseFollowersAreCutOffFromEachOtherCannotStop` is expected to fail.
+**Fix.** For each group that the node leads, the followers that would remain are asked to ping each other. One of them must reach a majority.
+
+**Test.** `SurveyTest.aLeaderWhoseFollowersAreCutOffFromEachOtherCannotStop`, which failed before.
+
+**Cost.** One more round of messages, and a new order between nodes. If the asked node reaches neither follower, the answer is no.

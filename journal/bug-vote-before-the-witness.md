@@ -17,8 +17,7 @@ The same mistake had two more forms:
 
 The node that exited used to stay up at its next start, since `RaftLog.contains` took any entry below its base for its own. It now stops if the leader's entry there has a later term than its base.
 
-**What cannot be fixed.** Two replicas that were given up start while the survivor is down. Their disks and all that they hear are the same as in a history in
-which no loss was accepted, and there they must serve: one node is down. So they serve, and what they acknowledge is lost. Wipe such nodes before they start. A test in `RollCallTest` shows it, and is expected to fail.
+**What cannot be fixed.** [Two replicas that were given up](bug-gone-replicas-served.md), and that hear from nobody who knows, must serve.
 
 A machine that is restored with its memory keeps its run, so no sighting shows that rollback. That was only read, and is not handled.
 

@@ -4,10 +4,9 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- `SetAsideWatch` may take an empty peer for a whole copy, and `Hosting.placementChanged` may skip the offer of bodies if a node returns in the middle of a move.
 - A founder can adopt a joined node's directory of format 2, which names no owner.
 - A follower that never met a node's empty run notes no doubt for its group. A machine that is restored with its memory is not seen as a rollback.
-- A second loss during a salvage can lose pages, if the survivor's stream is behind its state store. `accept-loss` is not bound to the preview that was confirmed.
+- `accept-loss` is not bound to the preview that was confirmed.
 - The catalog's leap of 2^32 after a loss may meet a later epoch after a cold restore. A broken restoration that only removed entries is not noticed.
 - A copy of a cluster that keeps a live founder's address still reaches the original.
 - The table of retried receives is lost at a failover.

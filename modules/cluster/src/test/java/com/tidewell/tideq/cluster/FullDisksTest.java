@@ -120,6 +120,33 @@ class FullDisksTest {
   }
 
   @Test
+  void oldLogIsNotGivenUpOnTheWordOfAnEmptyReplica() {
+    cluster = new TestCluster(1, 3, 1);
+    var victim = Bytes.utf8("the only invoice");
+    var queue = cluster.create(1, "invoices");
+    cluster.send(1, queue, "the only invoice");
+    for (int i = 0; i < 100; i++) cluster.send(1, queue, LARGE);
+    cluster.simulation.runFor(40_000);
+    cluster.kill(3);
+    cluster.disk(3).corruptPages(true);
+    for (int node = 1; node <= 2; node++) {
+      var disk = cluster.disk(node);
+      disk.find("log", victim).forEach(place -> disk.flipBit(place.file(), place.position()));
+    }
+    cluster.start(3);
+    cluster.eventually(60_000, () -> isWhole(3));
+
+    cluster.wipe(2);
+    cluster.starve(2, Groups.stream(0));
+    cluster.start(2);
+    cluster.simulation.runFor(5_000);
+    cluster.disk(3).leaveFree(100_000);
+    cluster.simulation.runFor(30_000);
+
+    assertThat(cluster.disk(3).find("damaged", victim)).isNotEmpty();
+  }
+
+  @Test
   void oldLogIsKeptWhileItMayBeTheLastCopy() {
     start(1, 1);
     fillAndDamageNodeThree();

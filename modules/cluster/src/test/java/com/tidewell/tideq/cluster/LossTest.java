@@ -352,4 +352,52 @@ class LossTest {
     assertThat(acceptLoss(SHARD)).containsExactly(4);
     assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(0, 20));
   }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void nodesNamedAsGoneThatReturnWithoutTheSurvivorLearnOfTheLossFromTheCatalog(long seed) {
+    cluster = new TestCluster(seed, 5, 2);
+    var old = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.send(2, old, "before");
+    cluster.simulation.runFor(500);
+    cluster.kill(4, 5);
+    cluster.simulation.runFor(3_000);
+    acceptLoss(SHARD, 4, 5);
+    var fresh = awaitFreshSubject(old);
+    cluster.send(2, fresh, "after");
+
+    cluster.kill(1);
+    cluster.start(4, 5);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.leaders(Groups.stream(SHARD))).isEmpty();
+    assertThat(cluster.leaders(Groups.state(SHARD))).isEmpty();
+    cluster.start(1);
+    cluster.awaitReady();
+    assertThat(cluster.drain(4, fresh)).containsExactly("before", "after");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void catalogNodesNamedAsGoneThatReturnWithoutTheSurvivorLearnOfTheLossFromAnyNode(long seed) {
+    cluster = new TestCluster(seed, 5, 2);
+    cluster.create(1, "old");
+    cluster.simulation.runFor(500);
+    cluster.kill(1, 2);
+    cluster.simulation.runFor(3_000);
+    acceptLoss(Admin.CATALOG, 1, 2);
+    var recent = cluster.create(4, "recent");
+    cluster.simulation.runFor(1_000);
+
+    cluster.kill(3);
+    cluster.start(1, 2);
+    cluster.simulation.await(done -> cluster.node(1).afterFirstRush(() -> done.accept(true)));
+
+    assertThat(cluster.refusal(1, node -> node.directory().create(ACCOUNT, "next", SETTINGS)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.leaders(Groups.CATALOG)).isEmpty();
+    cluster.start(3);
+    cluster.awaitReady();
+    assertThat(cluster.lookUp(1, "recent")).isEqualTo(recent);
+  }
 }

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +155,50 @@ class MoveSafetyTest {
 
     assertThat(shard.goodCopies()).containsExactly(1, 2, 4);
     assertThat(cluster.drain(1, shard.queue)).contains(VICTIM);
+  }
+
+  @Test
+  void aNodeThatWasTakenForDeadAndSeesItsMoveGoOnStillPassesOnTheLastCopy() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    cluster.join(1, 4, "");
+    cluster.starve(4, Groups.state(SHARD));
+    cluster.on(1, node -> node.admin().setDraining(3, true));
+    cluster.eventually(30_000, () -> shard.status().joining() == 4);
+    cluster.simulation.runFor(3_000);
+    cluster.network.isolate(3);
+    cluster.simulation.runFor(2 * TestCluster.REPLACE_AFTER_MILLIS);
+    cluster.feedAll();
+    cluster.simulation.runUntil(() -> hasVote(cluster, Groups.stream(SHARD), 4));
+    cluster.network.heal();
+    cluster.network.isolate(4);
+    List.of(1, 2, 4).forEach(shard::damage);
+
+    cluster.simulation.runFor(10_000);
+    cluster.network.heal();
+    shard.awaitMoveOff(3);
+
+    assertThat(shard.goodCopies()).hasSizeGreaterThan(1);
+    assertThat(cluster.drain(1, shard.queue)).contains(VICTIM);
+  }
+
+  @Test
+  void aReplacedNodeThatReturnsTakesNoEmptyReplicaForAWholeOne() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    cluster.join(1, 4, "");
+    cluster.kill(3);
+    shard.awaitMoveOff(3);
+    cluster.wipe(4);
+    cluster.starve(4, Groups.stream(SHARD));
+    cluster.start(4);
+    cluster.setBodyTraffic(1, SHARD, false);
+    shard.damage(1);
+
+    cluster.start(3);
+    cluster.simulation.runFor(60_000);
+
+    assertThat(cluster.hosts(SHARD)).as("only node 2 has every body").contains(3);
   }
 
   @ParameterizedTest

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -74,10 +73,13 @@ class SurveyTest {
   }
 
   @Test
-  @KnownBug("can-stop says yes though the two replicas that would remain cannot reach each other")
   void aLeaderWhoseFollowersAreCutOffFromEachOtherCannotStop() {
+    assertThat(obstaclesToStop(1)).isEmpty();
     cutBetween(2, 3);
 
-    assertThat(obstaclesToStop(1)).isNotEmpty();
+    assertThat(obstaclesToStop(1))
+        .contains(
+            "The stream of shard 0 would be left to nodes [2, 3], which cannot reach each other.");
+    assertThat(obstaclesToStop(2)).isEmpty();
   }
 }

@@ -188,6 +188,16 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
+  public long era() {
+    return Terms.firstOfEra(core.log.appliedPoint().term());
+  }
+
+  @Override
+  public void learnOfEra(long era) {
+    if (!group.isClosed() && era > core.term()) core.enterTerm(era, 0);
+  }
+
+  @Override
   public void verify(Consumer<Verdict> done) {
     core.verifier.begin(done);
   }

@@ -117,6 +117,14 @@ public interface Replica<W extends Waiter> {
   /** How many accepted losses this replica's applied entries have been through. */
   long lossesAccepted();
 
+  /** Names the latest of those losses, or is 0. A later one has a higher number. */
+  long era();
+
+  /**
+   * Tells it that a leader has had that {@link #era}. A replica of an earlier one turns suspect.
+   */
+  void learnOfEra(long era);
+
   /**
    * Has every member hash its pages at one entry, and compares them. Only the leader can. It takes
    * as long as the hashing, which is paced.

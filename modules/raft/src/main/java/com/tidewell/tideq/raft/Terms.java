@@ -20,6 +20,10 @@ final class Terms {
     return term >>> (ERA_SHIFT + NODE_BITS);
   }
 
+  static long firstOfEra(long term) {
+    return term >>> ERA_SHIFT << ERA_SHIFT;
+  }
+
   static long firstOfNextEra(long term, int node) {
     long era = ((lossesAccepted(term) + 1) << NODE_BITS) | (node & ((1 << NODE_BITS) - 1));
     return era << ERA_SHIFT;

@@ -166,7 +166,7 @@ public final class Catalog {
             job.succeed(true);
             done.run();
           });
-      sync(job, gossip()::finishCanvass);
+      sync(job, gossip()::shortenCanvass);
     });
   }
 

@@ -50,7 +50,9 @@ final class CatalogCopy {
   /** The tables show nothing newer than this. */
   private volatile long newestShown;
 
-  /** No key, tenant or node has changed after this revision and up to {@link #wholeThrough}. */
+  /**
+   * No key, tenant, node or era has changed after this revision and up to {@link #wholeThrough}.
+   */
   private volatile long accessRevision;
 
   private boolean accessChanged;
@@ -71,7 +73,7 @@ final class CatalogCopy {
     storage = nodeStorage.attach(GROUP, loop);
     entries = storage.pages(ENTRIES_TABLE);
     position = storage.pages(POSITION_TABLE);
-    List.of(tables.keys, tables.adminKeys, tables.accounts, tables.members)
+    List.of(tables.keys, tables.adminKeys, tables.accounts, tables.members, tables.eras)
         .forEach(table -> table.listen((_, _, _) -> accessChanged = true));
   }
 

@@ -150,8 +150,15 @@ final class Gossip {
     loop.schedule(CANVASS_STEP_MILLIS, () -> canvass(nodes, endMillis));
   }
 
-  /** Ends the canvass early. */
-  void finishCanvass() {
+  /**
+   * Ends the canvass early, unless a peer knows more than the catalog that has answered: replicas
+   * that were given up can form one.
+   */
+  void shortenCanvass() {
+    if (!canCatchUp(loop.nowMillis())) finishCanvass();
+  }
+
+  private void finishCanvass() {
     var done = afterCanvass;
     afterCanvass = null;
     if (done != null) done.run();

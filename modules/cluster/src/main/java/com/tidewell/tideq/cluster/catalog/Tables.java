@@ -49,6 +49,9 @@ public final class Tables {
   public final Table<Integer, Long> losses =
       new Table<>(7, ID, Encoder::number, (_, revision) -> revision);
 
+  /** By group, the latest era that a survivor has begun, for replicas that have not met it. */
+  public final Table<Integer, Long> eras = new Table<>(41, ID, NUMBER);
+
   /** By the subject that is being salvaged. */
   public final Table<Long, Salvage> salvages =
       new Table<>(8, NUMBER, Encoder::value, Salvage::decode);
@@ -86,6 +89,7 @@ public final class Tables {
           members,
           placements,
           losses,
+          eras,
           budgets,
           salvages,
           heirs,

@@ -8,7 +8,8 @@ import com.tidewell.tideq.cluster.rpc.Exchange;
 /**
  * Makes up for the {@link CopyGuard}'s check on a node that was replaced while it was dead. Its old
  * replica may hold the last good copy of a body, and so stays until a majority of the shard's
- * replicas have read all their bodies and need none from it. It belongs to the home loop.
+ * replicas are current, have read all their bodies and need none from it. It belongs to the home
+ * loop.
  */
 final class Bequests {
   private static final long ANSWER_MILLIS = 2_000;

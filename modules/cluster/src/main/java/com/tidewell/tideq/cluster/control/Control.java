@@ -13,16 +13,19 @@ import com.tidewell.tideq.cluster.hosting.LocalShard;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.raft.Replica;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gives {@link Orders} to other nodes, from any loop, and carries out theirs on the home loop. */
@@ -94,8 +97,24 @@ public final class Control {
           local(order.shard())
               .ifPresent(
                   found -> found.loop().execute(() -> found.stream().copies().acceptOffer(from)));
-          checkBodies(order, answer);
+          proveBodies(order, answer);
         });
+    exchange.serve(Orders.PROVE_BODIES, (_, order, answer) -> proveBodies(order, answer));
+    exchange.serve(
+        Orders.SPARE_BODIES,
+        (_, order, answer) -> {
+          hosting.noteSpared(Groups.shardOf(order.group()), order.placement());
+          answer.accept(Orders.NOTHING);
+        });
+    exchange.serve(
+        Orders.PROBE,
+        (_, order, answer) ->
+            exchange.ask(
+                order.node(),
+                Orders.PING,
+                Orders.NOTHING,
+                REPORT_MILLIS,
+                pong -> answer.accept(new Orders.Flag(pong != null))));
     exchange.serve(
         Orders.FIND_CATALOG,
         (_, _, answer) -> answer.accept(catalog.topology().placement(Groups.CATALOG_SHARD)));
@@ -180,6 +199,26 @@ public final class Control {
                     next.accept(direct.withRelayed(all.stream().flatMap(List::stream).toList()))));
   }
 
+  /** Gives those of the links that work. Both ends are asked, since one may be out of reach. */
+  void probe(Job<?> job, Set<Survey.Link> links, Consumer<Set<Survey.Link>> next) {
+    Gather.<Survey.Link, Optional<Survey.Link>>all(
+        links,
+        (link, result) ->
+            Gather.<Integer, Boolean>all(
+                List.of(link.low(), link.high()),
+                (end, works) ->
+                    order(
+                        job,
+                        end,
+                        Orders.PROBE,
+                        new Orders.ForNode(end == link.low() ? link.high() : link.low()),
+                        2 * REPORT_MILLIS,
+                        answer -> works.accept(answer != null && answer.set())),
+                works ->
+                    result.accept(works.contains(true) ? Optional.of(link) : Optional.empty())),
+        found -> next.accept(found.stream().flatMap(Optional::stream).collect(Collectors.toSet())));
+  }
+
   private void report(Consumer<Report> done) {
     viewGroups(groups ->
         readMeters(shards ->
@@ -221,6 +260,18 @@ public final class Control {
                     local -> Orders.Bodies.of(local.stream().copies(), order.ticket()),
                     done),
             () -> done.accept(Orders.Bodies.NO_REPLICA));
+  }
+
+  /** A replica knows of no gaps among the messages that it has yet to hear of. */
+  private void proveBodies(Orders.CheckBodies order, Consumer<Orders.Bodies> done) {
+    hosting.withReplica(
+        Groups.stream(order.shard()),
+        false,
+        Replica::barrier,
+        isCurrent -> {
+          if (isCurrent) checkBodies(order, done);
+          else done.accept(Orders.Bodies.NO_REPLICA);
+        });
   }
 
   private void deleteLost(int group, Consumer<Orders.Deleted> done) {

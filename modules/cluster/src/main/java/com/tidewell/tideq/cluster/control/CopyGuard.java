@@ -73,9 +73,23 @@ final class CopyGuard {
       step.accept(caughtUp -> {
         // The others read while it copies. It has nothing to read before that is over.
         if (caughtUp) stayers.add(move.joining());
-        canSpare(round, stayers, order, leaving, spared -> done.accept(caughtUp && spared));
+        canSpare(
+            round,
+            stayers,
+            order,
+            leaving,
+            spared -> {
+              if (caughtUp && spared) tellSpared(round, shard, move);
+              done.accept(caughtUp && spared);
+            });
       });
     }
+  }
+
+  /** A node that misses this offers its bodies again before it deletes them. */
+  private void tellSpared(Job<?> round, int shard, Placement move) {
+    var order = new Orders.Align(Groups.stream(shard), move);
+    control.order(round, move.leaving(), Orders.SPARE_BODIES, order, ANSWER_MILLIS, _ -> {});
   }
 
   private long ticket(int shard, Placement move) {

@@ -160,7 +160,13 @@ public final class LaneAdmin implements Admin {
                   .distinct()
                   .toList();
           control.surveyAroundCuts(
-              job, peers, survey -> job.succeed(survey.obstaclesToStop(node, topology)));
+              job,
+              peers,
+              survey ->
+                  control.probe(
+                      job,
+                      survey.linksToProbe(node),
+                      working -> job.succeed(survey.obstaclesToStop(node, topology, working))));
         });
   }
 

@@ -36,7 +36,7 @@ final class Orders {
       new Exchange.Method<>(
           8, in -> new ForNode(in.smallNumber()), in -> new Relayed(in.list(Report::decode)));
 
-  /** {@link #CHECK_BODIES} from a former replica, which may be asked for what is missing. */
+  /** {@link #PROVE_BODIES} from a former replica, which may be asked for what is missing. */
   static final Exchange.Method<CheckBodies, Bodies> OFFER_BODIES =
       new Exchange.Method<>(9, CHECK_BODIES.question(), CHECK_BODIES.answer());
 
@@ -46,6 +46,18 @@ final class Orders {
   /** Where the asked node's copy has the catalog. */
   static final Exchange.Method<Encodable, Placement> FIND_CATALOG =
       new Exchange.Method<>(11, _ -> NOTHING, Placement::decode);
+
+  /** {@link #CHECK_BODIES}, to which a replica that is suspect or behind gives no result. */
+  static final Exchange.Method<CheckBodies, Bodies> PROVE_BODIES =
+      new Exchange.Method<>(12, CHECK_BODIES.question(), CHECK_BODIES.answer());
+
+  /** Tells the node that leaves in this move that the others have read their bodies. */
+  static final Exchange.Method<Align, Encodable> SPARE_BODIES =
+      new Exchange.Method<>(13, ALIGN.question(), _ -> NOTHING);
+
+  /** Whether the asked node gets an answer from that one. */
+  static final Exchange.Method<ForNode, Flag> PROBE =
+      new Exchange.Method<>(14, RELAY_REPORT.question(), Flag::decode);
 
   private Orders() {}
 

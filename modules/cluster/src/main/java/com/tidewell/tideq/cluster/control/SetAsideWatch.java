@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 
 /**
  * Lets a refill have the room of the log that recovery has set aside, but only while every group
- * that belongs here has a leader. That shows a sound majority. Each shard must also have a replica
- * that has read all its bodies and lacks none, so that the old log is no last copy of one. It
- * belongs to the home loop.
+ * that belongs here has a leader. That shows a sound majority. Each shard must also have a current
+ * replica that has read all its bodies and lacks none, so that the old log is no last copy of one.
+ * It belongs to the home loop.
  */
 public final class SetAsideWatch {
   private static final long PAUSE_MILLIS = 500;
@@ -77,7 +77,7 @@ public final class SetAsideWatch {
             control.order(
                 round,
                 node,
-                Orders.CHECK_BODIES,
+                Orders.PROVE_BODIES,
                 new Orders.CheckBodies(shard, ticket),
                 ANSWER_MILLIS,
                 answer ->

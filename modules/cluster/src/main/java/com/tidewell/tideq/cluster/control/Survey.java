@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The reports of the nodes that answered at about one moment. */
 final class Survey {
+  /** Between the nodes with these IDs. */
+  record Link(int low, int high) {}
+
   /** The most that a replica may lag and still make up a majority without a noticeable pause. */
   private static final long CLOSE_ENTRIES = 1_000;
 
@@ -90,8 +95,28 @@ final class Survey {
         .toList();
   }
 
-  /** The groups on that node which would have no working majority without it. */
-  List<String> obstaclesToStop(int node, Topology topology) {
+  /** The links between followers that the groups which that node leads would need without it. */
+  Set<Link> linksToProbe(int node) {
+    var links = new LinkedHashSet<Link>();
+    for (int group : byGroup.keySet()) {
+      var leader = leader(group);
+      if (leader == null || leader.node() != node) continue;
+      var left = upToDateWithout(node, leader);
+      for (int one : left) {
+        left.stream()
+            .filter(other -> one < other)
+            .forEach(other -> links.add(new Link(one, other)));
+      }
+    }
+    return links;
+  }
+
+  /**
+   * The groups on that node which would have no working majority without it.
+   *
+   * @param working those of the {@link #linksToProbe} that work
+   */
+  List<String> obstaclesToStop(int node, Topology topology, Set<Link> working) {
     var obstacles = new ArrayList<String>();
     for (int shard : topology.shardsOn(node)) {
       for (int group : Groups.of(shard)) {
@@ -104,23 +129,43 @@ final class Survey {
           obstacles.add(name + " has no leader.");
           continue;
         }
-        var left =
-            leader.status().members().stream()
-                .filter(member -> member.voter() && member.node() != node)
-                .filter(member -> canWrite(member.node()) && keepsUp(member))
-                .map(member -> member.node())
-                .filter(voter -> bodies(group, voter).isFullCopy())
-                .toList();
-        if (!leader.status().hasMajority(left::contains))
+        var left = upToDateWithout(node, leader);
+        if (!leader.status().hasMajority(left::contains)) {
           obstacles.add(
               "%s would have %d of its %d replicas up to date."
                   .formatted(
                       name,
                       left.size(),
                       leader.status().members().stream().filter(member -> member.voter()).count()));
+        } else if (leader.node() == node && !hasSuccessor(leader, left, working)) {
+          obstacles.add(
+              "%s would be left to nodes %s, which cannot reach each other.".formatted(name, left));
+        }
       }
     }
     return obstacles;
+  }
+
+  private List<Integer> upToDateWithout(int node, Report.Seen leader) {
+    return leader.status().members().stream()
+        .filter(member -> member.voter() && member.node() != node)
+        .filter(member -> canWrite(member.node()) && keepsUp(member))
+        .map(member -> member.node())
+        .filter(voter -> bodies(leader.group(), voter).isFullCopy())
+        .sorted()
+        .toList();
+  }
+
+  private static boolean hasSuccessor(Report.Seen leader, List<Integer> left, Set<Link> working) {
+    for (int heir : left) {
+      IntPredicate joins =
+          voter ->
+              voter == heir
+                  || (left.contains(voter)
+                      && working.contains(new Link(Math.min(heir, voter), Math.max(heir, voter))));
+      if (leader.status().hasMajority(joins::test)) return true;
+    }
+    return false;
   }
 
   List<Report.Seen> replicas(int group) {

@@ -81,7 +81,14 @@ public final class Hosting {
         .filter(group -> group >= 0)
         .map(Groups::shardOf)
         .forEach(present::add);
-    catalog.tables().placements.listen(this::placementChanged);
+    catalog.tables().placements.listen((shard, _, after) -> placementChanged(shard, after));
+    catalog
+        .tables()
+        .eras
+        .listen((group, _, _) -> {
+          var lane = lane(Groups.shardOf(group));
+          lane.loop().execute(() -> lane.heedEras(Groups.shardOf(group)));
+        });
     lanes.forEach(lane -> lane.loop().execute(lane::tick));
     review();
     awaitReadiness();
@@ -176,13 +183,14 @@ public final class Hosting {
         });
   }
 
-  /** A node that sees its move pass the first step was not taken for dead in it. */
-  private void placementChanged(int shard, @Nullable Placement before, @Nullable Placement after) {
-    if (before != null
-        && before.joining() != 0
-        && before.leaving() == self
-        && before.advanced().equals(after)) checked.add(shard);
-    else if (after != null && after.replicas().contains(self)) checked.remove(shard);
+  /** The replicas that stay in this move have read their bodies, and need none from here. */
+  public void noteSpared(int shard, Placement move) {
+    var known = topology.placement(shard);
+    if (known.equals(move) || known.equals(move.advanced())) checked.add(shard);
+  }
+
+  private void placementChanged(int shard, @Nullable Placement after) {
+    if (after != null && after.replicas().contains(self)) checked.remove(shard);
     reviewSoon();
   }
 

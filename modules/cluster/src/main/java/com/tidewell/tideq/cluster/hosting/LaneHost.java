@@ -31,6 +31,7 @@ public final class LaneHost {
   private final ShardSizes sizes;
   private final Workspace workspace;
   private final Holdings holdings;
+  private final Eras eras;
 
   /** By shard. Other threads may look at what is here. */
   final SortedMap<Integer, Hosted> hosted = new ConcurrentSkipListMap<>();
@@ -56,6 +57,7 @@ public final class LaneHost {
     this.raft = raft;
     this.catalog = catalog;
     this.sizes = sizes;
+    eras = new Eras(loop, catalog);
     workspace = new Workspace(sizes.spareBytesPerLoop());
   }
 
@@ -67,8 +69,15 @@ public final class LaneHost {
     loop.onNextBeat(TICK_MILLIS, this::tick);
     if (leaving) return;
     long now = loop.nowMillis();
-    hosted.forEach(
-        (shard, each) -> each.tick(catalog.topology().placement(shard), declinesLeads, now));
+    hosted.forEach((shard, each) -> {
+      each.tick(catalog.topology().placement(shard), declinesLeads, now);
+      each.replicas.forEach(eras::note);
+    });
+  }
+
+  void heedEras(int shard) {
+    var found = hosted.get(shard);
+    if (found != null) found.replicas.forEach(eras::heed);
   }
 
   /** Stops steering, and passes leads on. Returns whether any is still to go. */
@@ -84,6 +93,7 @@ public final class LaneHost {
     hosted.put(
         shard,
         shard == Groups.CATALOG_SHARD ? startCatalog(founders) : startShard(shard, founders));
+    heedEras(shard);
   }
 
   /** Also for data that an earlier run left behind. */
