@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * that serves, and safe to repeat. A queue comes back empty, on subjects that were never used.
  */
 public interface Backups {
-  /** Where a page begins: after this tenant if the name is null, else after this queue. */
-  record Cursor(long account, @Nullable String queue) {
-    public static final Cursor START = new Cursor(-1, null);
+  /**
+   * Where a page begins: after this tenant if the name is null, else after this queue.
+   *
+   * @param revision that of the copy which gave the page before. No older copy may give this one.
+   */
+  record Cursor(long revision, long account, @Nullable String queue) {
+    public static final Cursor START = new Cursor(0, -1, null);
   }
 
   /**

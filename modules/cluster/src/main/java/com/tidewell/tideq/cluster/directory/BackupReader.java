@@ -29,13 +29,14 @@ final class BackupReader {
   }
 
   Backups.Saved read(Backups.Cursor after, boolean stale) {
+    long revision = catalog.copyRevision();
     var queue = after.queue();
     return queue == null
-        ? tenants(after.account(), stale)
-        : queues(new QueueName(after.account(), queue));
+        ? tenants(revision, after.account(), stale)
+        : queues(revision, new QueueName(after.account(), queue));
   }
 
-  private Backups.Saved tenants(long afterAccount, boolean stale) {
+  private Backups.Saved tenants(long revision, long afterAccount, boolean stale) {
     var keys =
         tables.keys.sorted().values().stream().collect(Collectors.groupingBy(TenantKey::account));
     var tenants =
@@ -47,13 +48,13 @@ final class BackupReader {
             .toList();
     var next =
         tenants.size() < PAGE_ENTRIES
-            ? new Backups.Cursor(-1, "")
-            : new Backups.Cursor(tenants.getLast().tenant().account(), null);
+            ? new Backups.Cursor(revision, -1, "")
+            : new Backups.Cursor(revision, tenants.getLast().tenant().account(), null);
     return new Backups.Saved(
         new BackupPage(catalog.copyRevision(), tenants, List.of()), next, stale);
   }
 
-  private Backups.Saved queues(QueueName after) {
+  private Backups.Saved queues(long revision, QueueName after) {
     var queues = new ArrayList<BackupPage.SavedQueue>();
     Backups.Cursor next = null;
     long bytes = 0;
@@ -66,7 +67,7 @@ final class BackupReader {
       queues.add(new BackupPage.SavedQueue(owner.name(), queue));
       bytes += queue.toBytes().length();
       if (queues.size() == PAGE_ENTRIES || bytes >= PAGE_BYTES) {
-        next = new Backups.Cursor(queue.account(), queue.name());
+        next = new Backups.Cursor(revision, queue.account(), queue.name());
         break;
       }
     }

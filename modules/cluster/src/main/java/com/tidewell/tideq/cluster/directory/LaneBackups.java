@@ -44,8 +44,15 @@ final class LaneBackups implements Backups {
 
   @Override
   public CompletableFuture<Saved> save(Cursor after) {
-    if (!after.equals(Cursor.START))
-      return CompletableFuture.completedFuture(reader.read(after, false));
+    if (!after.equals(Cursor.START)) {
+      return Job.start(
+          loop,
+          job ->
+              catalog.syncUnless(
+                  job,
+                  () -> catalog.copyRevision() >= after.revision(),
+                  _ -> job.succeed(reader.read(after, false))));
+    }
     return Job.<Boolean>start(loop, SYNC_MILLIS, job -> catalog.sync(job, () -> job.succeed(true)))
         .handle((_, failure) -> reader.read(after, failure != null));
   }

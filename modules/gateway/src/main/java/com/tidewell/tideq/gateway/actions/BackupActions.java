@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import com.tidewell.tideq.api.BackupPage;
@@ -27,10 +28,7 @@ final class BackupActions {
         .thenApply(saved ->
             out -> {
               var next = saved.next();
-              String end =
-                  next == null
-                      ? ""
-                      : next.account() + (next.queue() == null ? "" : "/" + next.queue());
+              String end = next == null ? "" : text(next);
               var page = saved.page().at(new BackupPage.Place(start, end));
               out.text(
                   "page",
@@ -89,10 +87,16 @@ final class BackupActions {
   private static Backups.Cursor cursor(Exchange exchange) {
     String text = exchange.params().optionalText("after");
     if (text == null) return Backups.Cursor.START;
-    var fields = Splitter.on('/').limit(2).splitToList(text);
-    var account = Longs.tryParse(fields.getFirst());
-    if (account == null) throw Params.invalid("after", "It must be the last page's 'next'.");
-    return new Backups.Cursor(account, fields.size() == 2 ? fields.getLast() : null);
+    var fields = Splitter.on('/').limit(3).splitToList(text);
+    var revision = Longs.tryParse(fields.getFirst());
+    var account = fields.size() < 2 ? null : Longs.tryParse(fields.get(1));
+    if (revision == null || account == null)
+      throw Params.invalid("after", "It must be the last page's 'next'.");
+    return new Backups.Cursor(revision, account, fields.size() == 3 ? fields.getLast() : null);
+  }
+
+  private static String text(Backups.Cursor cursor) {
+    return Joiner.on('/').skipNulls().join(cursor.revision(), cursor.account(), cursor.queue());
   }
 
   private static Result outcome(Backups.Outcome outcome) {
