@@ -6,8 +6,8 @@
 
 **Cause.** When the donor died, the next try saw no copy newer than the catalog's revision, and reopened the catalog as it was.
 
-**Fix.** A catalog with entries newer than its revision is copied over from the newest whole copy, even an older one. This does not notice a broken restoration that had only removed entries.
+**Fix.** A catalog with entries newer than its revision is copied over from the newest whole copy, even an older one. A restoration whose first pages only removed entries left none, and still ended in a mixture. So its first page now carries one such entry, of no table.
 
-**Test.** `BrokenRestorationTest`.
+**Test.** `BrokenRestorationTest`. Four cases of `norDoesOneWhoseFirstPagesOnlyRemoveEntries` failed without that entry.
 
 **Cost.** Changes that only the dead donor and the half-restored catalog had are lost with the rest.

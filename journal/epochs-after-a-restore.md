@@ -57,6 +57,8 @@ Revisions now take 9 bytes where they took 3 to 5. The cost of that was not meas
   under a clock 4.8 days fast, so the backup's counter was ahead of every right clock, and two restores drew their skips at random. No rule can order
   them then. Adding a multiple of the time to the counter would, but only if the forgotten run had no second epoch. The numbers stayed distinct. The manual now
   states the condition, and the check demands the order whenever it holds.
+- A reviewer feared that the catalog's leap of 2^32, which is 19 hours of its clock, meets the epoch of a later cold restore. It can, if that begins within the milliseconds that the forgotten writes span, and a subject is then used again.
+  But IDs and receipts also hold numbers from the shard's own epochs, which do not leap, so none repeats. Nor can the leap fall short of a lost epoch: an accepted loss begins one itself, as a simulated case confirmed.
 
 ## Why 100,000 seeds missed it
 

@@ -16,13 +16,33 @@ class BrokenRestorationTest {
   @CsvSource({"52, 2", "52, 3", "52, 4", "53, 3", "54, 3", "54, 4", "55, 3", "55, 4", "56, 4"})
   void aDonorThatDiesLeavesNoMixtureOfTwoCatalogs(long seed, int messages) {
     var cluster = new TestCluster(seed, 4, 1);
-    // Enough for several pages, with one change on the first and one on the last.
+    leaveTheSurvivorBehind(cluster);
+    cluster.on(4, node -> node.directory().delete(ACCOUNT, "z".repeat(80)));
+    cluster.create(4, "aardv");
+
+    assertThat(queuesAfterLosingTheDonor(cluster, messages)).hasSize(1501);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"52, 2", "52, 3", "52, 4", "53, 3", "54, 3", "54, 4", "55, 3", "55, 4", "56, 4"})
+  void norDoesOneWhoseFirstPagesOnlyRemoveEntries(long seed, int messages) {
+    var cluster = new TestCluster(seed, 4, 1);
+    leaveTheSurvivorBehind(cluster);
+    for (String name : List.of("z".repeat(80), "m".repeat(70) + 0))
+      cluster.on(4, node -> node.directory().delete(ACCOUNT, name));
+
+    assertThat(queuesAfterLosingTheDonor(cluster, messages).size()).isIn(1499, 1501);
+  }
+
+  /** Enough for several pages, so that one change can be on the first and one on the last. */
+  private static void leaveTheSurvivorBehind(TestCluster cluster) {
     for (int i = 0; i < 1500; i++) cluster.create(1, "m".repeat(70) + i);
     cluster.create(1, "z".repeat(80));
     cluster.simulation.runFor(500);
     cluster.network.isolate(3);
-    cluster.on(4, node -> node.directory().delete(ACCOUNT, "z".repeat(80)));
-    cluster.create(4, "aardv");
+  }
+
+  private static List<Queue> queuesAfterLosingTheDonor(TestCluster cluster, int messages) {
     cluster.kill(1, 2);
     cluster.simulation.runFor(3_000);
     cluster.network.heal();
@@ -36,7 +56,6 @@ class BrokenRestorationTest {
     if (accepted.isCompletedExceptionally())
       cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
 
-    assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 2000)))
-        .hasSize(1501);
+    return cluster.on(3, node -> node.directory().list(ACCOUNT, "", "", 2000));
   }
 }

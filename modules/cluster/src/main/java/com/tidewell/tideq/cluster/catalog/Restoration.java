@@ -5,6 +5,7 @@ import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
+import java.util.ArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +16,9 @@ import org.slf4j.LoggerFactory;
 public final class Restoration {
   private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
   private static final long PAGE_MILLIS = 3_000;
+
+  /** Of no table, and so before the keys of any. */
+  private static final Bytes MARK_KEY = Bytes.wrap(new byte[2]);
 
   private final Exchange exchange;
   private final CatalogServer server;
@@ -56,8 +60,15 @@ public final class Restoration {
               page.complete()
                   ? () -> propose(new Command.Reopen(losses, revision), done, done)
                   : () -> copyAfter(page.entries().getLast().key(), donor, revision, done);
-          propose(new Command.Restore(losses, key, page.entries()), next, done);
+          var entries = new ArrayList<>(page.entries());
+          if (key.length() == 0 && !page.complete()) entries.addFirst(mark());
+          propose(new Command.Restore(losses, key, entries), next, done);
         });
+  }
+
+  /** Shows that the catalog is half restored, even if its first pages only remove entries. */
+  private Entry mark() {
+    return new Entry(MARK_KEY, server.revision() + 1, Bytes.EMPTY);
   }
 
   private void propose(Command command, Runnable next, Runnable failed) {
