@@ -13,10 +13,10 @@ A reload or a loan empties that list, since the borrower's revision may be of a 
 
 The changed timing also failed `BalancingTest.tradesFollowAGrowthWithoutARest`: a survey fell into the handover of a lead, and no trade was planned until the next. Such a survey is now repeated soon.
 
-**Test.** `ShutOutTest.nodeThatMissedAQueuesChangeServesItWithoutTheCatalog` and `nodeThatIsCutOffFromABusyCatalogLearnsOfARevocationFromItsPeers`. Both failed before.
+**Test.** `ShutOutTest.nodeThatMissedAQueuesChangeServesItWithoutTheCatalog` and `nodeThatIsCutOffFromABusyCatalogLearnsOfARevocationFromItsPeers`. Both failed before. `nodeThatHasBorrowedACopyWaitsForNoParkedPoll` fails if that poll is parked.
 
 **Cost.** One page of heap on each node. The peer protocol changed.
 
 **What stays, and why.**
 - A node that reaches nobody who knows of a revocation has seen the same whether or not it happened. To refuse in both cases would stop every queue whenever the catalog is away. A wiped node that reaches nobody is in that position for the first admin key, which it takes only for `Status` and `NodeInfo`.
-- A grant outlives its owner's suspension, and follows an account ID to its next tenant. The released manual says both, and moving a tenant with its ID depends on the second. We left them as designed.
+- Grants were [mended later](bug-grants-outlived-tenants.md).

@@ -10,10 +10,13 @@ A shard's own late entries do no such harm: newer sends come after them in the s
 
 **Fix.** A second catalog write would only move the moment. So the queue is first *held*: its shards commit a version that is nobody's route, and refuse moves.
 Only then does a live call write the deletion or the shorter retention. However late that commits, the queue has taken nothing since. The catalog's leader ends an abandoned hold, with a write that conflicts with it.
-`RemoveTenant` suspends its tenant first. That does not stop tenants that it has granted access, or a node that has heard of neither step.
+`RemoveTenant` suspends its tenant first, and [then holds its queues](bug-late-removal-took-sends.md).
 
 **What cannot be had.** A leader appends a write and loses its followers. If one had stored the entry, the two may have committed and served it since; if neither had, they may have replaced it.
 The other nodes cannot tell which. They must either serve the old state, which the write then changes late, or stop. For messages we stop the one queue, and for all else we serve.
+
+**The hold starved slow deletions.** A reviewer suspected it, and simulation showed it: with syncs of 1.5 s in the catalog, or 3 s on the way to the shard, the leader ended the hold before each of four attempts could go on.
+Now a queue that is held again within a minute is left for as long as a call lasts. `aDeletionThatIsTooSlowForItsFirstHoldIsMadeByARetry` failed before. If that second caller dies, the queue waits 11 s. With syncs of 2 s no attempt fits its 10 s.
 
 `LateCatalogWriteTest` now changes a tag, which is still one write, and `DirectoryTest` kills the shard only once the deletion is written.
 

@@ -7,12 +7,9 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - A founder can adopt a joined node's directory of format 2, which names no owner.
 - A follower that never met a node's empty run notes no doubt for its group. A machine that is restored with its memory is not seen as a rollback.
 - `accept-loss` is not bound to the preview that was confirmed.
-- The catalog's leap of 2^32 after a loss may meet a later epoch after a cold restore. A broken restoration that only removed entries is not noticed.
 - A copy of a cluster that keeps a live founder's address still reaches the original.
 - The table of retried receives is lost at a failover.
 - Timers may run on under stalled disks. The lock-out of purges after a deletion goes by the nodes' wall clocks.
-- A backup can switch nodes between pages without being marked stale.
-- A grant outlives its owner's suspension, and a reused account ID inherits grants. The manual says so.
 - `tideq send` exits with 0 and sends nothing if its body is `--version` or `-h=true`, with no `--` before it.
 
 ## Stalls and refusals
@@ -25,7 +22,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - With one node out and commits near 3 s, receives get 503, some after claiming. With a cut link and a slow third disk, a shard's two leads stayed apart for 90 s.
 - A target with full disks is sent each batch of moves again every second. A drained node with a full disk stayed unready.
 - A salvage on disks with under half of their reserve left keeps its queues closed until room is added.
-- Slow commits of the catalog may let the takeover of a hold starve `DeleteQueue`. A restart just after all nodes woke made the others answer 503 for half a second.
+- A restart just after all nodes woke made the others answer 503 for half a second.
 - A bad sector under `pages/` stops its node at every start. Links between members are not counted among the open files.
 - `join` into a folder with data admits the node before it fails. `dev` exits once its first tenant's key is revoked. `bench` once ended on a 503.
 - Delayed messages can expire without counting in `tideq_nearing_retention_messages`.

@@ -1,9 +1,10 @@
 package com.tidewell.tideq.acceptance;
 
+import static com.tidewell.tideq.acceptance.DevCluster.nodesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -15,6 +16,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.SqsClientBuilder;
 import software.amazon.awssdk.services.sqs.model.QueueAttributeName;
+import software.amazon.awssdk.services.sqs.model.SqsException;
 import tools.jackson.databind.JsonNode;
 
 /** Dead-letter queues on shards that have a majority, while the catalog has none. */
@@ -70,11 +72,11 @@ class DeadLettersWithoutCatalogTest {
         .doesNotThrowAnyException();
   }
 
+  /** This node cannot tell a dead majority from one that has added a source. */
   @Test
-  @KnownBug("Without the catalog's majority, ListDeadLetterSourceQueues gets 503")
-  void sourcesAreListed() {
-    assertThatCode(() -> sqs.listDeadLetterSourceQueues(r -> r.queueUrl(first.deadUrl)))
-        .doesNotThrowAnyException();
+  void sourcesAreNotListedFromACopy() {
+    assertThatThrownBy(() -> sqs.listDeadLetterSourceQueues(r -> r.queueUrl(first.deadUrl)))
+        .isInstanceOfSatisfying(SqsException.class, e -> assertThat(e.statusCode()).isEqualTo(503));
   }
 
   private Target targetThatOutlives(List<Integer> doomed, JsonNode status) throws Exception {
@@ -102,13 +104,5 @@ class DeadLettersWithoutCatalogTest {
     return builder
         .overrideConfiguration(c -> c.retryStrategy(AwsRetryStrategy.doNotRetry()))
         .build();
-  }
-
-  private static List<Integer> nodesOf(JsonNode group) {
-    return group
-        .path("replicas")
-        .valueStream()
-        .map(replica -> replica.path("node").asInt())
-        .toList();
   }
 }

@@ -221,6 +221,15 @@ final class DevCluster implements AutoCloseable {
         });
   }
 
+  /** The nodes of a group in the status. */
+  static List<Integer> nodesOf(JsonNode group) {
+    return group
+        .path("replicas")
+        .valueStream()
+        .map(replica -> replica.path("node").asInt())
+        .toList();
+  }
+
   @Override
   public void close() throws IOException {
     ids().forEach(this::kill);

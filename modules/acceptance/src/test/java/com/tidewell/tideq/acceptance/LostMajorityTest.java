@@ -1,5 +1,6 @@
 package com.tidewell.tideq.acceptance;
 
+import static com.tidewell.tideq.acceptance.DevCluster.nodesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.Timeout;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.SqsException;
-import tools.jackson.databind.JsonNode;
 
 @Timeout(300)
 class LostMajorityTest {
@@ -60,14 +60,6 @@ class LostMajorityTest {
         assertThat(receiveAndDelete(sqs, stranded)).containsOnlyOnce("before the outage");
       }
     }
-  }
-
-  private static List<Integer> nodesOf(JsonNode group) {
-    return group
-        .path("replicas")
-        .valueStream()
-        .map(replica -> replica.path("node").asInt())
-        .toList();
   }
 
   private static void send(SqsClient sqs, String queue, String body) {

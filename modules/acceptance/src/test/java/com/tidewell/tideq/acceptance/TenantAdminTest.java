@@ -84,6 +84,31 @@ class TenantAdminTest {
   }
 
   @Test
+  void anotherTenantGetsNoAccountThatAQueueIsStillSharedWith() throws Exception {
+    String account = "000000004712";
+    var owner = sdk(1, cluster.tideq("tenant", "create", name + "-owner"));
+    String url = owner.createQueue(r -> r.queueName("jobs")).queueUrl();
+    cluster.tideq("tenant", "create", name, "--account-id", account);
+    owner.addPermission(r -> r.queueUrl(url).label("all").awsAccountIds(account).actions("*"));
+    cluster.tideq("tenant", "remove", name, "--yes");
+
+    try (var admin = new BlockingClient(cluster.file())) {
+      var stranger = Map.of("name", name + "-new", "accountId", account);
+      assertThatThrownBy(
+              () -> admin.call(cluster.file().admin(), Actions.admin("CreateTenant"), stranger))
+          .hasMessageContaining("still grants access");
+    }
+
+    var returned = sdk(1, cluster.tideq("tenant", "create", name, "--account-id", account));
+    assertThat(returned.sendMessage(r -> r.queueUrl(url).messageBody("x")).messageId())
+        .isNotEmpty();
+    cluster.tideq("tenant", "remove", name, "--yes");
+    owner.removePermission(r -> r.queueUrl(url).label("all"));
+    assertThat(id(cluster.tideq("tenant", "create", name + "-new", "--account-id", account)))
+        .isNotEmpty();
+  }
+
+  @Test
   void aRotatedKeyKeepsItsLimitsAndTheOldOneStops() throws Exception {
     String url =
         sdk(1, cluster.tideq("tenant", "create", name))

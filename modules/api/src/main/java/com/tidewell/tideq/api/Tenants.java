@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,21 @@ public interface Tenants {
     return create(tenant, firstKey, null);
   }
 
-  CompletableFuture<Tenant> create(Tenant tenant, TenantKey firstKey, @Nullable CallStamp call);
+  default CompletableFuture<Tenant> create(
+      Tenant tenant, TenantKey firstKey, @Nullable CallStamp call) {
+    return create(tenant, firstKey, _ -> false, call);
+  }
+
+  /**
+   * Rejects the account of a removed tenant of another name while a queue is shared with it.
+   *
+   * @param grantsIt whether a queue with those settings lets the account do anything
+   */
+  CompletableFuture<Tenant> create(
+      Tenant tenant,
+      TenantKey firstKey,
+      Predicate<QueueSettings> grantsIt,
+      @Nullable CallStamp call);
 
   /** Those whose names sort after {@code afterName}. */
   CompletableFuture<List<Tenant>> list(String afterName, int max);

@@ -22,6 +22,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,35 @@ class BackupTest {
   @BeforeEach
   void createTenant() {
     cluster.on(1, node -> node.tenants().create(ACME, KEY));
+  }
+
+  @Test
+  void aBackupThatGoesOnAtAnotherNodeLacksNoQueueFromBeforeItsStart() {
+    cluster.simulation.runFor(1_000);
+    cluster.network.isolate(5);
+    var queue = cluster.create(1, "jobs");
+    Backups.Saved first = cluster.on(1, node -> node.admin().backups().save(Backups.Cursor.START));
+
+    var second = cluster.begin(5, node -> node.admin().backups().save(first.next()));
+    cluster.simulation.runFor(500);
+    cluster.network.heal();
+
+    assertThat(cluster.finish(second).page().queues())
+        .containsExactly(new BackupPage.SavedQueue("acme", queue));
+  }
+
+  /** The file is the same whether or not the key was revoked after it. */
+  @Test
+  @KnownBug("A backup that is restored to another cluster revives keys that were revoked since")
+  void aNewClusterRefusesAKeyThatWasRevokedAfterTheBackup() {
+    var backup = backUp();
+    cluster.on(1, node -> node.tenants().revokeKey(KEY.id()));
+
+    cluster = new TestCluster(92, 5, 6);
+    restore(backup, false);
+
+    Tenants.Details acme = cluster.on(3, node -> node.tenants().describe("acme"));
+    assertThat(acme.tenant().state() == Tenant.State.ACTIVE && acme.keys().contains(KEY)).isFalse();
   }
 
   private List<Backups.Saved> backUp() {

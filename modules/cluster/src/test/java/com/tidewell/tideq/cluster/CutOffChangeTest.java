@@ -79,8 +79,56 @@ class CutOffChangeTest {
         scene -> {
           boolean worked = scene.keyWorks();
           scene.restore();
-          if (worked) assertThat(scene.backend().tenants().withAccount(10)).isNotNull();
+          if (worked) assertThat(scene.backend().tenants().withAccount(ACCOUNT)).isNotNull();
         });
+  }
+
+  /** The gateway and the queue's shard have heard nothing, so they take the tenant's key. */
+  @Test
+  void aRemovalTakesNoSendThatWasAcknowledgedAfterItsTime() {
+    var scene = new Scene();
+    var cluster = scene.cluster;
+    int leader = cluster.leader(Admin.CATALOG);
+    for (int near : cluster.hosts(Groups.CATALOG_SHARD)) {
+      for (int far : cluster.hosts(TestCluster.shardOf(scene.queue))) {
+        cluster.network.cut(near, far);
+        cluster.network.cut(far, near);
+      }
+    }
+    var _ = cluster.begin(leader, node -> node.tenants().remove("acme"));
+    cluster.simulation.runFor(CallLimits.UNDER_WAY_MILLIS + 1_000);
+
+    assertThat(scene.keyWorks() && scene.trySend()).isTrue();
+    cluster.network.heal();
+    cluster.simulation.runFor(10_000);
+
+    assertThat(scene.drain(scene.queue)).containsExactly("late");
+  }
+
+  @Test
+  void norDoesOneThatCommitsLate() {
+    atEachMoment(
+        scene -> scene.begin(node -> node.tenants().remove("acme")),
+        scene -> {
+          boolean acknowledged = scene.trySend();
+          scene.restore();
+          if (acknowledged) assertThat(scene.drain(scene.queue)).containsExactly("late");
+        });
+  }
+
+  @Test
+  void aDeletionThatIsTooSlowForItsFirstHoldIsMadeByARetry() {
+    var scene = new Scene();
+    var cluster = scene.cluster;
+    int far = scene.followers.getFirst();
+    for (int host : cluster.hosts(TestCluster.shardOf(scene.queue)))
+      cluster.network.delay(far, host, 3_000);
+    cluster.simulation.runFor(5_000);
+    Function<Backend, CompletableFuture<Boolean>> delete =
+        node -> node.directory().delete(ACCOUNT, scene.queue.name());
+
+    if (!scene.succeeds(cluster.begin(far, delete)))
+      assertThat(scene.succeeds(cluster.begin(far, delete))).isTrue();
   }
 
   /** A node cannot tell an entry that will commit from one that will be replaced. */
@@ -128,6 +176,8 @@ class CutOffChangeTest {
     final Queue source;
 
     Scene() {
+      var key = new TenantKey("KEY", Bytes.utf8("sealed"), ACCOUNT, Scope.ALL, 0, TenantKey.NEVER);
+      cluster.on(1, node -> node.tenants().create(new Tenant("acme", ACCOUNT), key));
       var catalog = cluster.hosts(Groups.CATALOG_SHARD);
       var away =
           Stream.iterate(0, i -> i + 1)
@@ -144,8 +194,6 @@ class CutOffChangeTest {
           cluster.on(
               gateway,
               node -> node.directory().update(ACCOUNT, away.getLast().name(), _ -> settings));
-      var key = new TenantKey("KEY", Bytes.utf8("sealed"), 10, Scope.ALL, 0, TenantKey.NEVER);
-      cluster.on(gateway, node -> node.tenants().create(new Tenant("acme", 10), key));
       cluster.simulation.runFor(1_000);
       int leader = cluster.leader(Admin.CATALOG);
       followers = catalog.stream().filter(id -> id != leader).toList();

@@ -4,6 +4,7 @@ import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
@@ -32,10 +33,7 @@ class LateCatalogWriteTest {
 
   @BeforeEach
   void addAGatewayWithNoReplica() {
-    cluster.join(1, GATEWAY, "");
-    cluster.on(1, node -> node.admin().setDraining(GATEWAY, true));
-    cluster.eventually(30_000, () -> cluster.node(GATEWAY).replicas().isEmpty());
-    cluster.awaitReady();
+    cluster.joinWithNoReplica(GATEWAY);
   }
 
   @Test
@@ -95,6 +93,18 @@ class LateCatalogWriteTest {
 
     Tenants.Details details = cluster.on(1, node -> node.tenants().describe("acme"));
     assertThat(details.tenant().state()).isEqualTo(Tenant.State.SUSPENDED);
+  }
+
+  @Test
+  void norDoesAnUndrainUndoALaterDrain() {
+    REPLICAS.forEach(replica -> cluster.network.delay(GATEWAY, replica, 1_000));
+    var _ = cluster.begin(GATEWAY, node -> node.admin().setDraining(GATEWAY, false));
+    cluster.simulation.runFor(1_500);
+    cluster.on(1, node -> node.admin().setDraining(GATEWAY, true));
+    cluster.simulation.runFor(800);
+
+    assertThat(cluster.node(1).backend(1).admin().nodes().getLast().member().role())
+        .isEqualTo(Member.Role.DRAINING);
   }
 
   private void suspend() {

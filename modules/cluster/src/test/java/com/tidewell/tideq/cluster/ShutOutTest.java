@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -83,6 +84,35 @@ class ShutOutTest {
     cluster.on(6, node -> node.tenants().addKey(key("later")));
 
     assertThat(knows(6, "later")).isTrue();
+  }
+
+  /** The catalog has no news for its first poll, whose answer it needs all the same. */
+  @Test
+  void nodeThatHasBorrowedACopyWaitsForNoParkedPoll() {
+    for (int replica : List.of(1, 2, 3)) cluster.network.cut(replica, 6);
+    cluster.on(1, node -> node.tenants().revokeKey(LEAKED));
+    cluster.eventually(3_000, () -> !knows(6, LEAKED));
+    cluster.network.heal();
+    cluster.simulation.runFor(100);
+
+    var current = cluster.begin(6, node -> node.tenants().awaitCurrent(0));
+
+    cluster.eventually(3_000, current::isDone);
+  }
+
+  /** It sees the same whether a majority has revoked the key or has only crashed. */
+  @Test
+  @KnownBug("A node that reaches nobody who knows of a revocation accepts the key")
+  void nodesThatAreCutOffTogetherRefuseARevokedKey() {
+    for (int near : List.of(1, 2, 3))
+      for (int far : List.of(4, 5, 6)) cluster.network.cut(near, far);
+    cluster.on(1, node -> node.tenants().revokeKey(LEAKED));
+    cluster.simulation.runFor(60_000);
+
+    var send = signed(6, LEAKED, cluster.sendOf("forged"));
+
+    cluster.simulation.runUntil(send::isDone);
+    assertThat(send).isCompletedExceptionally();
   }
 
   @Test

@@ -31,10 +31,7 @@ class SuspensionTest {
 
   @BeforeEach
   void addAGatewayWithNoReplica() {
-    cluster.join(1, GATEWAY, "");
-    cluster.on(1, node -> node.admin().setDraining(GATEWAY, true));
-    cluster.eventually(30_000, () -> cluster.node(GATEWAY).replicas().isEmpty());
-    cluster.awaitReady();
+    cluster.joinWithNoReplica(GATEWAY);
   }
 
   @ParameterizedTest

@@ -148,6 +148,14 @@ final class TestCluster {
     simulation.runUntil(() -> node(id) != null);
   }
 
+  /** Adds a node that only takes calls. */
+  void joinWithNoReplica(int id) {
+    join(1, id, "");
+    on(1, node -> node.admin().setDraining(id, true));
+    eventually(30_000, () -> node(id).replicas().isEmpty());
+    awaitReady();
+  }
+
   void start(int... ids) {
     for (int id : ids) boot(id, false);
     simulation.runUntil(() -> Arrays.stream(ids).allMatch(id -> node(id) != null));

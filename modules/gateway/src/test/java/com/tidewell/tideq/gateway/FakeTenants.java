@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Scope;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +93,10 @@ final class FakeTenants implements Tenants {
 
   @Override
   public CompletableFuture<Tenant> create(
-      Tenant tenant, TenantKey firstKey, @Nullable CallStamp call) {
+      Tenant tenant,
+      TenantKey firstKey,
+      Predicate<QueueSettings> grantsIt,
+      @Nullable CallStamp call) {
     tenants.put(tenant.account(), tenant);
     keys.put(firstKey.id(), firstKey);
     version++;

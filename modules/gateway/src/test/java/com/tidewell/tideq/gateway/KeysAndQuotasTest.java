@@ -9,6 +9,8 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Quotas;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
@@ -161,9 +163,57 @@ class KeysAndQuotasTest {
         "InvalidClientTokenId");
   }
 
-  private void assertPollEnds(Runnable shutOut, String code) {
+  @Test
+  void aGrantLapsesWhileItsOwnerIsSuspended() {
+    grantAll();
+    node.tenants.change(TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED));
+    assertThat(call(STRANGER, "SendMessage", shared(SEND)).code()).isEqualTo("AccessDenied");
+    assertThat(call(STRANGER, "PurgeQueue", shared(POLL)).code()).isEqualTo("AccessDenied");
+
+    node.tenants.change(TENANT, tenant -> tenant.with(Tenant.State.ACTIVE));
+    assertThat(call(STRANGER, "SendMessage", shared(SEND)).code()).isEmpty();
+  }
+
+  @Test
+  void aWaitingPollIsWithdrawnWhenItsQueuesOwnerIsSuspended() {
+    grantAll();
+    assertPollEnds(
+        STRANGER,
+        () -> node.tenants.change(TENANT, tenant -> tenant.with(Tenant.State.SUSPENDED)),
+        "AccessDenied");
+  }
+
+  @Test
+  void aKeyIsCheckedAgainWhenItsNodeHasCaughtUpForANewRoute() {
     node.shards.holding = true;
-    var socket = node.connect().write(node.request("ReceiveMessage", POLL));
+    var socket = node.connect().write(node.request("SendMessage", SEND));
+    node.shards.holding = false;
+
+    var _ = node.tenants.revokeKey(TENANT.id());
+    node.shards.held.getFirst().completeExceptionally(new RefusedException(Refusal.STALE_ROUTE));
+    node.loop.runFor(200);
+
+    assertThat(socket.read().code()).contains("InvalidClientTokenId");
+  }
+
+  private void grantAll() {
+    String grant =
+        "{'QueueUrl':'app-jobs','Label':'all','AWSAccountIds':['%012d'],'Actions':['*']}"
+            .formatted(STRANGER.account());
+    assertThat(call(TENANT, "AddPermission", grant).code()).isEmpty();
+  }
+
+  private static String shared(String request) {
+    return request.replace("app-jobs", "http://tideq/111122223333/app-jobs");
+  }
+
+  private void assertPollEnds(Runnable shutOut, String code) {
+    assertPollEnds(TENANT, shutOut, code);
+  }
+
+  private void assertPollEnds(AccessKey key, Runnable shutOut, String code) {
+    node.shards.holding = true;
+    var socket = node.connect().write(node.request(key, "AmazonSQS.ReceiveMessage", shared(POLL)));
     node.loop.runFor(500);
 
     shutOut.run();

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.catalog;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Invariant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class Table<K extends Comparable<K>, V> {
   private final BiFunction<Decoder, Long, V> readValue;
   private final Map<K, V> hashed = new ConcurrentHashMap<>();
   private final NavigableMap<K, V> sorted = new ConcurrentSkipListMap<>();
+  private @Nullable Map<K, Long> revisions;
   private final List<Listener<K, V>> listeners = new CopyOnWriteArrayList<>();
 
   Table(int number, Codec<K> keys, Codec<V> values) {
@@ -53,6 +55,17 @@ public final class Table<K extends Comparable<K>, V> {
 
   public @Nullable V get(K key) {
     return hashed.get(key);
+  }
+
+  /** Call it before any entry is shown. */
+  Table<K, V> keepingRevisions() {
+    revisions = new ConcurrentHashMap<>();
+    return this;
+  }
+
+  /** That of the key's last change. It is no older than a value that was read before. */
+  public long revisionOf(K key) {
+    return Invariant.present(revisions, "the revisions of a table").getOrDefault(key, 0L);
   }
 
   public NavigableMap<K, V> sorted() {
@@ -90,6 +103,7 @@ public final class Table<K extends Comparable<K>, V> {
     V before = hashed.get(key);
     V after =
         entry.isRemoval() ? null : readValue.apply(new Decoder(entry.value()), entry.revision());
+    if (revisions != null) revisions.put(key, entry.revision());
     if (after == null) {
       sorted.remove(key);
       hashed.remove(key);

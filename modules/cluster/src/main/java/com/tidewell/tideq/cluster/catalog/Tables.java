@@ -26,7 +26,7 @@ public final class Tables {
   public final Table<String, Long> tenants = new Table<>(1, TEXT, NUMBER);
 
   public final Table<Long, Tenant> accounts =
-      new Table<>(2, NUMBER, new Codec<>(Encoder::value, Tenant::decode));
+      new Table<>(2, NUMBER, new Codec<Tenant>(Encoder::value, Tenant::decode)).keepingRevisions();
 
   public final Table<String, TenantKey> keys =
       new Table<>(3, TEXT, new Codec<>(Encoder::value, TenantKey::decode));

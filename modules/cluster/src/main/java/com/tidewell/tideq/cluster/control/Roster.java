@@ -88,6 +88,7 @@ final class Roster {
     }
   }
 
+  /** It writes even the role that the node has, to stop the write of a call that was given up. */
   void assign(Job<Member> job, int id, Member.Role role, Attempt attempt) {
     long asOf = catalog.revision();
     var member = topology.member(id);
@@ -96,7 +97,9 @@ final class Roster {
         topology.members().stream()
             .filter(other -> other.id() != id && other.role() == Member.Role.ACTIVE)
             .count();
-    if (member != null && (member.role() == role || attempt.hasSucceeded())) {
+    boolean hasRole = member != null && member.role() == role;
+    boolean isFinal = role == Member.Role.REMOVED || attempt.isLate();
+    if (member != null && (attempt.hasSucceeded() || (hasRole && isFinal))) {
       job.succeed(member);
     } else if (member == null || member.role() == Member.Role.REMOVED) {
       job.reject("There is no node %d.", id);
@@ -104,6 +107,7 @@ final class Roster {
       job.reject(
           "Node %d still holds %d replicas. Drain it, and wait until it holds none.", id, held);
     } else if (role == Member.Role.DRAINING
+        && !hasRole
         && held > 0
         && others < topology.placement(Groups.CATALOG_SHARD).replicas().size()) {
       job.reject(
@@ -113,7 +117,10 @@ final class Roster {
           job,
           asOf,
           List.of(catalog.tables().members.put(id, member.withRole(role))),
-          _ -> assign(job, id, role, attempt));
+          revision -> {
+            if (revision == 0) assign(job, id, role, attempt);
+            else job.succeed(member.withRole(role));
+          });
     }
   }
 }

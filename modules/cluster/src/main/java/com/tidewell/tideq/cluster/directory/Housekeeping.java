@@ -7,6 +7,9 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The {@link Chore}s that keep the catalog's queues in order. */
@@ -14,20 +17,30 @@ final class Housekeeping {
   /** A change's own caller has this long to finish it. */
   private static final long TAKE_OVER_MILLIS = 2_000;
 
+  /** For so long after a queue's hold was ended, its next hold lasts as long as a call can. */
+  private static final long PATIENT_MILLIS = 60_000;
+
+  private final Loop home;
   private final Catalog catalog;
   private final QueueIndex queues;
   private final TenantIndex tenants;
   private final QueueChanges changes;
 
-  Housekeeping(Catalog catalog, QueueIndex queues, TenantIndex tenants, QueueChanges changes) {
+  /** When this node ended each queue's hold. Its caller may only have been slow. */
+  private final Map<QueueName, Long> holdEndedMillis = new HashMap<>();
+
+  Housekeeping(
+      Loop home, Catalog catalog, QueueIndex queues, TenantIndex tenants, QueueChanges changes) {
+    this.home = home;
     this.catalog = catalog;
     this.queues = queues;
     this.tenants = tenants;
     this.changes = changes;
   }
 
-  void start(Loop home) {
-    new Chore<>(home, catalog, TAKE_OVER_MILLIS, this::abandonedChanges).start();
+  void start() {
+    new Chore<>(home, catalog, TAKE_OVER_MILLIS, () -> abandonedChanges(false)).start();
+    new Chore<>(home, catalog, Job.PATIENCE_MILLIS, () -> abandonedChanges(true)).start();
     new Chore<>(home, catalog, 0, this::misdirectedSources).start();
     new Chore<>(home, catalog, 0, this::queuesOfRemovedTenants).start();
     new Chore<>(home, catalog, DEDUP_WINDOW_MILLIS + 1, this::formerWidths).start();
@@ -35,13 +48,21 @@ final class Housekeeping {
   }
 
   /** Those whose callers have died or given up. */
-  private Stream<Chore.Task<Queue>> abandonedChanges() {
+  private Stream<Chore.Task<Queue>> abandonedChanges(boolean heldAgain) {
+    holdEndedMillis.values().removeIf(millis -> home.nowMillis() - millis > PATIENT_MILLIS);
     return queues.pending().stream()
-        .map(entry ->
-            new Chore.Task<>(
-                entry.queue().version(),
-                true,
-                job -> changes.takeOver(job, entry, () -> job.succeed(entry.queue()))));
+        .filter(entry -> isHeldAgain(entry) == heldAgain)
+        .map(entry -> new Chore.Task<>(entry.queue().version(), true, job -> takeOver(job, entry)));
+  }
+
+  private boolean isHeldAgain(QueueEntry entry) {
+    return entry.phase() == QueueEntry.Phase.HELD
+        && holdEndedMillis.containsKey(QueueName.of(entry.queue()));
+  }
+
+  private void takeOver(Job<Queue> job, QueueEntry entry) {
+    Runnable endingHold = () -> holdEndedMillis.put(QueueName.of(entry.queue()), home.nowMillis());
+    changes.takeOver(job, entry, endingHold, () -> job.succeed(entry.queue()));
   }
 
   /** Those whose dead-letter queue has a new subject. */

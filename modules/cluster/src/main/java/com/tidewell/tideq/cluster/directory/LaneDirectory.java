@@ -39,7 +39,6 @@ public final class LaneDirectory {
       DiskRoom disks) {
     this.tenantIndex = tenantIndex;
     this.router = router;
-    tenants = new LaneTenants(loop, catalog, tenantIndex);
     this.loop = loop;
     this.catalog = catalog;
     this.index = index;
@@ -54,6 +53,7 @@ public final class LaneDirectory {
             new ShardPicker(loop, router, index, catalog.topology()),
             disks,
             lobby);
+    tenants = new LaneTenants(loop, catalog, tenantIndex, changes);
     calls = new QueueCalls(loop, catalog, changes);
     queues = new RoutedQueues(loop, router, "");
     router.refreshWith(this::refresh);
@@ -77,7 +77,7 @@ public final class LaneDirectory {
 
   /** Call it once a node, on the home loop. */
   public void startChores() {
-    new Housekeeping(catalog, index, tenantIndex, changes).start(loop);
+    new Housekeeping(loop, catalog, index, tenantIndex, changes).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }
 

@@ -2,6 +2,8 @@ package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.AdminKeys;
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
@@ -9,6 +11,7 @@ import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
@@ -18,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +39,12 @@ public final class LaneTenants implements Tenants {
   private final Catalog catalog;
   private final Tables tables;
   private final TenantIndex index;
+  private final QueueChanges queues;
   private final AdminKeys adminKeys;
   private final RecentCalls recent;
 
-  public LaneTenants(Loop loop, Catalog catalog, TenantIndex index) {
+  LaneTenants(Loop loop, Catalog catalog, TenantIndex index, QueueChanges queues) {
+    this.queues = queues;
     this.loop = loop;
     this.catalog = catalog;
     this.tables = catalog.tables();
@@ -97,12 +103,21 @@ public final class LaneTenants implements Tenants {
 
   @Override
   public CompletableFuture<Tenant> create(
-      Tenant tenant, TenantKey firstKey, @Nullable CallStamp call) {
-    return attempt(call, (job, attempt) -> create(job, tenant, firstKey, attempt));
+      Tenant tenant,
+      TenantKey firstKey,
+      Predicate<QueueSettings> grantsIt,
+      @Nullable CallStamp call) {
+    return attempt(call, (job, attempt) -> create(job, tenant, firstKey, grantsIt, attempt));
   }
 
-  private void create(Job<Tenant> job, Tenant tenant, TenantKey key, Attempt attempt) {
+  private void create(
+      Job<Tenant> job,
+      Tenant tenant,
+      TenantKey key,
+      Predicate<QueueSettings> grantsIt,
+      Attempt attempt) {
     long asOf = catalog.revision();
+    var inherited = inheritedGrant(tenant, grantsIt);
     if (key.equals(tables.keys.get(key.id()))) {
       job.succeed(tenant);
     } else if (tables.tenants.get(tenant.name()) != null || withAccount(tenant.account()) != null) {
@@ -110,12 +125,27 @@ public final class LaneTenants implements Tenants {
     } else if (index.queuesOf(tenant.account()) > 0) {
       job.reject(
           "The queues of the account's last tenant are still being deleted. Try again later.");
+    } else if (inherited != null) {
+      job.reject(
+          "The queue %s of account %012d still grants access to this account's last tenant. Have that withdrawn, or use another account ID.",
+          inherited.name(), inherited.account());
     } else {
       var edits =
           List.of(
               tables.tenants.put(tenant.name(), tenant.account()), tables.keys.put(key.id(), key));
-      write(job, asOf, tenant, edits, attempt, _ -> create(job, tenant, key, attempt));
+      write(job, asOf, tenant, edits, attempt, _ -> create(job, tenant, key, grantsIt, attempt));
     }
+  }
+
+  /** A queue that was shared with the account's last tenant, unless this is that tenant again. */
+  private @Nullable Queue inheritedGrant(Tenant tenant, Predicate<QueueSettings> grantsIt) {
+    var last = tables.accounts.get(tenant.account());
+    if (last == null || last.name().equals(tenant.name())) return null;
+    return tables.queues.sorted().values().stream()
+        .map(QueueEntry::queue)
+        .filter(queue -> grantsIt.test(queue.settings()))
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
@@ -219,7 +249,10 @@ public final class LaneTenants implements Tenants {
     }
     var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
     keysOf(tenant.account()).forEach(key -> edits.add(tables.keys.remove(key.id())));
-    write(job, asOf, removed, edits, attempt, _ -> remove(job, tenant, attempt));
+    queues.outdateRoutes(
+        job,
+        tenant.account(),
+        () -> write(job, asOf, removed, edits, attempt, _ -> remove(job, tenant, attempt)));
   }
 
   @Override

@@ -17,7 +17,9 @@ import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.cluster.rpc.Lobby;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -47,8 +49,8 @@ final class QueueChanges {
   /** A tenant that has left fewer can make queues whatever the disks hold. */
   private static final long FREE_MARKERS = 1_000;
 
-  /** How many sources of its dead letters one creation mends at a time. */
-  private static final int LINKS_AT_ONCE = 128;
+  /** How many other queues one call changes at a time. */
+  private static final int QUEUES_AT_ONCE = 128;
 
   private final Loop loop;
   private final Catalog catalog;
@@ -60,7 +62,9 @@ final class QueueChanges {
   private final DiskRoom disks;
   private final RecentCalls recent;
   private final Turns turns;
-  private final Turns redirections;
+
+  /** For the queues that a call changes on the way to its own change. */
+  private final Turns sideTurns;
 
   QueueChanges(
       Loop loop,
@@ -81,7 +85,7 @@ final class QueueChanges {
     this.picker = picker;
     recent = new RecentCalls(loop, catalog);
     turns = new Turns(loop, lobby);
-    redirections = new Turns(loop, lobby);
+    sideTurns = new Turns(loop, lobby);
   }
 
   /** Runs a client's change when its turn has come. */
@@ -206,16 +210,32 @@ final class QueueChanges {
   /** Ends a creation, once the queues that name this one for their dead letters point at it. */
   private void link(Job<Queue> job, Queue queue) {
     turns.stepAsideSoon(job);
-    var sources = new ArrayDeque<>(links.misdirectedTo(QueueName.of(queue)));
-    int hands = Math.min(LINKS_AT_ONCE, sources.size());
-    var done = new Gather<Boolean>(hands, _ -> job.succeed(queue));
-    for (int hand = 0; hand < hands; hand++) redirectEach(job, sources, done.slot(hand));
+    forEach(
+        job,
+        links.misdirectedTo(QueueName.of(queue)),
+        (source, next) -> redirect(job, source, next),
+        () -> job.succeed(queue));
   }
 
-  private void redirectEach(Job<?> job, ArrayDeque<QueueName> sources, Consumer<Boolean> done) {
-    var source = sources.poll();
-    if (source == null) done.accept(true);
-    else redirect(job, source, () -> job.resume(() -> redirectEach(job, sources, done)));
+  private static void forEach(
+      Job<?> job,
+      Collection<QueueName> names,
+      BiConsumer<QueueName, Runnable> step,
+      Runnable next) {
+    var left = new ArrayDeque<>(names);
+    int hands = Math.min(QUEUES_AT_ONCE, left.size());
+    var done = new Gather<Boolean>(hands, _ -> next.run());
+    for (int hand = 0; hand < hands; hand++) takeEach(job, left, step, done.slot(hand));
+  }
+
+  private static void takeEach(
+      Job<?> job,
+      ArrayDeque<QueueName> left,
+      BiConsumer<QueueName, Runnable> step,
+      Consumer<Boolean> done) {
+    var name = left.poll();
+    if (name == null) done.accept(true);
+    else step.accept(name, () -> job.resume(() -> takeEach(job, left, step, done)));
   }
 
   /** Creations that race each other can pass the quota, since no counter is contended for. */
@@ -287,6 +307,46 @@ final class QueueChanges {
     }
   }
 
+  /**
+   * Goes on once the account's queues refuse every route from before its tenant's last change. A
+   * node that has not heard of that change can then use none of them.
+   */
+  void outdateRoutes(Job<?> job, long account, Runnable next) {
+    long revision = catalog.tables().accounts.revisionOf(account);
+    var names = catalog.tables().queuesOf(account, "").keySet();
+    forEach(job, names, (name, done) -> outdateRoute(job, name, revision, done), next);
+  }
+
+  private void outdateRoute(Job<?> job, QueueName name, long revision, Runnable next) {
+    var entry = queues.get(name);
+    Runnable again = () -> outdateRoute(job, name, revision, next);
+    if (entry == null) {
+      next.run();
+    } else if (needsHold(entry, revision)) {
+      sideTurns.<Boolean>take(
+          job, name, textBytesOf(name), turn -> hold(turn, name, revision), _ -> again.run());
+    } else {
+      routes.enact(job, entry, next, again);
+    }
+  }
+
+  /** Unlike another pending change, a hold does not wait for parts that a loss has closed. */
+  private static boolean needsHold(QueueEntry entry, long revision) {
+    return switch (entry.phase()) {
+      case DELETING -> false;
+      case CONFIGURING -> true;
+      case SETTLED, HELD -> entry.queue().version() <= revision;
+    };
+  }
+
+  private void hold(Job<Boolean> turn, QueueName name, long revision) {
+    long asOf = catalog.revision();
+    var entry = queues.get(name);
+    LongConsumer done = _ -> turn.succeed(true);
+    if (entry == null || !needsHold(entry, revision)) turn.succeed(true);
+    else begin(turn, asOf, QueueEntry.Phase.HELD, entry.queue(), recent.unnoted(), done);
+  }
+
   /** Adds parts unasked, so the queue's settings and its time of change stay as they are. */
   void widen(Job<Queue> job, Queue queue, int width) {
     long asOf = catalog.revision();
@@ -356,7 +416,7 @@ final class QueueChanges {
       next.run();
       return;
     }
-    redirections.<Boolean>take(
+    sideTurns.<Boolean>take(
         job,
         source,
         textBytesOf(source),
@@ -433,8 +493,12 @@ final class QueueChanges {
             .anyMatch(part -> later.parts().contains(part) || catalog.topology().isClosed(part));
   }
 
-  /** For a change whose caller has gone. A hold is ended, and what it was for is not done. */
-  void takeOver(Job<?> job, QueueEntry entry, Runnable next) {
+  /**
+   * For a change whose caller has gone. A hold is ended, and what it was for is not done.
+   *
+   * @param endingHold runs just before the write that ends it
+   */
+  void takeOver(Job<?> job, QueueEntry entry, Runnable endingHold, Runnable next) {
     if (entry.phase() != QueueEntry.Phase.HELD) {
       finish(job, entry, next);
       return;
@@ -445,14 +509,11 @@ final class QueueChanges {
     routes.enact(
         job,
         entry,
-        () ->
-            begin(
-                job,
-                queue.version(),
-                QueueEntry.Phase.CONFIGURING,
-                queue,
-                recent.unnoted(),
-                settle),
+        () -> {
+          endingHold.run();
+          begin(
+              job, queue.version(), QueueEntry.Phase.CONFIGURING, queue, recent.unnoted(), settle);
+        },
         next);
   }
 

@@ -349,6 +349,11 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     permit.checkStanding();
   }
 
+  /** From now on the call also needs that tenant to be active. Throws if it is not. */
+  void useGrantOf(long owner) {
+    permit.useGrantOf(owner);
+  }
+
   boolean isInGoodStanding() {
     return permit.isInGoodStanding();
   }

@@ -36,7 +36,8 @@ final class Routes {
   }
 
   /**
-   * Throws unless the queue's policy grants that permission to the caller, who is not its owner.
+   * Throws unless the queue's policy grants that permission to the caller, who is not its owner,
+   * and the owner is in good standing.
    */
   static void checkGrant(Exchange exchange, Queue queue, Permission needed) {
     var granted = Policy.permissions(queue.settings(), exchange.account());
@@ -44,6 +45,7 @@ final class Routes {
     if (!granted.contains(needed))
       throw SqsError.ACCESS_DENIED.because(
           "The queue's policy does not allow " + needed.action() + ".");
+    exchange.useGrantOf(queue.account());
   }
 
   /** For a queue of the caller's. */
@@ -98,6 +100,9 @@ final class Routes {
   }
 
   private static <T> CompletableFuture<T> runOnce(Exchange exchange, Queue queue, OnRoute<T> step) {
+    // The node may have caught up for this route, and a shard trusts one that is as current as
+    // itself.
+    exchange.checkStanding();
     if (exchange.attempts().mayHaveReachedAnother(queue) || exchange.mayBeOlderThan(queue))
       return failedFuture(Refusals.madeAgain());
     try {

@@ -15,6 +15,7 @@ import com.tidewell.tideq.api.Tenants;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.auth.Credentials;
 import com.tidewell.tideq.gateway.settings.Limits;
+import com.tidewell.tideq.gateway.settings.Policy;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
@@ -43,7 +44,13 @@ final class TenantActions {
         exchange,
         account,
         Scope.ALL,
-        key -> tenants(exchange).create(new Tenant(name, account), key, issuing(exchange, name)));
+        key ->
+            tenants(exchange)
+                .create(
+                    new Tenant(name, account),
+                    key,
+                    settings -> !Policy.permissions(settings, account).isEmpty(),
+                    issuing(exchange, name)));
   }
 
   static CompletableFuture<Result> list(Exchange exchange) {

@@ -99,12 +99,22 @@ public final class Callers {
     return tenants.version();
   }
 
-  /** Why the key no longer works, as far as this node's copy knows; or null. */
-  @Nullable SqsException objection(Caller earlier, long wallMillis) {
+  /**
+   * Why the key no longer works on that owner's queues, as far as this node's copy knows; or null.
+   */
+  @Nullable SqsException objection(Caller earlier, long owner, long wallMillis) {
     var caller = current(earlier);
     if (caller == null || wallMillis / 1000 >= caller.expiresSeconds)
       return SqsError.UNKNOWN_KEY.because("The access key has expired or been revoked.");
-    return caller.active ? null : SqsError.ACCESS_DENIED.because("The tenant is suspended.");
+    if (!caller.active) return SqsError.ACCESS_DENIED.because("The tenant is suspended.");
+    return owner == caller.account() || isActive(owner)
+        ? null
+        : SqsError.ACCESS_DENIED.because("The queue's owner is suspended or removed.");
+  }
+
+  private boolean isActive(long account) {
+    var tenant = tenants.withAccount(account);
+    return tenant != null && tenant.state() == Tenant.State.ACTIVE;
   }
 
   /** A rotation may have set it since the call began. */

@@ -15,6 +15,9 @@ public final class Permit {
 
   int pollIndex;
 
+  /** Whose queue it uses, once that is known to be another tenant. */
+  private long owner;
+
   private final QuotaGate gate;
   private boolean isCounted;
 
@@ -29,6 +32,7 @@ public final class Permit {
   void reset(Caller arriving) {
     Invariant.check(!isCounted && endWait == null, "a permit was reused before its end");
     caller = arriving;
+    owner = arriving.account();
     arriving.usage.calls++;
     arriving.usage.requestBytes += applicant.bodyBytes();
   }
@@ -59,13 +63,20 @@ public final class Permit {
     gate.chargeAudit(caller, bytes);
   }
 
-  /** Throws if the key has stopped working, as it may have during a long poll. */
+  /** Throws unless the tenant that has granted the call is active. */
+  public void useGrantOf(long account) {
+    owner = account;
+    checkStanding();
+  }
+
+  /** Throws if the key or the grant has stopped working, as it may have during a long poll. */
   public void checkStanding() {
-    gate.checkStanding(caller);
+    var objection = gate.objection(caller, owner);
+    if (objection != null) throw objection;
   }
 
   public boolean isInGoodStanding() {
-    return gate.isInGoodStanding(caller);
+    return gate.objection(caller, owner) == null;
   }
 
   /** Sets what ends a long poll's wait, should its key stop working before the call ends. */

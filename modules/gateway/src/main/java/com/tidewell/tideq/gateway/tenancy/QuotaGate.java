@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one loop's calls to their tenants' quotas. Their turns at a saturated shard are the
@@ -69,7 +70,7 @@ public final class QuotaGate {
 
   /** Throws if the key has stopped working. */
   public void checkStanding(Caller caller) {
-    var objection = callers.objection(caller, loop.wallMillis());
+    var objection = objection(caller, caller.account());
     if (objection != null) throw objection;
   }
 
@@ -80,8 +81,8 @@ public final class QuotaGate {
     if (!budget.trySpend(bytes, loop.nowMillis())) throw overAudit;
   }
 
-  boolean isInGoodStanding(Caller caller) {
-    return callers.objection(caller, loop.wallMillis()) == null;
+  @Nullable SqsException objection(Caller caller, long owner) {
+    return callers.objection(caller, owner, loop.wallMillis());
   }
 
   boolean isFull(Caller caller, long account) {
