@@ -20,6 +20,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write leaves its node in time, and reaches the catalog long after its call was given up. */
 class LateCatalogWriteTest {
@@ -55,6 +57,25 @@ class LateCatalogWriteTest {
 
     assertThat(cluster.refusal(call)).isEqualTo(Refusal.UNAVAILABLE);
     assertThat(cluster.lookUp(1, "jobs").settings()).isEqualTo(queue.settings());
+  }
+
+  /** It is worked out once for the queue's hold, and again for the change itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aShorterRetentionTakesNothingAndStopsNoQueue(int lateWrite) {
+    cluster.send(1, queue, "kept");
+    int[] writes = {0};
+    UnaryOperator<QueueSettings> shorten = old -> old.with(draft -> draft.retentionSeconds = 60);
+    UnaryOperator<QueueSettings> change =
+        old -> (++writes[0] == lateWrite ? held(40_000, shorten) : shorten).apply(old);
+
+    assertThat(cluster.refusal(GATEWAY, node -> node.directory().update(ACCOUNT, "jobs", change)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    cluster.simulation.runFor(120_000);
+
+    var after = cluster.lookUp(1, "jobs");
+    assertThat(after.settings()).isEqualTo(queue.settings());
+    assertThat(cluster.drain(1, after)).containsExactly("kept");
   }
 
   @Test

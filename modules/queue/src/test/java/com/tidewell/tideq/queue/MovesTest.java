@@ -374,6 +374,26 @@ class MovesTest {
   }
 
   @Test
+  void aChangeOfAProfileThatOutlivesItsReplicaFailsAndStopsNoNode() {
+    createQueues(1, STANDARD, 1);
+    shards.statePages = 1;
+    shards.restartAll();
+    var leaving = shards.local(shards.leader(1), 1);
+    var stores = new Stores(leaving.loop(), leaving.stream(), leaving.state());
+    var outcomes = new ArrayList<Boolean>();
+
+    leaving.loop().execute(leaving.drop());
+    leaving
+        .loop()
+        .schedule(
+            1_000,
+            () -> stores.updateProfile(dead.part.subject(), Profile::asDropped, outcomes::add));
+    shards.simulation.runFor(5_000);
+
+    assertThat(outcomes).containsExactly(false);
+  }
+
+  @Test
   void redriveWithNowhereToGoFailsAndLosesNothing() {
     createQueues(1, STANDARD, 1);
     deadLetter(source, List.of("poison"));
