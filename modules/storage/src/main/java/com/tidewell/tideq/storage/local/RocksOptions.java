@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -86,9 +85,10 @@ final class RocksOptions implements AutoCloseable {
   }
 
   /** Removes what starts have left that were killed while they unpacked the library. */
-  private static void removeLeftovers(Path own) {
-    var cutOff = Instant.now().minus(LEFTOVER_AGE);
+  static void removeLeftovers(Path own) {
     try (var folders = Files.newDirectoryStream(own.resolveSibling(""), LIBRARY_FOLDER + "*")) {
+      // The file system's clock dated them, and this process's need not agree with it.
+      var cutOff = Files.getLastModifiedTime(own).toInstant().minus(LEFTOVER_AGE);
       for (var folder : folders) {
         if (Files.getOwner(folder, NOFOLLOW_LINKS).equals(Files.getOwner(own))
             && Files.getLastModifiedTime(folder, NOFOLLOW_LINKS).toInstant().isBefore(cutOff)) {
