@@ -5,6 +5,7 @@ import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static com.tidewell.tideq.queue.TestQueue.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
@@ -17,6 +18,7 @@ import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -376,18 +378,15 @@ class MovesTest {
   @Test
   void aChangeOfAProfileThatOutlivesItsReplicaFailsAndStopsNoNode() {
     createQueues(1, STANDARD, 1);
-    shards.statePages = 1;
-    shards.restartAll();
     var leaving = shards.local(shards.leader(1), 1);
     var stores = new Stores(leaving.loop(), leaving.stream(), leaving.state());
     var outcomes = new ArrayList<Boolean>();
+    UnaryOperator<Profile> change = _ -> fail("a page was read after its replica had been dropped");
 
     leaving.loop().execute(leaving.drop());
     leaving
         .loop()
-        .schedule(
-            1_000,
-            () -> stores.updateProfile(dead.part.subject(), Profile::asDropped, outcomes::add));
+        .schedule(1_000, () -> stores.updateProfile(dead.part.subject(), change, outcomes::add));
     shards.simulation.runFor(5_000);
 
     assertThat(outcomes).containsExactly(false);

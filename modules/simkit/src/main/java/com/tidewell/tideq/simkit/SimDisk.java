@@ -223,7 +223,7 @@ public final class SimDisk {
     pages = null;
   }
 
-  long freeBytes() {
+  public long freeBytes() {
     return Math.max(0, capacityBytes - foreignBytes - usedBytes());
   }
 

@@ -63,6 +63,10 @@ public final class Admin {
     change("RevokeKey", Map.of("accessKey", tenantKey.accessKey()));
   }
 
+  public void limitStoredMb(Tenant tenant, int mostMb) {
+    change("SetQuotas", Map.of("name", tenant.name(), "storedMb", mostMb));
+  }
+
   public void drain(int node) {
     change("DrainNode", Map.of("id", node));
   }

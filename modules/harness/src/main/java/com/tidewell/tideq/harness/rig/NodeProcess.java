@@ -105,6 +105,10 @@ public final class NodeProcess {
     }
   }
 
+  public synchronized boolean isRunning() {
+    return process != null;
+  }
+
   public synchronized void kill() {
     Process running = process;
     if (running != null) {

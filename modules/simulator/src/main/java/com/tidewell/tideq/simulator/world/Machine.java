@@ -80,8 +80,11 @@ public final class Machine {
       boots.add(new Boot(id, process, storage, world.shape, world.network));
     } catch (SimDisk.Crashed _) {
       world.trace.count("crashes during recovery", 1);
-    } catch (NoSpaceException _) {
+    } catch (NoSpaceException e) {
       process.kill();
+      if (disk.freeBytes() >= world.shape.storage().segmentBytes())
+        throw new AssertionError(
+            "no progress: %s has room for a segment, and cannot start".formatted(this), e);
       world.trace.count("starts without room", 1);
     }
   }
