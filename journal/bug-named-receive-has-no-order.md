@@ -1,10 +1,16 @@
-# With a `ReceiveRequestAttemptId`, a late first attempt claims for nobody
+# With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody
 
-**Open.** No fix was tried. Nothing is lost or doubled.
+**Fixed** for clients with an invocation ID. Nothing was lost or doubled.
 
 **Found by** an independent tester, in a recorded run with attempts that were held back. A FIFO long poll waited in a paused node, and took a job after its retry was answered. Its group stayed hidden for a timeout.
 
-**Cause.** A named receive has the number 0, so [the shard's order of attempts](bug-late-receive-claimed-for-nobody.md) does not apply. Passing the SDK's number on is not enough:
-an application may repeat the name in a new call, which counts from 1 again. The order must be kept for each invocation ID.
+**Cause.** A named receive had the number 0, so [the shard's order of attempts](bug-late-receive-claimed-for-nobody.md) did not apply. Passing the SDK's number on is not enough:
+an application may repeat the name in a new call, which counts from 1 again.
 
-**Test.** `NamedReceiveTest` is expected to fail.
+**Fix.** A receive carries the same stamp as a change of visibility, with its invocation ID's hash, and the shard keeps the order for each call.
+
+**Tests.** `NamedReceiveTest` failed before. `RetriedReceiveTest.lateAttemptOfANamedReceiveClaimsNothingAndANewCallWithItsNameDoes` has the shard's side.
+
+**What cannot be fixed.** With no ID, or between two calls of an application, a request that the network held is the same bytes as a new call with that name. A call that repeats the name gets what it claimed.
+
+**Cost.** Nine bytes in a named receive's call.

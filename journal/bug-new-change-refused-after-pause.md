@@ -1,15 +1,17 @@
 # A node that had woken refused new heartbeats as late
 
-**Fixed** for a call with an ID that repeats the last timeout, as heartbeats do. **Open** for any other.
+**Fixed** for every change that extends a lease, unless it may repeat an earlier one and would undo a later one. For a change that shortens a lease no fix is possible.
 
 **Found by** an independent tester of retries. After a pause of 2 s, a node answered every new change of visibility with 503 for about a second.
 
 **Cause.** A node that wakes cannot tell what waited in its sockets from what is new, so it dates both to before the pause. The lease had been changed since that date.
 
-**Fix.** A change with an ID is not refused for its age if it asks for the same timeout as the last change, since it undoes nothing. Its stamp is still checked. A stamp's number is now 0 if the request has no ID.
+**Fix.** Age alone refuses only a change that shortens the lease. So a refusal does not let a worker's heartbeats lapse. Our first fix spared only calls with an ID that repeat the last timeout.
 
-**Rejected.** Trusting the stamps alone for every call with an ID. A call that waited in the paused node, and that its client gave up, would then shorten a lease that was extended since. It looks the same as a new one.
+**What cannot be fixed.** A worker's change to 5 s waits in the paused node, and the worker gives it up and extends its lease through another. Or the worker extends first, and its change to 5 s arrives as the node wakes.
+The node reads the same bytes at the same moment. To make the first lets a second worker in, so both get 503, and the retry of the second is made.
 
-**Tests.** `LateChangeTest.heartbeatThatAWokenNodeDatesTooEarlyIsMade` failed before. `otherTimeoutThatAWokenNodeDatesTooEarlyIsSet` is marked `@KnownBug`.
+**Tests.** `LateChangeTest.heartbeatThatAWokenNodeDatesTooEarlyIsMade`, `heartbeatWithNoIdThatAWokenNodeDatesTooEarlyIsMade` and `otherTimeoutThatAWokenNodeDatesTooEarlyIsSet` failed before.
+The second replaces a test that demanded the refusal. `heartbeatWithNoIdThatWasHeldUpDoesNotUndoARelease` holds what that one was for.
 
-**Cost.** A heartbeat that really is late, and that no retry has overtaken, extends the lease from the time when it is applied.
+**Cost.** An extension that really is late, and that no retry has overtaken, extends the lease from the time when it is applied.

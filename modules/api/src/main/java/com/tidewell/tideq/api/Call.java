@@ -40,7 +40,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
    * @param attempt not 0, and the same for every attempt at this call
    * @param replay whether an earlier attempt may have claimed messages, to be returned again
    * @param hurried whether it must not stay past its wait for a move or for another call
-   * @param number of the client's attempt, or 0 if its attempts have no known order
+   * @param stamp an {@link AttemptStamp}. Its hash is 0 unless several calls can share the attempt.
    */
   record Receive(
       int max,
@@ -50,7 +50,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
       boolean replay,
       Allowance allowance,
       boolean hurried,
-      int number)
+      long stamp)
       implements Fetch {
     /**
      * How long past its wait a receive stays for a search or a move that it has begun, and for
@@ -84,7 +84,7 @@ public sealed interface Call<R extends Reply> extends Encodable {
     @Override
     public Receive within(Allowance other) {
       return new Receive(
-          max, visibilitySeconds, waitMillis, attempt, replay, other, hurried, number);
+          max, visibilitySeconds, waitMillis, attempt, replay, other, hurried, stamp);
     }
 
     /** The same receive, asked once more. */
@@ -97,16 +97,16 @@ public sealed interface Call<R extends Reply> extends Encodable {
           replay || mayHaveClaimed,
           allowance,
           hurried,
-          number);
+          stamp);
     }
   }
 
   record Delete(List<Receipt> receipts) implements Call<Reply.Verdicts> {}
 
-  /** The stamp is a {@link ChangeStamp}. */
-  record ChangeVisibility(List<Change> changes, int stamp) implements Call<Reply.Verdicts> {
+  /** The stamp is a {@link AttemptStamp}. */
+  record ChangeVisibility(List<Change> changes, long stamp) implements Call<Reply.Verdicts> {
     public ChangeVisibility(List<Change> changes) {
-      this(changes, ChangeStamp.NONE);
+      this(changes, AttemptStamp.NONE);
     }
   }
 
@@ -170,9 +170,9 @@ public sealed interface Call<R extends Reply> extends Encodable {
 
   /**
    * Looks for the first message that a receive's earlier attempts hold, and claims nothing. Those
-   * with a lower number claim nothing more in this part.
+   * with an earlier stamp claim nothing more in this part.
    */
-  record FindClaim(long attempt, int number) implements Call<Reply.Found> {}
+  record FindClaim(long attempt, long stamp) implements Call<Reply.Found> {}
 
   /** Confirms with a quorum that the route is current. */
   record Check() implements Call<Reply.Done> {}

@@ -19,7 +19,7 @@ final class CallCodec {
             receive.visibilitySeconds(),
             receive.waitMillis(),
             receive.attempt(),
-            receive.number(),
+            receive.stamp(),
             receive.replay(),
             receive.allowance().bytes(),
             receive.allowance().takesFewer());
@@ -43,7 +43,7 @@ final class CallCodec {
       case Call.FindSends find -> CallHead.write(out, CallKind.FIND_SENDS).list(find.keys());
       case Call.FindPurge find -> CallHead.write(out, CallKind.FIND_PURGE).value(find.key());
       case Call.FindClaim find ->
-          CallHead.write(out, CallKind.FIND_CLAIM).fixed64(find.attempt()).number(find.number());
+          CallHead.write(out, CallKind.FIND_CLAIM).fixed64(find.attempt()).signed(find.stamp());
       case Call.Crowded crowded -> CallHead.write(out, CallKind.CROWDED).signed(crowded.account());
       case Call.FindArrivals find ->
           CallHead.write(out, CallKind.FIND_ARRIVALS).number(find.sourceSubject());
@@ -89,7 +89,7 @@ final class CallCodec {
               head.isReplay(),
               head.allowance(),
               head.isHurried(),
-              head.number());
+              head.stamp());
       case DELETE ->
           new Call.Delete(changes(head, in).changes().stream().map(Call.Change::receipt).toList());
       case CHANGE_VISIBILITY -> changes(head, in);
@@ -100,7 +100,7 @@ final class CallCodec {
       case PURGE -> new Call.Purge(DedupKey.decode(in), in.bool());
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
-      case FIND_CLAIM -> new Call.FindClaim(head.attempt(), head.number());
+      case FIND_CLAIM -> new Call.FindClaim(head.attempt(), head.stamp());
       case CROWDED -> new Call.Crowded(in.signed());
       case FIND_ARRIVALS -> new Call.FindArrivals(in.number());
       case CHECK -> new Call.Check();

@@ -12,10 +12,10 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * | kind 1 | flags 1 | count 4 | wait 4 | allowance 4 | a receive's attempt, or a dated call's arrival, 8 |
- * | a receive's number |
+ * | a receive's stamp |
  * </pre>
  *
- * <p>The search for a receive's claim has its attempt and number too.
+ * <p>The search for a receive's claim has its attempt and stamp too.
  */
 public final class CallHead {
   private static final int FLAGS_AT = 1;
@@ -33,7 +33,7 @@ public final class CallHead {
   private int waitMillis;
   private int allowanceBytes;
   private long attempt;
-  private int number;
+  private long stamp;
   private long arrivedMillis;
 
   /** Reads the head, and leaves the decoder where it was. */
@@ -54,7 +54,7 @@ public final class CallHead {
     allowanceBytes = call.fixed32();
     boolean isOfReceive = kind == CallKind.RECEIVE || kind == CallKind.FIND_CLAIM;
     attempt = isOfReceive ? call.fixed64() : 0;
-    number = isOfReceive ? call.smallNumber() : 0;
+    stamp = isOfReceive ? call.signed() : 0;
     arrivedMillis = kind.isDated() ? call.fixed64() : 0;
     if (count < 0) throw new MalformedException("a call with " + count + " items");
     return this;
@@ -79,8 +79,8 @@ public final class CallHead {
   }
 
   /** See {@link Call.Receive}. */
-  public int number() {
-    return number;
+  public long stamp() {
+    return stamp;
   }
 
   /** See {@link Call.Receive}. */
@@ -94,8 +94,10 @@ public final class CallHead {
   }
 
   /**
-   * About the earliest that a dated call's request can have reached the cluster, in the log time of
-   * the store that judges it. {@link Long#MAX_VALUE} unless a router has said.
+   * About the earliest that a dated call's request can have reached the cluster: for a purge in the
+   * stream's log time, and for a change of visibility in {@linkplain
+   * com.tidewell.tideq.base.ClusterClock#shared shared time}. {@link Long#MAX_VALUE} unless a
+   * router has said.
    */
   public long arrivedMillis() {
     return arrivedMillis;

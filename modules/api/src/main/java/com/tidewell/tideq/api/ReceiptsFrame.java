@@ -6,7 +6,7 @@ import com.tidewell.tideq.base.Encoder;
 
 /**
  * A delete or a change of visibility: a {@link CallHead}, and then each {@link Receipt}, in a
- * change with its new timeout. A change has its {@link ChangeStamp} before those.
+ * change with its new timeout. A change has its {@link AttemptStamp} before those.
  */
 public final class ReceiptsFrame {
   private ReceiptsFrame() {}
@@ -24,9 +24,9 @@ public final class ReceiptsFrame {
       addReceipt(out, sequence, claim);
     }
 
-    public void beginChange(Encoder out, int stamp) {
+    public void beginChange(Encoder out, long stamp) {
       begin(out, CallKind.CHANGE_VISIBILITY);
-      out.fixed32(stamp);
+      out.fixed64(stamp);
     }
 
     public void addChange(Encoder out, long sequence, long claim, int visibilitySeconds) {
@@ -50,7 +50,7 @@ public final class ReceiptsFrame {
   public static final class Reader {
     private boolean changes;
     private int left;
-    private int stamp;
+    private long stamp;
     private long sequence;
     private long claim;
     private int visibilitySeconds;
@@ -59,7 +59,7 @@ public final class ReceiptsFrame {
     public Reader open(CallHead head, Decoder in) {
       changes = head.kind() == CallKind.CHANGE_VISIBILITY;
       left = head.count();
-      stamp = changes ? in.fixed32() : ChangeStamp.NONE;
+      stamp = changes ? in.fixed64() : AttemptStamp.NONE;
       return this;
     }
 
@@ -73,7 +73,7 @@ public final class ReceiptsFrame {
       return true;
     }
 
-    public int stamp() {
+    public long stamp() {
       return stamp;
     }
 

@@ -13,12 +13,12 @@ public final class ReceiveFrame {
       int visibilitySeconds,
       int waitMillis,
       long attempt,
-      int number,
+      long stamp,
       boolean replay,
       int allowanceBytes,
       boolean takesFewer) {
     CallHead.write(out, CallKind.RECEIVE, max, waitMillis, replay, allowanceBytes, takesFewer);
-    out.fixed64(attempt).number(number).number(visibilitySeconds);
+    out.fixed64(attempt).signed(stamp).number(visibilitySeconds);
   }
 
   /** Reads what follows the head. */

@@ -43,6 +43,9 @@ public final class ClusterClock {
 
   private static final long NEVER = Long.MIN_VALUE / 2;
 
+  /** Enough for 34 years. */
+  private static final int COUNT_BITS = 40;
+
   /**
    * The shared count, by the monotonic clock.
    *
@@ -83,6 +86,16 @@ public final class ClusterClock {
   /** Whether more than that may have passed since the moment, which {@link #nowMillis} gave. */
   public boolean isOlderThan(long momentMillis, long limitMillis) {
     return isBeforeGap(momentMillis) || nowMillis() - momentMillis > limitMillis;
+  }
+
+  /**
+   * A moment that {@link #nowMillis} gave, as every node with this count names it. Unlike log time
+   * it runs on in an outage. Moments of different counts lie years apart.
+   */
+  public long shared(long momentMillis) {
+    var known = count;
+    if (known.zeroMillis == NEVER) return momentMillis;
+    return (known.origin << COUNT_BITS) + known.at(momentMillis - offsetMillis);
   }
 
   public boolean isBeforeGap(long momentMillis) {

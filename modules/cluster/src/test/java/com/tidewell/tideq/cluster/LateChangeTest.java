@@ -2,13 +2,12 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.ChangeStamp;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -115,19 +114,19 @@ class LateChangeTest {
   @ValueSource(ints = {1, 2})
   void attemptThatItsRetryOrAProxysRepeatHasOvertakenDoesNotUndoTheNextChange(int answered) {
     var receipt = receiveOne();
-    assertThat(change(receipt, 0, ChangeStamp.of(1 << 10, answered))).isEqualTo(Reply.Verdict.OK);
-    assertThat(change(receipt, 600, ChangeStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+    assertThat(change(receipt, 0, AttemptStamp.of(1 << 10, answered))).isEqualTo(Reply.Verdict.OK);
+    assertThat(change(receipt, 600, AttemptStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
 
-    assertThat(change(receipt, 0, ChangeStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OVERTAKEN);
+    assertThat(change(receipt, 0, AttemptStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OVERTAKEN);
 
     assertThat(cluster.drain(leader, queue)).isEmpty();
-    assertThat(change(receipt, 600, ChangeStamp.of(2 << 10, 2))).isEqualTo(Reply.Verdict.OK);
+    assertThat(change(receipt, 600, AttemptStamp.of(2 << 10, 2))).isEqualTo(Reply.Verdict.OK);
   }
 
   @Test
   void unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused() {
     var receipt = receiveOne();
-    int release = ChangeStamp.of(1 << 10, 1);
+    long release = AttemptStamp.of(1 << 10, 1);
     assertThat(change(receipt, 0, release)).isEqualTo(Reply.Verdict.OK);
     var next = cluster.finish(cluster.poll(leader, queue, 0)).messages().getFirst();
 
@@ -136,62 +135,118 @@ class LateChangeTest {
         cluster.call(
             leader, queue, new Call.Delete(List.of(new Receipt(next.sequence(), next.claim())))));
     assertThat(change(receipt, 0, release)).isEqualTo(Reply.Verdict.UNKNOWN);
-    assertThat(change(receipt, 0, ChangeStamp.of(2 << 10, 1)))
+    assertThat(change(receipt, 0, AttemptStamp.of(2 << 10, 1)))
         .isEqualTo(Reply.Verdict.STALE_RECEIPT);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 127})
+  @ValueSource(ints = {4, 127, 128, 400})
   void attemptThatTheNetworkHeldDoesNotUndoManyLaterChanges(int later) {
     var receipt = receiveOne();
-    assertThat(change(receipt, 0, ChangeStamp.of(1 << 10, 2))).isEqualTo(Reply.Verdict.OK);
+    assertThat(change(receipt, 0, AttemptStamp.of(1 << 10, 2))).isEqualTo(Reply.Verdict.OK);
     for (int i = 0; i < later; i++)
-      assertThat(change(receipt, 600, ChangeStamp.of((2 + i) << 10, 1)))
+      assertThat(change(receipt, 600, AttemptStamp.of((2 + i) << 10, 1)))
           .isEqualTo(Reply.Verdict.OK);
 
-    assertThat(change(receipt, 0, ChangeStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OVERTAKEN);
+    assertThat(change(receipt, 0, AttemptStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OVERTAKEN);
     assertThat(cluster.drain(leader, queue)).isEmpty();
   }
 
   @Test
-  @KnownBug("A late change of visibility wins once 128 more have followed its retry")
-  void attemptThatTheNetworkHeldDoesNotUndoAnyNumberOfLaterChanges() {
-    attemptThatTheNetworkHeldDoesNotUndoManyLaterChanges(128);
+  void heartbeatsWithJitterAreAllMade() {
+    var receipt = receiveOne();
+    for (int i = 1; i <= 200; i++) {
+      assertThat(change(receipt, 30 + i % 40, AttemptStamp.of(i << 10, 1)))
+          .isEqualTo(Reply.Verdict.OK);
+      cluster.simulation.runFor(5_000);
+    }
   }
 
   @Test
-  @KnownBug(
-      "With no invocation ID, a change of visibility that the network held can undo a newer one")
+  void newTimeoutShortensTheLeaseAfterAnyNumberOfHeartbeats() {
+    var receipt = receiveOne();
+    for (int i = 1; i <= 200; i++)
+      assertThat(change(receipt, 30, AttemptStamp.of(i << 10, 1))).isEqualTo(Reply.Verdict.OK);
+
+    assertThat(change(receipt, 0, AttemptStamp.of(999 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  void changesWithNoIdAreMadeUnlessTheyShortenALeaseToAnEarlierTimeout() {
+    var receipt = receiveOne();
+    int call = 0;
+    for (int seconds : List.of(30, 30, 600, 45, 600, 0))
+      assertThat(change(receipt, seconds, AttemptStamp.anonymous(++call << 10)))
+          .isEqualTo(Reply.Verdict.OK);
+
+    var next = cluster.finish(cluster.poll(leader, queue, 0)).messages().getFirst();
+    receipt = new Receipt(next.sequence(), next.claim());
+    for (int seconds : List.of(600, 30, 6_000))
+      assertThat(change(receipt, seconds, AttemptStamp.anonymous(++call << 10)))
+          .isEqualTo(Reply.Verdict.OK);
+    cluster.simulation.runFor(320_000);
+    assertThat(change(receipt, 30, AttemptStamp.anonymous(++call << 10)))
+        .isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
   void changeWithNoIdThatTheNetworkHeldDoesNotUndoANewerOne() {
     var receipt = receiveOne();
-    var _ = change(receipt, 5, ChangeStamp.anonymous(2 << 10));
-    var _ = change(receipt, 600, ChangeStamp.anonymous(3 << 10));
+    var _ = change(receipt, 5, AttemptStamp.anonymous(2 << 10));
+    var _ = change(receipt, 600, AttemptStamp.anonymous(3 << 10));
     cluster.simulation.runFor(6_000);
 
-    assertThat(change(receipt, 5, ChangeStamp.anonymous(1 << 10)))
+    assertThat(change(receipt, 5, AttemptStamp.anonymous(1 << 10)))
         .isEqualTo(Reply.Verdict.OVERTAKEN);
   }
 
   @Test
   void heartbeatThatAWokenNodeDatesTooEarlyIsMade() {
-    assertThat(changeThatSeemsLate(600, ChangeStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+    assertThat(changeThatSeemsLate(600, AttemptStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
   }
 
   @Test
-  void heartbeatWithNoIdThatSeemsLateIsRefused() {
-    assertThat(changeThatSeemsLate(600, ChangeStamp.anonymous(2 << 10)))
+  void heartbeatWithNoIdThatAWokenNodeDatesTooEarlyIsMade() {
+    assertThat(changeThatSeemsLate(600, AttemptStamp.anonymous(2 << 10)))
+        .isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  void heartbeatWithNoIdThatWasHeldUpDoesNotUndoARelease() {
+    var receipt = receiveOne();
+    long arrivedMillis = gatewayMillis();
+    var _ = change(receipt, 600, AttemptStamp.anonymous(2 << 10));
+    var _ = change(receipt, 0, AttemptStamp.anonymous(3 << 10));
+    cluster.simulation.runFor(4_000);
+
+    assertThat(change(receipt, 600, AttemptStamp.anonymous(1 << 10), arrivedMillis))
         .isEqualTo(Reply.Verdict.OVERTAKEN);
   }
 
   @Test
-  @KnownBug("Just after a node's pause, a new change to another visibility timeout can get 503")
+  void changeThatWaitedOutAnOutageIsNotDatedToBeforeAnEarlierOne() {
+    var receipt = receiveOne();
+    var _ = change(receipt, 600, AttemptStamp.of(1 << 10, 1));
+    cluster.kill(leader, gateway % 3 + 1);
+    cluster.simulation.runFor(3_000);
+    var release =
+        new Call.ChangeVisibility(
+            List.of(new Call.Change(receipt, 0)), AttemptStamp.of(2 << 10, 1));
+    var answer = cluster.call(gateway, queue, release);
+    cluster.simulation.runFor(4_000);
+    cluster.start(leader, gateway % 3 + 1);
+
+    assertThat(cluster.finish(answer).verdicts()).containsExactly(Reply.Verdict.OK);
+  }
+
+  @Test
   void otherTimeoutThatAWokenNodeDatesTooEarlyIsSet() {
-    assertThat(changeThatSeemsLate(900, ChangeStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+    assertThat(changeThatSeemsLate(900, AttemptStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
   }
 
   @Test
   void callThatWasHeldUpAndNeverRetriedDoesNotShortenTheLease() {
-    assertThat(changeThatSeemsLate(5, ChangeStamp.of(2 << 10, 1)))
+    assertThat(changeThatSeemsLate(5, AttemptStamp.of(2 << 10, 1)))
         .isEqualTo(Reply.Verdict.OVERTAKEN);
   }
 
@@ -205,20 +260,28 @@ class LateChangeTest {
             new Call.Change(new Receipt(next.sequence(), next.claim()), 60),
             new Call.Change(old, 60));
 
-    var call = new Call.ChangeVisibility(changes, ChangeStamp.of(1 << 10, 1));
+    var call = new Call.ChangeVisibility(changes, AttemptStamp.of(1 << 10, 1));
 
     assertThat(cluster.finish(cluster.call(gateway, queue, call)).verdicts())
         .containsExactly(Reply.Verdict.OK, Reply.Verdict.STALE_RECEIPT);
   }
 
   /** It is dated 4 s back, to before a change to 600 s. */
-  private Reply.Verdict changeThatSeemsLate(int seconds, int stamp) {
+  private Reply.Verdict changeThatSeemsLate(int seconds, long stamp) {
     var receipt = receiveOne();
-    var backend = cluster.node(gateway).backend(0);
-    long arrivedMillis = backend.loop().clusterClock().nowMillis();
+    long arrivedMillis = gatewayMillis();
     cluster.simulation.runFor(1_000);
-    assertThat(change(receipt, 600, ChangeStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+    assertThat(change(receipt, 600, AttemptStamp.of(1 << 10, 1))).isEqualTo(Reply.Verdict.OK);
     cluster.simulation.runFor(3_000);
+    return change(receipt, seconds, stamp, arrivedMillis);
+  }
+
+  private long gatewayMillis() {
+    return cluster.node(gateway).backend(0).loop().clusterClock().nowMillis();
+  }
+
+  private Reply.Verdict change(Receipt receipt, int seconds, long stamp, long arrivedMillis) {
+    var backend = cluster.node(gateway).backend(0);
     var call = new Call.ChangeVisibility(List.of(new Call.Change(receipt, seconds)), stamp);
     var answer = new CompletableFuture<Reply.Verdicts>();
     backend
@@ -233,7 +296,7 @@ class LateChangeTest {
     return cluster.finish(answer).verdicts().getFirst();
   }
 
-  private Reply.Verdict change(Receipt receipt, int seconds, int stamp) {
+  private Reply.Verdict change(Receipt receipt, int seconds, long stamp) {
     var call = new Call.ChangeVisibility(List.of(new Call.Change(receipt, seconds)), stamp);
     return cluster.finish(cluster.call(gateway, queue, call)).verdicts().getFirst();
   }

@@ -4,6 +4,7 @@ import static com.tidewell.tideq.cluster.TestCluster.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Allowance;
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
@@ -118,6 +119,18 @@ class RetriedReceiveTest {
   }
 
   @Test
+  void lateAttemptOfANamedReceiveClaimsNothingAndANewCallWithItsNameDoes() {
+    start(1);
+    cluster.finish(numbered(7, AttemptStamp.of(1 << 10, 2)));
+    cluster.send(leader, queue, "job");
+
+    assertThat(cluster.refusal(numbered(7, AttemptStamp.of(1 << 10, 1))))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(bodies(cluster.finish(numbered(7, AttemptStamp.of(2 << 10, 1)))))
+        .containsExactly("job");
+  }
+
+  @Test
   void retryThatOnlyLooksForItsClaimInAPartEndsItsEarlierAttemptsThere() {
     start(1);
     var waiting = poll(leader, 7, 20_000, false);
@@ -145,9 +158,9 @@ class RetriedReceiveTest {
     assertThat(listed.messages().getFirst().hiddenMillis()).isBetween(43_070_000L, 43_080_000L);
   }
 
-  private CompletableFuture<Reply.Messages> numbered(long attempt, int number) {
+  private CompletableFuture<Reply.Messages> numbered(long attempt, long stamp) {
     return cluster.call(
-        leader, queue, new Call.Receive(1, 600, 0, attempt, true, Allowance.ANY, false, number));
+        leader, queue, new Call.Receive(1, 600, 0, attempt, true, Allowance.ANY, false, stamp));
   }
 
   @Test

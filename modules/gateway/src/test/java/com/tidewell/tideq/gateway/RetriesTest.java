@@ -2,8 +2,8 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.ChangeStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -114,8 +114,23 @@ class RetriesTest {
 
     var changes = node.shards.callsOf(Call.ChangeVisibility.class);
     assertThat(changes)
-        .extracting(each -> ChangeStamp.areOfOneCall(each.stamp(), changes.getFirst().stamp()))
+        .extracting(each -> AttemptStamp.areOfOneCall(each.stamp(), changes.getFirst().stamp()))
         .containsExactly(true, true, false);
+  }
+
+  /** The hashes of these IDs begin with the same 25 bits. */
+  @Test
+  void changesOfVisibilityWithSimilarHashesAreTwoCalls() {
+    node.call("SendMessage", SEND);
+    String handle = node.call("ReceiveMessage", JOBS).text("/Messages/0/ReceiptHandle");
+    String change = "{'QueueUrl':'jobs','VisibilityTimeout':5,'ReceiptHandle':'" + handle + "'}";
+    for (String id :
+        List.of("2be3327f-6664-4ba3-963f-e17b61e3f823", "91823efe-c611-47a3-b6c2-f5e620afb584"))
+      node.call("ChangeMessageVisibility", change, "amz-sdk-invocation-id", id);
+
+    var changes = node.shards.callsOf(Call.ChangeVisibility.class);
+    assertThat(AttemptStamp.areOfOneCall(changes.getFirst().stamp(), changes.getLast().stamp()))
+        .isFalse();
   }
 
   @ParameterizedTest
@@ -142,7 +157,7 @@ class RetriesTest {
 
     var receives = node.shards.callsOf(Call.Receive.class);
     assertThat(receives.getLast().replay()).isTrue();
-    assertThat(receives.getLast().number()).isEqualTo(1);
+    assertThat(receives.getLast().stamp()).isEqualTo(1);
     assertThat(receives.getLast().attempt()).isEqualTo(receives.getFirst().attempt());
   }
 

@@ -138,6 +138,7 @@ final class MessageRecord implements Encodable {
   MessageRecord finish(long nowMillis) {
     if (kind != LEASED) claim = 0;
     kind = FINISHED;
+    changes.endLease();
     sinceMillis = nowMillis;
     return this;
   }
@@ -262,6 +263,7 @@ final class MessageRecord implements Encodable {
     kind = LEASED;
     claim = 0;
     sinceMillis = nowMillis;
+    changes.endLease();
     return this;
   }
 }

@@ -60,11 +60,26 @@ final class ReceiptUse implements WriteListener {
       return visibilitySeconds == DELETE ? Verdict.OK : Verdict.ALREADY_DELETED;
     if (!record.isLeased() || sequence <= view.floor()) return Verdict.STALE_RECEIPT;
     if (record.claim() != claim) return Verdict.STALE_RECEIPT;
-    if (visibilitySeconds != DELETE && call().isOvertakenIn(record, visibilitySeconds, nowMillis))
-      return Verdict.OVERTAKEN;
+    if (visibilitySeconds != DELETE && mayBeOvertaken(record, nowMillis)) return Verdict.OVERTAKEN;
     if (view.isFifo() && record.untilMillis() <= nowMillis) return Verdict.LAPSED;
     boolean tooLong = visibilitySeconds > 0 && untilMillis(nowMillis) > record.latestUntilMillis();
     return tooLong ? Verdict.PAST_LIMIT : Verdict.OK;
+  }
+
+  /**
+   * A change may be late because it may repeat one that was made, or because it was held up. New
+   * calls can look like either. One sign refuses a change that shortens the lease, which would let
+   * a second worker in. It takes both to refuse an extension, which at worst costs time.
+   */
+  private boolean mayBeOvertaken(MessageRecord lease, long nowMillis) {
+    var changes = lease.changes();
+    long stamp = call().stamp();
+    if (changes.overtake(stamp)) return true;
+    if (!changes.wouldBeUndoneBy(stamp, visibilitySeconds)) return false;
+    boolean mayRepeat = changes.mayHaveMade(stamp, visibilitySeconds, nowMillis);
+    boolean wasHeldUp = changes.cameDuringAWait(call().arrivedShared(), call().nowShared());
+    boolean shortens = untilMillis(nowMillis) < lease.untilMillis();
+    return shortens ? mayRepeat || wasHeldUp : mayRepeat && wasHeldUp;
   }
 
   /**
@@ -76,7 +91,11 @@ final class ReceiptUse implements WriteListener {
     if (visibilitySeconds != DELETE) lease.changes().add(call().stamp(), nowMillis);
     if (verdict != Verdict.OK) lease.renew(lease.untilMillis(), 0);
     else if (visibilitySeconds == DELETE) lease.finish(nowMillis);
-    else lease.renew(untilMillis(nowMillis), 0);
+    else
+      lease
+          .renew(untilMillis(nowMillis), 0)
+          .changes()
+          .addTimeout(visibilitySeconds, call().nowShared());
   }
 
   @Override

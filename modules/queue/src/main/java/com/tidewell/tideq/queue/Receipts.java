@@ -22,8 +22,8 @@ final class Receipts extends Operation implements Encodable {
   private int undecided;
 
   // Of a change of visibility.
-  private int stamp;
-  private long arrivedMillis;
+  private long stamp;
+  private long arrivedShared;
 
   /** Whether an earlier swap has committed, so that the call can no longer be refused. */
   private boolean tookEffect;
@@ -45,7 +45,7 @@ final class Receipts extends Operation implements Encodable {
       last = use;
     }
     stamp = work.receiptsReader.stamp();
-    arrivedMillis = head.arrivedMillis();
+    arrivedShared = head.arrivedMillis();
     count = head.count();
     undecided = count;
     tookEffect = false;
@@ -69,13 +69,17 @@ final class Receipts extends Operation implements Encodable {
     decide(view, /* confirmed= */ true);
   }
 
-  int stamp() {
+  long stamp() {
     return stamp;
   }
 
-  boolean isOvertakenIn(MessageRecord lease, int visibilitySeconds, long nowMillis) {
-    long fromMillis = lease.untilMillis() - visibilitySeconds * 1000L;
-    return lease.changes().overtake(stamp, fromMillis, arrivedMillis, nowMillis);
+  long arrivedShared() {
+    return arrivedShared;
+  }
+
+  long nowShared() {
+    var clock = shard().stores().loop().clusterClock();
+    return clock.shared(clock.nowMillis());
   }
 
   /**

@@ -11,7 +11,6 @@ import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.cluster.control.Steward;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simulator.clients.Workload;
 import com.tidewell.tideq.simulator.faults.MajorityLoss;
 import com.tidewell.tideq.simulator.world.Shape;
@@ -25,8 +24,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.slf4j.LoggerFactory;
 
 class SimulationTest {
-  private static final long SEED_OF_A_KNOWN_BUG = 42;
-
   @Test
   void promisesHoldForAThousandSeeds() {
     assertThat(passing(1, 1_000).tally())
@@ -48,12 +45,6 @@ class SimulationTest {
             "deletions retried late",
             "redriven deliveries",
             "messages seen to expire");
-  }
-
-  @Test
-  @KnownBug("Just after an outage, a new change of visibility can get 503 as if it were late")
-  void aChangeThatNothingOvertookIsMade() {
-    assertThat(Run.of(SEED_OF_A_KNOWN_BUG).headline()).endsWith("passed");
   }
 
   @Test
@@ -127,15 +118,12 @@ class SimulationTest {
     assertThat(lines).anyMatch(line -> line.contains("leads group"));
   }
 
-  /** Runs that many seeds, none of which may fail, but for the one that has a test of its own. */
+  /** Runs that many seeds, none of which may fail. */
   @CanIgnoreReturnValue
   private static Sweep passing(long firstSeed, int count) {
     var sweep = new Sweep(10, _ -> {});
     sweep.run(firstSeed, firstSeed + count - 1, Runtime.getRuntime().availableProcessors());
-    assertThat(
-            sweep.failures().stream()
-                .filter(failure -> failure.seed() != SEED_OF_A_KNOWN_BUG)
-                .map(Report::headline))
+    assertThat(sweep.failures().stream().map(Report::headline))
         .as("replay with bin/simulate --seed N")
         .isEmpty();
     return sweep;

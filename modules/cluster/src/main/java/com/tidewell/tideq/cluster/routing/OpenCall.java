@@ -40,8 +40,8 @@ final class OpenCall extends Attempt implements Responder {
   /** Whether it came as a client's retry, and not as a router's repeat. */
   boolean isRetry;
 
-  /** See {@link com.tidewell.tideq.api.Call.Receive#number}. */
-  int clientsNumber;
+  /** See {@link com.tidewell.tideq.api.Call.Receive#stamp}. */
+  long clientsStamp;
 
   /** The same for a receive and for its client's retries. */
   long attemptKey;

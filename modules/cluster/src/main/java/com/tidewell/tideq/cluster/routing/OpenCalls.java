@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.CallHead;
 import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Refusal;
@@ -81,7 +82,7 @@ final class OpenCalls {
     call.begin(this, ask, head);
     if (call.isExclusive) exclusive.put(call.id, call);
     if (head.waitMillis() > 0) call.waitUntilMillis = nowMillis() + head.waitMillis();
-    if (head.kind() == CallKind.FIND_CLAIM) endEarlier(keyOf(ask.subject, head), head.number());
+    if (head.kind() == CallKind.FIND_CLAIM) endEarlier(keyOf(ask.subject, head), head.stamp());
     if (call.isReceive && !admit(call, ask.subject, head)) {
       end(call, UNAVAILABLE);
       return;
@@ -135,29 +136,32 @@ final class OpenCalls {
     call.attemptKey = key;
     call.isRetry = call.number == 1 && head.isReplay();
     if (head.isWatch()) return true;
-    int number = head.number();
-    call.clientsNumber = number;
-    if (!retried.isEmpty() && number < retried.get(key)) return false;
+    long stamp = head.stamp();
+    call.clientsStamp = stamp;
+    if (!retried.isEmpty()
+        && AttemptStamp.number(stamp) < retried.get(key ^ AttemptStamp.call(stamp))) return false;
     var twin = receives.put(key, call);
     if (twin != null
-        && (number == twin.clientsNumber
-            ? twin.isRetry && !call.isRetry
-            : number < twin.clientsNumber)) {
+        && !AttemptStamp.precedes(twin.clientsStamp, stamp)
+        && (AttemptStamp.precedes(stamp, twin.clientsStamp) || (twin.isRetry && !call.isRetry))) {
       receives.put(key, twin);
       return false;
     }
     if (twin != null && head.isReplay()) dismiss(twin, UNAVAILABLE);
-    endEarlier(key, number);
+    endEarlier(key, stamp);
     return true;
   }
 
   /** A wide queue's retry may claim in one part only, but its earlier attempts could in any. */
-  private void endEarlier(long key, int number) {
-    if (number <= 1 || number <= retried.get(key)) return;
-    retried.put(key, number);
+  private void endEarlier(long key, long stamp) {
+    int number = AttemptStamp.number(stamp);
+    long callKey = key ^ AttemptStamp.call(stamp);
+    if (number <= 1 || number <= retried.get(callKey)) return;
+    retried.put(callKey, number);
     if (retried.size() > MOST_RETRIED) retried.removeFirstInt();
     var earlier = receives.get(key);
-    if (earlier != null && earlier.clientsNumber < number) dismiss(earlier, UNAVAILABLE);
+    if (earlier != null && AttemptStamp.precedes(earlier.clientsStamp, stamp))
+      dismiss(earlier, UNAVAILABLE);
   }
 
   private static long keyOf(long subject, CallHead head) {

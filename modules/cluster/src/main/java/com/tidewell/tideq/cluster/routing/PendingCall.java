@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.CallKind;
 import com.tidewell.tideq.api.Calls;
 import com.tidewell.tideq.base.ArrayPool;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
@@ -197,14 +198,13 @@ final class PendingCall implements Calls.Ticket {
   }
 
   /** A receive waits only for what is left, and asks for whatever an earlier attempt claimed. */
-  void nextAttempt(Ask ask, LeaderCache lead, long nowMillis) {
+  void nextAttempt(Ask ask, LeaderCache lead, ClusterClock clock, long nowMillis) {
     int waitMillis = waitLeftMillis(nowMillis);
     if (kind == CallKind.RECEIVE && (attempts > 0 || waitMillis != fullWaitMillis))
       CallHead.again(encoded, keyBytes, waitMillis, attempts > 0);
-    if (kind.isDated()) {
-      long heardAt = kind == CallKind.PURGE ? lead.streamMillis : lead.stateMillis;
-      CallHead.date(encoded, keyBytes, heardAt + arrivedMillis - lead.heardMillis);
-    }
+    if (kind == CallKind.PURGE)
+      CallHead.date(encoded, keyBytes, lead.streamMillis + arrivedMillis - lead.heardMillis);
+    else if (kind.isDated()) CallHead.date(encoded, keyBytes, clock.shared(arrivedMillis));
     attempts++;
     sentMillis = nowMillis;
     int waitedMillis = fullWaitMillis - waitMillis;

@@ -448,7 +448,7 @@ final class Route {
     // waited.
     if (call.attempts == 0) call.id = ids.next();
     else flow.resent.incrementAndGet();
-    call.nextAttempt(ask, lead, now);
+    call.nextAttempt(ask, lead, clock, now);
     ask.isRouterBusy = windowOf(call).isBusy();
     ask.isRouterOverrun = pacer.isOverrun();
     call.sentTo = lead.node;

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Allowance;
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.ReceiveFrame;
@@ -30,7 +31,7 @@ final class Receive extends MessageAction {
   /** These are set anew for each route. */
   private long attempt;
 
-  private int number;
+  private long stamp;
   private boolean replay;
   private int firstWaitMillis;
   private long firstWaitEndMillis;
@@ -68,11 +69,13 @@ final class Receive extends MessageAction {
     var keys = exchange.context().keys();
     if (hasAttemptId && route.isFifo()) {
       attempt = keys.namedReceive(route.subject(0), exchange.account(), workspace.attemptId);
-      number = 0;
+      // An application may give the name to a new call, which counts its attempts from 1 again.
+      stamp = exchange.invocation().attemptStamp();
       replay = true;
     } else {
       attempt = keys.unnamedReceive(route.subject(0), exchange.invocation());
-      number = exchange.invocation().mayReplay() ? exchange.invocation().attempt() : 1;
+      int number = exchange.invocation().mayReplay() ? exchange.invocation().attempt() : 1;
+      stamp = AttemptStamp.of(0, number);
       replay = exchange.invocation().mayReplay() || triedBefore;
     }
     triedBefore = true;
@@ -99,7 +102,7 @@ final class Receive extends MessageAction {
   @Override
   public void encode(Encoder out) {
     ReceiveFrame.write(
-        out, max, hideSeconds(), firstWaitMillis, attempt, number, replay, promisedBytes, false);
+        out, max, hideSeconds(), firstWaitMillis, attempt, stamp, replay, promisedBytes, false);
   }
 
   @Override
@@ -171,7 +174,7 @@ final class Receive extends MessageAction {
     boolean hurried =
         exchange().elapsedMillis() >= wholeWaitMillis() + Call.Receive.OVERTIME_MILLIS;
     return new Call.Receive(
-        max, hideSeconds(), waitMillis, attempt, replay, Allowance.ANY, hurried, number);
+        max, hideSeconds(), waitMillis, attempt, replay, Allowance.ANY, hurried, stamp);
   }
 
   /** The attempt picks the part that is asked first, so that none of them starves. */
@@ -203,7 +206,7 @@ final class Receive extends MessageAction {
   }
 
   private WideReceive wide() {
-    return new WideReceive(exchange(), this, route().queue(), attempt, number);
+    return new WideReceive(exchange(), this, route().queue(), attempt, stamp);
   }
 
   private void show(CompletableFuture<WideReceive.Found> search) {

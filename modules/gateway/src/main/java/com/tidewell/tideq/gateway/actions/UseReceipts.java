@@ -63,7 +63,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
   public void encode(Encoder out) {
     var writer = workspace.receiptsWriter;
     if (deletes()) writer.beginDelete(out);
-    else writer.beginChange(out, exchange().invocation().changeStamp());
+    else writer.beginChange(out, exchange().invocation().attemptStamp());
     for (int i = 0; i < count(); i++) {
       var entry = entry(i);
       if (entry.failure != null) continue;
@@ -94,7 +94,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
                 some.stream()
                     .map(entry -> new Call.Change(receipt(entry), entry.visibilitySeconds))
                     .toList(),
-                exchange().invocation().changeStamp());
+                exchange().invocation().attemptStamp());
     return exchange()
         .call(route().queue(), part, call)
         .thenAccept(verdicts -> {

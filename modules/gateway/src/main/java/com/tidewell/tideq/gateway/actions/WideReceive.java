@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The search of a wide queue's parts, for a receive that its first call does not settle. */
-record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt, int number) {
+record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt, long stamp) {
   /** A long poll stays this long at a part of a wide queue, before it waits for a turn. */
   private static final int STAY_MILLIS = 5;
 
@@ -36,7 +36,7 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
   /** Another part may have messages by now, and then the earlier claim would stay hidden. */
   CompletableFuture<Found> askWhereClaimed() {
     int width = queue.parts().size();
-    return WideCalls.onEveryPart(exchange, queue, new Call.FindClaim(attempt, number))
+    return WideCalls.onEveryPart(exchange, queue, new Call.FindClaim(attempt, stamp))
         .thenCompose(found -> {
           int first =
               IntStream.range(0, width)

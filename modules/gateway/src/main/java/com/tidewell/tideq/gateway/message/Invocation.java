@@ -3,7 +3,7 @@ package com.tidewell.tideq.gateway.message;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.tidewell.tideq.api.ChangeStamp;
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.gateway.http.Header;
@@ -83,13 +83,14 @@ public final class Invocation {
     return hasId() && !isSurelyFirst();
   }
 
-  /** See {@link ChangeStamp}. With no ID, a request is a call of its own. */
-  public int changeStamp() {
+  /** See {@link AttemptStamp}. With no ID, a request is a call of its own. */
+  public long attemptStamp() {
     long hash = hasId() ? 0 : request;
     for (int at = id.start(); at < id.end(); at++)
       hash = (hash ^ id.array()[at]) * GOLDEN_RATIO + 1;
-    int mixed = (int) ((hash * GOLDEN_RATIO) >>> Integer.SIZE);
-    return hasId() ? ChangeStamp.of(mixed, attempt) : ChangeStamp.anonymous(mixed);
+    hash *= GOLDEN_RATIO;
+    long mixed = hash ^ (hash >>> Integer.SIZE);
+    return hasId() ? AttemptStamp.of(mixed, attempt) : AttemptStamp.anonymous(mixed);
   }
 
   /** The {@link AttemptTag} for a hash that covers the ID. */

@@ -1,6 +1,6 @@
 package com.tidewell.tideq.simulator.clients;
 
-import com.tidewell.tideq.api.ChangeStamp;
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.base.CallLimits;
 import java.util.ArrayList;
@@ -13,29 +13,31 @@ import java.util.concurrent.TimeUnit;
  * Checks that a change of visibility is refused as overtaken when it was, and only if it may be.
  */
 final class ChangeOrder {
-  /** How much too early a node may date a request. */
-  private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(CallLimits.PROMPT_MILLIS);
+  /** How much the nodes' clocks may differ by. */
+  private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(CallLimits.SLACK_MILLIS);
 
   /** One attempt. Until it has a verdict, it may act at any time. */
   static final class Attempt {
     private final Job job;
-    private final int stamp;
+    private final int seconds;
+    private final long stamp;
     private final long startNanos;
     private long endNanos = Long.MAX_VALUE;
     private boolean succeeded;
 
-    private Attempt(Job job, int stamp, long startNanos) {
+    private Attempt(Job job, int seconds, long stamp, long startNanos) {
+      this.seconds = seconds;
       this.job = job;
       this.stamp = stamp;
       this.startNanos = startNanos;
     }
 
     private boolean isOfOneCallWith(Attempt other) {
-      return ChangeStamp.areOfOneCall(stamp, other.stamp);
+      return AttemptStamp.areOfOneCall(stamp, other.stamp);
     }
 
     private int leadOver(Attempt other) {
-      return ChangeStamp.number(stamp) - ChangeStamp.number(other.stamp);
+      return AttemptStamp.number(stamp) - AttemptStamp.number(other.stamp);
     }
 
     private boolean succeededBefore(Attempt other) {
@@ -53,16 +55,16 @@ final class ChangeOrder {
     return ++calls << Byte.SIZE;
   }
 
-  Attempt begin(Job job, int stamp, long nowNanos) {
-    var attempt = new Attempt(job, stamp, nowNanos);
+  Attempt begin(Job job, int seconds, long stamp, long nowNanos) {
+    var attempt = new Attempt(job, seconds, stamp, nowNanos);
     attempts.computeIfAbsent(job.key(), _ -> new ArrayList<>()).add(attempt);
     return attempt;
   }
 
-  void end(Attempt attempt, Verdict verdict, long nowNanos) {
+  void end(Attempt attempt, Verdict verdict, long datedNanos, long nowNanos) {
     var others = new ArrayList<>(attempts.getOrDefault(attempt.job.key(), List.of()));
     others.remove(attempt);
-    if (verdict == Verdict.OVERTAKEN && !mayBeOvertaken(attempt, others))
+    if (verdict == Verdict.OVERTAKEN && !mayBeOvertaken(attempt, datedNanos, others))
       throw new AssertionError("order of changes: nothing overtook a change of " + attempt.job);
     if (verdict == Verdict.OK && wasOvertaken(attempt, others))
       throw new AssertionError("order of changes: an overtaken one was made on " + attempt.job);
@@ -70,17 +72,30 @@ final class ChangeOrder {
     attempt.succeeded = verdict == Verdict.OK;
   }
 
-  private static boolean mayBeOvertaken(Attempt late, List<Attempt> others) {
+  private static boolean mayBeOvertaken(Attempt late, long datedNanos, List<Attempt> others) {
     long callNanos =
         others.stream()
             .filter(late::isOfOneCallWith)
             .mapToLong(other -> other.startNanos)
-            .reduce(late.startNanos, Math::min);
+            .reduce(Math.min(late.startNanos, datedNanos), Math::min);
+    if (looksLikeARepeat(late, others)) return true;
     return others.stream()
         .anyMatch(other ->
             late.isOfOneCallWith(other)
                 ? other.leadOver(late) > 0
                 : other.endNanos >= callNanos - SLACK_NANOS);
+  }
+
+  /** With no ID: its lease has had that timeout, and a longer one. */
+  private static boolean looksLikeARepeat(Attempt late, List<Attempt> others) {
+    var timeouts =
+        others.stream()
+            .filter(other -> other.job.receipt().equals(late.job.receipt()))
+            .map(other -> other.seconds)
+            .toList();
+    return !AttemptStamp.hasId(late.stamp)
+        && timeouts.contains(late.seconds)
+        && timeouts.stream().anyMatch(seconds -> seconds > late.seconds);
   }
 
   /** By a later attempt at its call, or by another call after a copy of itself. */

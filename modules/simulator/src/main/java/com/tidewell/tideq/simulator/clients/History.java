@@ -82,12 +82,12 @@ public final class History {
   }
 
   /** Notes that an attempt begins, and gives what takes its answer. */
-  Consumer<Answer<Reply.Verdicts>> changing(Job job, int seconds, int stamp) {
-    var attempt = changeOrder.begin(job, stamp, world.nowNanos());
+  Consumer<Answer<Reply.Verdicts>> changing(Job job, int seconds, long stamp) {
+    var attempt = changeOrder.begin(job, seconds, stamp, world.nowNanos());
     return answer -> {
       if (answer.ok()) {
         var verdict = answer.get().verdicts().getFirst();
-        changeOrder.end(attempt, verdict, answer.endNanos());
+        changeOrder.end(attempt, verdict, answer.datedNanos(), answer.endNanos());
         // It did nothing and says nothing of the receipt, so the checker must do without it.
         if (verdict == Reply.Verdict.OVERTAKEN) {
           world.trace.say("client", "a change of %s to %d s was overtaken", job, seconds);

@@ -167,6 +167,7 @@ final class Wire {
     private final long startNanos = world.nowNanos();
     private final boolean losesAnswer = flaky && dice.oneIn(40);
     private final Set<Attempt<?>> siblings;
+    private long datedNanos = startNanos;
 
     Attempt(Boot boot, Consumer<Answer<T>> done) {
       this.boot = boot;
@@ -202,7 +203,11 @@ final class Wire {
       var _ =
           request
               .apply(forRequest(backend, arrivedMillis))
-              .whenComplete((value, failure) -> travel(() -> answered(value, failure)));
+              .whenComplete((value, failure) -> {
+                long ageMillis = backend.loop().clusterClock().nowMillis() - arrivedMillis;
+                datedNanos = world.nowNanos() - ageMillis * 1_000_000;
+                travel(() -> answered(value, failure));
+              });
     }
 
     /** Runs outside the future, which would swallow a failure of the run. */
@@ -221,7 +226,8 @@ final class Wire {
         world.trace.say("client", "node %d refuses a call: %s", boot.id(), refusal);
         world.trace.count("refused " + refusal, 1);
       }
-      done.accept(new Answer<>(boot.id(), startNanos, world.nowNanos(), value, refusal));
+      done.accept(
+          new Answer<>(boot.id(), startNanos, datedNanos, world.nowNanos(), value, refusal));
     }
   }
 }

@@ -1,7 +1,7 @@
 package com.tidewell.tideq.simulator.clients;
 
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.ChangeStamp;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.simulator.world.Dice;
 import java.util.ArrayList;
@@ -112,18 +112,18 @@ final class Workers {
     int seconds = dice.between(0, MOST_VISIBILITY_SECONDS);
     int hash = client.history().newChange();
     if (dice.oneIn(4)) {
-      change(job, seconds, ChangeStamp.anonymous(hash));
+      change(job, seconds, AttemptStamp.anonymous(hash));
     } else if (dice.oneIn(4)) {
       // The network holds the first attempt while a retry or a proxy's repeat gets through.
-      change(job, seconds, ChangeStamp.of(hash, dice.oneIn(2) ? 1 : 2));
+      change(job, seconds, AttemptStamp.of(hash, dice.oneIn(2) ? 1 : 2));
       client.within(500, () -> change(job));
-      client.within(2_000, () -> change(job, seconds, ChangeStamp.of(hash, 1)));
+      client.within(2_000, () -> change(job, seconds, AttemptStamp.of(hash, 1)));
     } else {
-      change(job, seconds, ChangeStamp.of(hash, 1));
+      change(job, seconds, AttemptStamp.of(hash, 1));
     }
   }
 
-  private void change(Job job, int seconds, int stamp) {
+  private void change(Job job, int seconds, long stamp) {
     var call = new Call.ChangeVisibility(List.of(new Call.Change(job.receipt(), seconds)), stamp);
     client.wire().call(job.queue(), call, client.history().changing(job, seconds, stamp));
   }
