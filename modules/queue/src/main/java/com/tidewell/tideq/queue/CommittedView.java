@@ -296,7 +296,7 @@ abstract class CommittedView extends MessageWindow {
   private void depart(long sequence, MessageRecord move) {
     var overflow = ensureOverflow();
     if (overflow.departures == null) overflow.departures = new Departures();
-    overflow.departures.add(move.target(), move.revision(), sequence);
+    overflow.departures.add(move.target(), move.revision(), sequence, move.isRedrive());
     if (sequence > floor) takeOff(sequence, move);
   }
 

@@ -17,6 +17,9 @@ final class Departures {
 
   private final SequenceSet sequences = new SequenceSet();
 
+  /** Those that a redrive task has begun. */
+  private final SequenceSet redriven = new SequenceSet();
+
   /** Visible messages that are due to move too, and wait for the tenant to have memory for that. */
   final SequenceSet waiting = new SequenceSet();
 
@@ -28,8 +31,15 @@ final class Departures {
     return sequences.isEmpty();
   }
 
+  boolean includeARedrive() {
+    return !redriven.isEmpty();
+  }
+
   long heapBytes() {
-    return sequences.size() * MOVE_BYTES + sequences.heapBytes() + waiting.heapBytes();
+    return sequences.size() * MOVE_BYTES
+        + sequences.heapBytes()
+        + redriven.heapBytes()
+        + waiting.heapBytes();
   }
 
   /** The lowest sequence number that is not below {@code from}. */
@@ -47,7 +57,8 @@ final class Departures {
     return lane == null ? List.of() : lane.values();
   }
 
-  void add(Part target, long number, long sequence) {
+  void add(Part target, long number, long sequence, boolean isRedrive) {
+    if (isRedrive) redriven.add(sequence);
     lanes.computeIfAbsent(target, _ -> new Long2LongRBTreeMap()).put(number, sequence);
     sequences.add(sequence);
   }
@@ -56,5 +67,6 @@ final class Departures {
     var lane = lanes.get(target);
     if (lane != null && lane.remove(number) != 0 && lane.isEmpty()) lanes.remove(target);
     sequences.remove(sequence);
+    redriven.remove(sequence);
   }
 }

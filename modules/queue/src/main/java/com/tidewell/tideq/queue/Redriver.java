@@ -110,15 +110,22 @@ final class Redriver {
       return;
     }
     if (current) others(subject, task).tell(subject, task, stores.loop().nowMillis());
-    if (!current || view.departures() != null) {
+    var departures = view.departures();
+    if (!current || (departures != null && departures.includeARedrive())) {
       stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
     } else if (task.status() == Status.CANCELLING || names.isClosed(shard.part(subject))) {
       end(subject, task, Status.CANCELLED);
-    } else if (pauseLeftMillis > 0 && task.moved() < task.toMove()) {
+    } else if (pauseLeftMillis > 0 && hasMoreToMove(view, task)) {
       stepAfter(pauseLeftMillis, subject);
     } else {
       takeTurn(view, task);
     }
+  }
+
+  private static boolean hasMoreToMove(QueueView view, Redrive task) {
+    view.catchUpWithTime();
+    return task.moved() < task.toMove()
+        && (view.hasMoreToSearch() || view.hasVisibleThrough(task.lastSequence()));
   }
 
   private OtherParts others(long subject, Redrive task) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.api.Rules;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +32,39 @@ class RedriveScopeTest {
 
     assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
     assertThat(dead.drain()).isEqualTo(numbered("new", 3));
+  }
+
+  @Test
+  void aDeadLetterThatWaitsForAnotherShardHoldsUpNoTask() {
+    var retry = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(0, STANDARD);
+    retry.deadLetterTo(shards.queueOn(1, STANDARD).part, 1);
+    shards.silentShards.add(1);
+    retry.send("poison");
+    var _ = retry.receiveOne(0);
+    assertThat(retry.receive(1, 0)).isEmpty();
+    retry.send(numbered("job", 20));
+
+    retry.call(new Call.StartRedrive(7, jobs.part, 0, 0));
+    shards.simulation.runFor(3_000);
+
+    assertThat(jobs.tally().visible()).isEqualTo(20);
+    assertThat(retry.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void aPartWithASmallShareOfTheRateDoesNotSleepOnOnceItIsEmpty() {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    dead.send(numbered("old", 2));
+    dead.call(new Call.StartRedrive(7, jobs.part, 1, 1_000));
+    shards.simulation.runFor(3_000);
+    assertThat(jobs.tally().visible()).isOne();
+
+    dead.purge();
+    shards.simulation.runFor(3_000);
+
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
   }
 
   @ParameterizedTest
