@@ -34,6 +34,7 @@ final class LogClock {
   private long reachedAtMillis;
   private long sourceTerm;
   private boolean running;
+  private boolean isHeld;
 
   LogClock(Loop loop, RaftSettings settings) {
     this.loop = loop;
@@ -47,7 +48,7 @@ final class LogClock {
     long elapsed = now - reachedAtMillis;
     if (!running) return reachedMillis + Math.min(elapsed, settings.heartbeatMillis());
     // Every tick reads the clock, so a longer gap was a pause, which is an outage too.
-    reachedMillis += Math.min(elapsed, settings.electionMillis());
+    if (!isHeld) reachedMillis += Math.min(elapsed, settings.electionMillis());
     reachedAtMillis = now;
     return reachedMillis;
   }
@@ -74,6 +75,13 @@ final class LogClock {
     sourceTerm = term;
     reachedAtMillis = loop.nowMillis();
     running = true;
+    isHeld = false;
+  }
+
+  /** On a leader: stops the time, or lets it go on. */
+  void setHeld(boolean held) {
+    var _ = nowMillis();
+    isHeld = held;
   }
 
   void stop() {

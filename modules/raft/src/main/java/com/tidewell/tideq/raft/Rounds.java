@@ -70,6 +70,8 @@ final class Rounds {
   void tick() {
     boolean stuck = appliedAtTick < lastAtTick && core.log.appliedIndex() == appliedAtTick;
     stuckTicks = stuck ? stuckTicks + 1 : 0;
+    if (core.machine.stopsTimeInAStall())
+      core.clock.setHeld(stuckTicks >= core.group.ticks(core.group.settings.electionMillis()));
     appliedAtTick = core.log.appliedIndex();
     lastAtTick = core.log.lastIndex();
     beat(!reads.isEmpty() || confirmed < begun || followers.anyIsSuspect());

@@ -49,6 +49,11 @@ public interface StateMachine<W extends Waiter> {
     return false;
   }
 
+  /** Whether its log time stops while nothing can commit, as it does while there is no leader. */
+  default boolean stopsTimeInAStall() {
+    return false;
+  }
+
   /**
    * Fetches whatever a received snapshot needs beyond its pages, before it is loaded. Loading has
    * one turn, so what takes long is done here too. The pages must not be changed yet.

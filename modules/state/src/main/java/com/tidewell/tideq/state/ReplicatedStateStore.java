@@ -202,6 +202,12 @@ public final class ReplicatedStateStore implements StateStore {
   }
 
   private final class Machine implements StateMachine<Waiters> {
+    /** A lease must not run out while its worker's heartbeats cannot commit. */
+    @Override
+    public boolean stopsTimeInAStall() {
+      return true;
+    }
+
     private final Decoder value = new Decoder();
 
     @Override
