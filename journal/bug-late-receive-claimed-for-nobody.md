@@ -11,6 +11,6 @@ So they were let in after their retries, and their plain polls pushed every tena
 
 **Test.** `RetriedReceiveTest.lateAttemptClaimsNothingThoughItMayBeARepeatAndOthersHavePolledMeanwhile` failed before.
 
-**What remains.** Two attempts with one number have no order. A shard's leader keeps its last 1,024 retries, and only in memory.
+**What remains.** Two attempts with one number have no order. A shard keeps its last 1,024 retries, and only in memory.
 
 **Cost.** One byte a receive.

@@ -131,6 +131,36 @@ class RetriedReceiveTest {
   }
 
   @Test
+  void lateAttemptClaimsNothingFromTheNextLeader() {
+    start(1);
+    cluster.finish(numbered(7, 2));
+    cluster.kill(leader);
+    leader = leader % 3 + 1;
+    cluster.send(leader, queue, "job");
+
+    assertThat(cluster.refusal(numbered(7, 1))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.drain(leader, queue)).containsExactly("job");
+  }
+
+  @Test
+  void pollThatItsLeaderDroppedWithALinkIsSentAgainThoughItsRouterWasNotTold() {
+    start(1);
+    int gateway = leader % 3 + 1;
+    var poll = poll(gateway, 7, 20_000, false);
+    cluster.simulation.runFor(100);
+    cluster.network.cut(leader, gateway);
+    cluster.network.breakLink(leader, gateway);
+    cluster.simulation.runFor(10);
+    cluster.network.heal();
+
+    cluster.send(leader, queue, "job");
+    cluster.simulation.runFor(4_000);
+
+    assertThat(poll.reply).isDone();
+    assertThat(bodies(cluster.finish(poll.reply))).containsExactly("job");
+  }
+
+  @Test
   void retryThatOnlyLooksForItsClaimInAPartEndsItsEarlierAttemptsThere() {
     start(1);
     var waiting = poll(leader, 7, 20_000, false);

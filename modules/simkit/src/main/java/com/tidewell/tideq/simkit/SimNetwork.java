@@ -86,6 +86,11 @@ public final class SimNetwork {
     extraMillis.put(new Link(from, to), millis);
   }
 
+  /** Tells {@code node} that its connection to {@code peer} has broken. The peer is not told. */
+  public void breakLink(int node, int peer) {
+    Invariant.present(hosts.get(node), "a host").linkLost(peer);
+  }
+
   /** Has {@code from} told that too much waits for {@code to}. Nothing is lost. */
   public void congest(int from, int to) {
     congested.add(new Link(from, to));

@@ -22,6 +22,9 @@ final class Beacon implements Encodable {
   long streamMillis;
   long stateMillis;
 
+  /** How often the sender has ended the polls of the node that this goes to. */
+  int dismissals;
+
   /** For the router that this goes to. */
   final Credit credit = new Credit();
 
@@ -35,6 +38,7 @@ final class Beacon implements Encodable {
     via = in.smallNumber();
     leader = in.smallNumber();
     term = in.number();
+    dismissals = in.smallNumber();
     streamMillis = in.fixed64();
     stateMillis = in.fixed64();
     credit.read(in);
@@ -42,7 +46,7 @@ final class Beacon implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.number(shard).number(sender).number(via).number(leader).number(term);
+    out.number(shard).number(sender).number(via).number(leader).number(term).number(dismissals);
     out.fixed64(streamMillis).fixed64(stateMillis);
     credit.encode(out);
   }

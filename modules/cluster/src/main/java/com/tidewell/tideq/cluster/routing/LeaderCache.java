@@ -38,6 +38,9 @@ final class LeaderCache {
   /** What a leader granted last. */
   final Credit credit = new Credit();
 
+  /** The most that the leader has reported. See {@link Beacon#dismissals}. */
+  private int dismissals;
+
   /** When the first probe was sent that no leader has answered. */
   private long unansweredMillis = NEVER;
 
@@ -66,7 +69,13 @@ final class LeaderCache {
   /** Takes a node's word that it leads, unless a later term is known. */
   void claimed(Beacon beacon, long nowMillis) {
     if (beacon.term < term && nowMillis - heardMillis < CLAIM_MILLIS) return;
-    if (beacon.term != term || beacon.sender != node) redirect(beacon.sender, beacon.via);
+    if (beacon.term != term || beacon.sender != node) {
+      redirect(beacon.sender, beacon.via);
+      dismissals = beacon.dismissals;
+    } else if (beacon.dismissals > dismissals) {
+      dismissals = beacon.dismissals;
+      epoch++;
+    }
     if (beacon.via == 0) via = 0;
     term = beacon.term;
     streamMillis = beacon.streamMillis;

@@ -23,6 +23,11 @@ import java.util.function.Supplier;
  * is with the engine at a time, or both could take effect.
  */
 final class OpenCalls {
+  /** Hears of each retry of a receive, as {@link #noteRetry} takes it. */
+  interface RetryListener {
+    void retried(long callKey, int number);
+  }
+
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
   private static final int MOST_RETRIED = 1_024;
@@ -37,6 +42,7 @@ final class OpenCalls {
   private final FlowControl flow;
   private final BiConsumer<Attempt, Encodable> answers;
   private final Supplier<Reply> retry;
+  private final RetryListener onRetry;
   private final Pool<OpenCall> spares;
   private final Decoder resumed = new Decoder();
 
@@ -55,7 +61,9 @@ final class OpenCalls {
       Backlog backlog,
       CreditPolicy credit,
       BiConsumer<Attempt, Encodable> answers,
-      Supplier<Reply> retry) {
+      Supplier<Reply> retry,
+      RetryListener onRetry) {
+    this.onRetry = onRetry;
     this.engine = engine;
     this.transport = transport;
     this.backlog = backlog;
@@ -157,11 +165,16 @@ final class OpenCalls {
     int number = AttemptStamp.number(stamp);
     long callKey = key ^ AttemptStamp.call(stamp);
     if (number <= 1 || number <= retried.get(callKey)) return;
-    retried.put(callKey, number);
-    if (retried.size() > MOST_RETRIED) retried.removeFirstInt();
+    noteRetry(callKey, number);
+    onRetry.retried(callKey, number);
     var earlier = receives.get(key);
     if (earlier != null && AttemptStamp.precedes(earlier.clientsStamp, stamp))
       dismiss(earlier, UNAVAILABLE);
+  }
+
+  void noteRetry(long callKey, int number) {
+    retried.put(callKey, Math.max(number, retried.get(callKey)));
+    if (retried.size() > MOST_RETRIED) retried.removeFirstInt();
   }
 
   private static long keyOf(long subject, CallHead head) {

@@ -12,6 +12,7 @@ import com.tidewell.tideq.cluster.catalog.Revocations;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public final class ShardHost {
   /** When each router last probed, the oldest first. */
   private final LinkedHashMap<Caller, Long> watchers = new LinkedHashMap<>();
 
+  /** For each node, how often its polls were ended with a link. */
+  private final Int2IntOpenHashMap dismissals = new Int2IntOpenHashMap();
+
   private final Repeats repeats = new Repeats();
 
   private Runnable stopWatchingLinks = () -> {};
@@ -64,7 +68,9 @@ public final class ShardHost {
     var backlog = new Backlog(transport.loop(), flow);
     credit = new CreditPolicy(transport.loop(), flow.roomBytes(), backlog);
     contention = flow.contention;
-    calls = new OpenCalls(engine, transport, backlog, credit, this::answer, this::retry);
+    calls =
+        new OpenCalls(
+            engine, transport, backlog, credit, this::answer, this::retry, this::tellOfRetry);
   }
 
   public void start() {
@@ -99,6 +105,7 @@ public final class ShardHost {
         ask.call.forget();
       }
       case CANCEL -> calls.cancel(message.fixed64());
+      case RETRIED -> calls.noteRetry(message.fixed64(), message.smallNumber());
       case PROBE -> {
         var caller = Caller.decode(message);
         forgetOldWatchers();
@@ -170,10 +177,20 @@ public final class ShardHost {
       refusesKey(poll, revocations.objection(poll.key()));
   }
 
-  /** The polls of a dead gateway would claim messages that nobody gets. A live one asks again. */
+  /** One of the other replicas may lead by the time that an earlier attempt arrives. */
+  private void tellOfRetry(long callKey, int number) {
+    for (int node : topology.placement(shard).hosts())
+      if (node != transport.peers().self()) transport.retried(node, shard, callKey, number);
+  }
+
+  /**
+   * The polls of a dead gateway would claim messages that nobody gets. A live one asks again when
+   * it gets the answer or, if that is lost too, the next beacon.
+   */
   private void linkLost(int node) {
-    for (var orphan : calls.select(call -> call.node == node && call.via == 0))
-      calls.dismiss(orphan, retry());
+    var orphans = calls.select(call -> call.node == node && call.via == 0);
+    if (orphans.stream().anyMatch(OpenCall::isPoll)) dismissals.addTo(node, 1);
+    for (var orphan : orphans) calls.dismiss(orphan, retry());
   }
 
   private Reply retry() {
@@ -216,6 +233,7 @@ public final class ShardHost {
     beacon.via = via;
     beacon.leader = state.leader() == beacon.sender && !state.isLeader() ? 0 : state.leader();
     beacon.term = term;
+    beacon.dismissals = dismissals.get(node);
     beacon.streamMillis = engine.streamMillis();
     beacon.stateMillis = engine.stateMillis();
     credit.grant(node, lane, beacon.stateMillis, beacon.credit);

@@ -1,6 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
-/** The first byte of what a router sends to a replica of a shard. */
+/** The first byte of what is sent to a replica of a shard. */
 enum ToShard {
   /** An {@link Ask}. */
   ASK,
@@ -11,7 +11,9 @@ enum ToShard {
   /**
    * Asks who leads, and to be told if this replica soon comes to lead. A {@link Caller} follows.
    */
-  PROBE;
+  PROBE,
+  /** From the leader: a client has retried a receive. Its call's key and its number follow. */
+  RETRIED;
 
   static final ToShard[] ALL = values();
 }
