@@ -12,4 +12,4 @@
 
 **Tests.** `RetriesTest.anUnnumberedRepeatOfAPurgeSparesTheNextQueueAndANewPurgeDoesNot` fails if the gateway does not ask. `LatePurgeTest` has the look-up itself.
 
-**Cost.** For 315 s after a deletion, those SDKs' purges of that name take one more commit, and need the deleted queue's shard. Whose clock ends those 315 s is still a node's, so a jump of it can shorten them.
+**Cost.** For 315 s after a deletion, those SDKs' purges of that name take one more commit, and need the deleted queue's shard. Since then [every purge asks](bug-purge-lock-out-by-wall-clocks.md).

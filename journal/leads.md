@@ -8,15 +8,13 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - A follower that never met a node's empty run notes no doubt for its group. A machine that is restored with its memory is not seen as a rollback.
 - `accept-loss` is not bound to the preview that was confirmed.
 - A copy of a cluster that keeps a live founder's address still reaches the original.
-- The table of retried receives is lost at a failover.
-- Timers may run on under stalled disks. The lock-out of purges after a deletion goes by the nodes' wall clocks.
 - `tideq send` exits with 0 and sends nothing if its body is `--version` or `-h=true`, with no `--` before it.
 
 ## Stalls and refusals
 
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](separate-machines.md).
 - `GetMessage` for an absent ID scans a whole dead-letter queue. A floor that is raised walks every lease in one turn.
-- A long poll whose `Retry` is lost with its link is not sent again until its wait is over.
+- One source whose shard is down holds up a move task that returns messages to several.
 - A node that is cut from a shard's three replicas answers 503, though its peers reach them. One just cut from the catalog served no new key for 12 s.
 - `CreateQueue` got 503 in 6 of 7 calls just after two nodes paused, and in a fifth of 600 calls that shared a doubtful ID.
 - With one node out and commits near 3 s, receives get 503, some after claiming. With a cut link and a slow third disk, a shard's two leads stayed apart for 90 s.

@@ -103,7 +103,7 @@ public interface Directory {
   @Nullable Deletion lastDeletion(long account, String name);
 
   /**
-   * Whether a purge may have begun on a queue of that name which was deleted within a dedup window.
+   * Whether a purge may have begun on a queue of that name which was deleted lately.
    *
    * @param keyFor gives its key in the queue with that first subject
    */

@@ -70,6 +70,22 @@ class LatePurgeTest {
   }
 
   @Test
+  void aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueAndAnOldOnesShardIsNotNeeded() {
+    cluster = new TestCluster(1, 5, 5);
+    var queue = create(1);
+    cluster.finish(purge(queue, new DedupKey(queue.parts().getFirst().subject(), 10, 0)));
+    var call = new CallStamp(1, AttemptTag.ANY, 0);
+    cluster.on(1, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", call));
+    cluster.create(3, "jobs");
+    cluster.process(3).jumpWallClock(800_000);
+
+    assertThat(mayHavePurgedFormer(10)).isTrue();
+
+    for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
+    assertThat(mayHavePurgedFormer(20)).isFalse();
+  }
+
+  @Test
   void aPurgeThatIsRefusedAfterItsFirstPartHadAnOutageTakesNothing() {
     cluster = new TestCluster(1, 5, 5);
     var queue = create(5);

@@ -171,7 +171,9 @@ final class FakeCatalog implements Directory, Admin {
     return completedFuture(
         formerPurges.stream()
             .anyMatch(made ->
-                made.high() == key.high() && AttemptTag.mayRepeat(key.attempt(), made.attempt())));
+                made.high() == key.high()
+                    && (AttemptTag.isDoubtful(key.attempt())
+                        || AttemptTag.mayRepeat(key.attempt(), made.attempt()))));
   }
 
   @Override

@@ -335,6 +335,18 @@ class RetriesTest {
   }
 
   @Test
+  void aPurgeWithNoIdThatTheDeletedQueueLocksOutIsRefusedWhateverTheWallClockSays() {
+    String purge = node.request("PurgeQueue", JOBS, NO_ID);
+    node.exchange(purge);
+    var made = node.shards.callsOf(Call.Purge.class).getFirst().key();
+    node.catalog.formerPurges = List.of(made);
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000 - 800;
+    node.call("SendMessage", SEND);
+
+    assertThat(node.exchange(purge).status()).isEqualTo(403);
+  }
+
+  @Test
   void aClientWithASlowClockCanPurgeAQueueThatItHasMadeAgain() {
     node.call("SendMessage", SEND);
     node.catalog.deletionSignedSeconds = node.loop.wallMillis() / 1000;

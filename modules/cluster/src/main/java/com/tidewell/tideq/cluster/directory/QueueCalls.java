@@ -56,6 +56,10 @@ final class QueueCalls {
     return recent.lastDeletion(name);
   }
 
+  List<FormerQueue> possibleFormerQueues(QueueName name) {
+    return recent.possibleFormerQueues(name);
+  }
+
   List<FormerQueue> formerQueues(QueueName name) {
     return recent.formerQueues(name);
   }

@@ -98,9 +98,10 @@ record QueueDirectory(
   @Override
   public CompletableFuture<Boolean> mayHavePurgedFormer(
       long account, String name, LongFunction<DedupKey> keyFor) {
-    var queues = calls.formerQueues(new QueueName(account, name));
+    var key = new QueueName(account, name);
+    var queues = calls.possibleFormerQueues(key);
     if (queues.isEmpty()) return CompletableFuture.completedFuture(false);
-    return start(job -> routes.findPurge(job, queues, keyFor));
+    return start(job -> routes.findPurge(job, queues, calls.formerQueues(key), keyFor));
   }
 
   @Override

@@ -183,9 +183,18 @@ public final class RecentCalls {
         .orElse(null);
   }
 
-  /** The queues of that name that were deleted within a dedup window. */
+  /** The queues of that name that were deleted within a dedup window, by the nodes' wall clocks. */
   List<FormerQueue> formerQueues(QueueName name) {
-    long sinceSeconds = loop.wallMillis() / 1000 - AttemptTag.LOCK_OUT_SECONDS;
+    return formerQueues(name, AttemptTag.LOCK_OUT_SECONDS);
+  }
+
+  /** Those that can have been, if the clocks are as wrong as signatures allow. */
+  List<FormerQueue> possibleFormerQueues(QueueName name) {
+    return formerQueues(name, AttemptTag.LOCK_OUT_SECONDS + KEPT_SECONDS);
+  }
+
+  private List<FormerQueue> formerQueues(QueueName name, long withinSeconds) {
+    long sinceSeconds = loop.wallMillis() / 1000 - withinSeconds;
     return withHash(hashOf(name))
         .filter(note -> note.notedSeconds >= sinceSeconds)
         .flatMap(note -> Stream.ofNullable(note.deleted))

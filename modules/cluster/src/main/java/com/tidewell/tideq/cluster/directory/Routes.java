@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /** Gives routes that their shards know of, from one loop, and mends those that they refuse. */
 final class Routes {
+  private static final long BRIEF_MILLIS = 1_000;
+  private static final Reply NO_PURGE = new Reply.Found(List.of(Reply.Found.NOTHING));
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final int REMEMBERED_VERSIONS = 1024;
 
@@ -162,18 +164,38 @@ final class Routes {
         });
   }
 
-  /** Gives false only if no deleted queue has the mark. One whose shard was lost cannot say. */
-  void findPurge(Job<Boolean> job, List<FormerQueue> former, LongFunction<DedupKey> keyFor) {
-    record LookUp(Part part, Call.FindPurge call) {}
+  /**
+   * Gives false only if no deleted queue has the mark. One whose shard was lost cannot say.
+   *
+   * @param needed those that must answer. The others matter only if a clock is wrong, and are not
+   *     waited for long.
+   */
+  void findPurge(
+      Job<Boolean> job,
+      List<FormerQueue> former,
+      List<FormerQueue> needed,
+      LongFunction<DedupKey> keyFor) {
+    record LookUp(Part part, Call.FindPurge call, boolean isNeeded) {}
     var lookUps = new ArrayList<LookUp>();
     for (var queue : former) {
       var key = keyFor.apply(queue.first().subject());
       for (int width : queue.widths())
-        lookUps.add(new LookUp(queue.first(), new Call.FindPurge(WideCalls.atWidth(key, width))));
+        lookUps.add(
+            new LookUp(
+                queue.first(),
+                new Call.FindPurge(WideCalls.atWidth(key, width)),
+                needed.contains(queue)));
     }
     Gather.<LookUp, Reply>all(
         lookUps,
-        (each, done) -> router.call(each.part, 0, each.call, Job.PATIENCE_MILLIS, done),
+        (each, done) ->
+            router.call(
+                each.part,
+                0,
+                each.call,
+                each.isNeeded ? Job.PATIENCE_MILLIS : BRIEF_MILLIS,
+                reply ->
+                    done.accept(each.isNeeded || reply instanceof Reply.Found ? reply : NO_PURGE)),
         replies -> {
           if (replies.stream()
               .anyMatch(

@@ -129,10 +129,8 @@ final class QueueActions {
           || signedSeconds < Math.min(deletion.seconds(), deletion.signedSeconds()))
         return completedFuture(true);
     }
-    // Even a first attempt may have been overtaken by its retry. Only the former queues can tell.
-    return call.hasId()
-        ? exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor)
-        : completedFuture(false);
+    // A first attempt may have been overtaken, and any clock may be wrong. The former queues know.
+    return exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor);
   }
 
   /** With nothing to purge, it does not matter whether the call is new. */

@@ -103,7 +103,7 @@ public final class Invocation {
         isSlowToRetry ? AttemptTag.ANONYMOUS_AND_SLOW : AttemptTag.ANONYMOUS, request);
   }
 
-  public boolean hasId() {
+  boolean hasId() {
     return !id.isEmpty();
   }
 
