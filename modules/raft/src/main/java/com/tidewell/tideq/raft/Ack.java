@@ -29,7 +29,12 @@ final class Ack implements Message.ToLeader {
   /** Whether half of that disk's reserve is gone too. */
   boolean exhausted;
 
-  boolean spent;
+  /**
+   * If so, what it can still take when nothing commits without it, and what the group has there.
+   */
+  long unspentBytes;
+
+  long retainedBytes;
 
   @Override
   public long term() {
@@ -39,7 +44,8 @@ final class Ack implements Message.ToLeader {
   @Override
   public void encode(Encoder out) {
     out.u8(KIND).number(term).fixed64(incarnation).choice(trust).number(round);
-    out.number(agreed).number(synced).number(roomBytes).bool(exhausted).bool(spent);
+    out.number(agreed).number(synced).number(roomBytes).bool(exhausted);
+    if (exhausted) out.number(unspentBytes).number(retainedBytes);
   }
 
   Ack read(long term, Decoder in) {
@@ -51,7 +57,8 @@ final class Ack implements Message.ToLeader {
     synced = in.number();
     roomBytes = in.number();
     exhausted = in.bool();
-    spent = in.bool();
+    unspentBytes = exhausted ? in.number() : 0;
+    retainedBytes = exhausted ? in.number() : 0;
     return this;
   }
 }

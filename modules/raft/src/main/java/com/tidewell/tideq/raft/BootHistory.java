@@ -55,6 +55,10 @@ final class BootHistory implements Encodable {
     return runs.getLast().boot;
   }
 
+  long rank() {
+    return runs.getLast().rank;
+  }
+
   /** The rank of the sighted run if it promised more than this disk holds, and otherwise 0. */
   long rankIfForgotten(Sighting sighting) {
     for (var run : runs) {

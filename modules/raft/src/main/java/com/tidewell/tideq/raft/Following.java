@@ -58,6 +58,10 @@ final class Following {
     for (int member : log.membership().seats().keySet()) {
       if (member != group.self) group.witness.noteLed(member, group.id);
     }
+    for (int i = 0; i < heartbeat.newcomers().size(); i++) {
+      var newcomer = heartbeat.newcomers().get(i);
+      if (newcomer.node() != group.self) group.witness.noteLed(newcomer, group.id);
+    }
     owesAck = heartbeat.round() <= round;
     round = Math.max(round, heartbeat.round());
     core.clock.heard(heartbeat.term(), heartbeat.timeMillis(), log);
@@ -143,7 +147,10 @@ final class Following {
     ack.synced = syncedIndex();
     ack.roomBytes = group.storage.roomBytes();
     ack.exhausted = group.storage.isExhausted();
-    ack.spent = group.storage.isSpent();
+    if (ack.exhausted) {
+      ack.unspentBytes = group.storage.unspentBytes();
+      ack.retainedBytes = group.storage.retainedBytes();
+    }
     return ack;
   }
 

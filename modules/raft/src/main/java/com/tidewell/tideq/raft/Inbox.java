@@ -14,6 +14,7 @@ import com.tidewell.tideq.raft.Message.Offer;
 import com.tidewell.tideq.raft.Message.Present;
 import com.tidewell.tideq.raft.Message.ReadReply;
 import com.tidewell.tideq.raft.Message.Refusal;
+import com.tidewell.tideq.raft.Message.Tail;
 import com.tidewell.tideq.raft.Message.TakeOver;
 import com.tidewell.tideq.raft.Message.ToLeader;
 import com.tidewell.tideq.raft.Message.Vitals;
@@ -105,7 +106,8 @@ final class Inbox {
       case Vitals vitals -> core.succession.onVitals(node, vitals);
       case DigestRequest request -> core.verifier.onRequest(node, request);
       case Digest digest -> core.verifier.onDigest(node, digest);
-      case Hail _ -> core.rollCall.onHail(node);
+      case Hail hail -> core.rollCall.onHail(node, hail);
+      case Tail tail -> core.rollCall.onTail(tail);
       case Present present -> core.rollCall.onPresent(node, present);
       case NewerTerm _ -> {}
     }

@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.MalformedException;
+import java.util.List;
 
 /**
  * What the replicas of a group say to each other. On the wire: a kind byte, the sender's term, then
@@ -28,8 +29,16 @@ sealed interface Message extends Encodable {
 
   record Vote(long term, long nonce, Trust trust) implements Message {}
 
-  /** A replica that has just started asks for a {@link Present}, in whatever term. */
-  record Hail(long term) implements Message {}
+  /**
+   * A replica that has just started asks for a {@link Present}, in whatever term. One that may have
+   * led that term also asks for the {@link Tail} after its log.
+   */
+  record Hail(long term, boolean led, long lastTerm, long lastIndex) implements Message {}
+
+  /**
+   * Gives a former leader back entries that it sent in that term, each encoded as an {@link Entry}.
+   */
+  record Tail(long term, long previousIndex, List<Bytes> entries) implements Message {}
 
   record Present(long term, long lastTerm, long lastIndex, Trust trust, LogClock.Reading time)
       implements Message {}
@@ -50,7 +59,8 @@ sealed interface Message extends Encodable {
       long heldByAll,
       long timeMillis,
       long roomBytes,
-      Trouble trouble)
+      Trouble trouble,
+      List<Newcomer> newcomers)
       implements FromLeader {}
 
   record Commit(long term, long index) implements FromLeader {}
@@ -106,7 +116,8 @@ sealed interface Message extends Encodable {
               .number(m.heldByAll)
               .number(m.timeMillis)
               .number(m.roomBytes)
-              .choice(m.trouble);
+              .choice(m.trouble)
+              .list(m.newcomers);
       case Append _, Ack _ -> throw Invariant.broken("it encodes itself");
       case Commit m -> begin(out, 6).number(m.index);
       case Reject m -> begin(out, 8).number(m.previousIndex).signed(m.hintIndex).number(m.hintTerm);
@@ -127,7 +138,8 @@ sealed interface Message extends Encodable {
       case DigestRequest m -> begin(out, 18).number(m.index);
       case Digest m -> begin(out, 19).number(m.index).bytes(m.hash);
       case Vitals m -> begin(out, 20).bool(m.declines).value(m.delays);
-      case Hail _ -> begin(out, 21);
+      case Hail m -> begin(out, 21).bool(m.led).number(m.lastTerm).number(m.lastIndex);
+      case Tail m -> begin(out, 23).number(m.previousIndex).list(m.entries, Encoder::bytes);
       case Present m ->
           begin(out, 22).number(m.lastTerm).number(m.lastIndex).choice(m.trust).value(m.time);
     }
@@ -149,7 +161,8 @@ sealed interface Message extends Encodable {
               in.number(),
               in.number(),
               in.number(),
-              in.choice(Trouble.ALL));
+              in.choice(Trouble.ALL),
+              in.list(Newcomer::decode));
       case Append.KIND -> scratch.appendIn.read(term, in);
       case 6 -> new Commit(term, in.number());
       case Ack.KIND -> scratch.ackIn.read(term, in);
@@ -168,7 +181,8 @@ sealed interface Message extends Encodable {
       case 18 -> new DigestRequest(term, in.number());
       case 19 -> new Digest(term, in.number(), in.bytes());
       case 20 -> new Vitals(term, in.bool(), Delays.decode(in));
-      case 21 -> new Hail(term);
+      case 21 -> new Hail(term, in.bool(), in.number(), in.number());
+      case 23 -> new Tail(term, in.number(), in.list(Decoder::bytes));
       case 22 ->
           new Present(
               term, in.number(), in.number(), Trust.decode(in), LogClock.Reading.decode(in));

@@ -38,7 +38,8 @@ final class Progress {
   int silentTicks;
   long roomBytes;
   boolean exhausted;
-  boolean spent;
+  long unspentBytes;
+  long retainedBytes;
 
   /** For how long it has lacked committed entries for want of room. */
   int starvedTicks;
@@ -96,7 +97,8 @@ final class Progress {
     if (ack.round >= round) {
       roomBytes = ack.roomBytes;
       exhausted = ack.exhausted;
-      spent = ack.spent;
+      unspentBytes = ack.unspentBytes;
+      retainedBytes = ack.retainedBytes;
     }
     round = Math.max(round, ack.round);
     syncedIndex = Math.max(syncedIndex, ack.synced);

@@ -110,14 +110,25 @@ final class Replication {
   /**
    * Whether the follower's disk has no room for what it lacks. While the majority has none either,
    * new entries are small and may need this follower, so it gets those unless it is behind. If
-   * nothing can commit without it, it also gets what it lacks, until its disk is spent.
+   * nothing can commit without it, it also gets what it lacks, if that fits before its disk is
+   * spent.
    */
   boolean isLeftOut(Progress follower) {
     return follower.exhausted
         && retainsCommands
         && (follower.nextIndex <= log.appliedIndex()
-            ? follower.spent || !isUrgent()
+            ? !isUrgent() || !canBecomeLevel(follower)
             : followers.roomOfMajority() > 0);
+  }
+
+  /** To take a part of it would only use up the room that the node's other groups need. */
+  private boolean canBecomeLevel(Progress follower) {
+    if (!follower.exhausted || !retainsCommands) return true;
+    long lackedBytes =
+        follower.mode != Mode.SNAPSHOT && follower.nextIndex > log.baseIndex()
+            ? log.window().bytesBetween(follower.nextIndex - 1, log.lastIndex())
+            : group.storage.retainedBytes() - follower.retainedBytes;
+    return Math.max(0, lackedBytes) < follower.unspentBytes;
   }
 
   void end() {
@@ -234,6 +245,6 @@ final class Replication {
   private void offerSnapshot(Progress follower, long neededIndex) {
     follower.enter(Mode.SNAPSHOT);
     follower.neededIndex = neededIndex;
-    group.send(follower.node, new Offer(term, neededIndex, isUrgent()));
+    group.send(follower.node, new Offer(term, neededIndex, isUrgent() && canBecomeLevel(follower)));
   }
 }

@@ -1,7 +1,10 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.raft.Message.Hail;
 import com.tidewell.tideq.raft.Message.Present;
+import com.tidewell.tideq.raft.Message.Tail;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -56,12 +59,48 @@ final class RollCall {
             .anyMatch(held -> lastTerm < held.lastTerm() || lastIndex < held.lastIndex());
   }
 
-  void onHail(int node) {
+  void onHail(int node, Hail hail) {
     var log = core.log;
     var trust = core.suspicion.trust();
     group.sendUrgent(
         node,
         new Present(core.term(), log.lastTerm(), log.lastIndex(), trust, core.clock.reading()));
+    if (hail.led() && trust != Trust.LOST && log.lastTerm() == hail.term()) sendTail(node, hail);
+  }
+
+  /** This replica may be gone again before it can win an election. */
+  private void sendTail(int node, Hail hail) {
+    var log = core.log;
+    long previous = hail.lastIndex();
+    if (previous < log.baseIndex() || !log.contains(previous, hail.lastTerm())) return;
+    var reader = new EntryReader(group, log);
+    var batch = new ArrayList<byte[]>();
+    while (previous < log.lastIndex()
+        && log.window().bytesBetween(hail.lastIndex(), previous) < group.settings.inFlightBytes()) {
+      reader.fromMemory(previous + 1, new ReadAhead(), batch);
+      if (batch.isEmpty()) return;
+      var entries =
+          batch.stream()
+              .map(each -> Bytes.wrap(each).slice(0, Entry.size(each)).compact())
+              .toList();
+      group.send(node, new Tail(hail.term(), previous, entries));
+      previous += batch.size();
+      batch.clear();
+    }
+  }
+
+  /** Only that term's leader wrote them, so this log becomes what it was before its loss. */
+  void onTail(Tail tail) {
+    var log = core.log;
+    if (tail.term() != ledTerm || core.leader() != 0 || core.suspicion.isSuspect()) return;
+    if (core.puller.isInstalling() || tail.previousIndex() > log.lastIndex()) return;
+    for (var encoded : tail.entries()) {
+      byte[] array = group.scratch.entryArrays.take(encoded.length());
+      encoded.asBuffer().get(array, 0, encoded.length());
+      var entry = group.scratch.entry.read(array);
+      if (entry.index == log.lastIndex() + 1) log.append(entry);
+      else group.scratch.entryArrays.giveBack(array);
+    }
   }
 
   void onPresent(int node, Present present) {
@@ -90,8 +129,10 @@ final class RollCall {
 
   private void hail() {
     if (!open) return;
+    var hail =
+        new Hail(core.term(), ledTerm == core.term(), core.log.lastTerm(), core.log.lastIndex());
     for (int voter : core.log.membership().voters()) {
-      if (isAwaited(voter)) group.sendUrgent(voter, new Hail(core.term()));
+      if (isAwaited(voter)) group.sendUrgent(voter, hail);
     }
     settle(group.self);
   }

@@ -4,6 +4,8 @@ import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.raft.Message.Heartbeat;
 import com.tidewell.tideq.raft.Message.ReadReply;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Numbered heartbeats. A majority's answer to one that was begun after a read was asked for proves
@@ -91,6 +93,16 @@ final class Rounds {
         : Trouble.NONE;
   }
 
+  private List<Newcomer> newcomers() {
+    if (!followers.anyIsSuspect()) return List.of();
+    var newcomers = new ArrayList<Newcomer>();
+    for (var follower : followers.all()) {
+      var run = follower.trust == Trust.TRUSTED ? null : core.group.witness.runOf(follower.node);
+      if (run != null) newcomers.add(run);
+    }
+    return newcomers;
+  }
+
   private void beat(boolean awaited) {
     long commit = core.log.appliedIndex();
     // This disk counts too: after a crash, this replica asks its successor for what it lacks.
@@ -101,7 +113,14 @@ final class Rounds {
     core.roomBytes = roomBytes;
     var heartbeat =
         new Heartbeat(
-            core.term(), begun, commit, heldByAll, core.clock.nowMillis(), roomBytes, trouble());
+            core.term(),
+            begun,
+            commit,
+            heldByAll,
+            core.clock.nowMillis(),
+            roomBytes,
+            trouble(),
+            newcomers());
     for (var follower : followers.all()) core.group.sendUrgent(follower.node, heartbeat);
     core.log.forgetUpTo(heldByAll);
     mayWait = true;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** How far this node has seen each peer's log synced. Safe for any thread. */
 final class Sightings {
@@ -42,10 +43,31 @@ final class Sightings {
 
     /** Returns whether this is the first news since the last save. */
     synchronized boolean noteLed(int group) {
-      var rebuild = rebuilds.isEmpty() ? null : rebuilds.get(lastMet);
+      return noteLed(lastMet, group);
+    }
+
+    /** Returns whether this is the first news since the last save. */
+    synchronized boolean noteLed(Newcomer run, int group) {
+      long boot = run.seen().boot();
+      boolean first = note(boot, run.seen().address());
+      if (!rebuilds.containsKey(boot)) beginRebuild(boot, run.lossMark());
+      first |= noteLed(boot, group);
+      return first;
+    }
+
+    private boolean noteLed(long boot, int group) {
+      var rebuild = rebuilds.isEmpty() ? null : rebuilds.get(boot);
       if (rebuild == null || rebuild.groups().contains(group)) return false;
-      rebuilds.put(lastMet, rebuild.with(group));
+      rebuilds.put(boot, rebuild.with(group));
       return markUnsaved();
+    }
+
+    synchronized @Nullable Newcomer lastRun(int node) {
+      long address = addresses.get(lastMet);
+      if (address == 0) return null;
+      var rebuild = rebuilds.get(lastMet);
+      return new Newcomer(
+          node, new Sighting(lastMet, address), rebuild == null ? 0 : rebuild.lossMark());
     }
 
     synchronized void restore(Rebuild rebuild) {
@@ -63,6 +85,12 @@ final class Sightings {
     }
 
     synchronized void met(long boot, long lossMark) {
+      lastMet = boot;
+      beginRebuild(boot, lossMark);
+      version.incrementAndGet();
+    }
+
+    private void beginRebuild(long boot, long lossMark) {
       if (lossMark != 0) {
         var groups =
             rebuilds.values().stream()
@@ -70,9 +98,9 @@ final class Sightings {
                 .flatMap(earlier -> earlier.groups().stream());
         rebuilds.put(boot, new Rebuild(boot, lossMark, groups.distinct().toList()));
       }
-      rebuilds.keySet().removeIf(run -> run != boot && !addresses.containsKey((long) run));
-      lastMet = boot;
-      version.incrementAndGet();
+      rebuilds
+          .keySet()
+          .removeIf(run -> run != boot && run != lastMet && !addresses.containsKey((long) run));
     }
 
     /** Whether that run is still the one to talk to, and has been told all about the others. */
@@ -148,6 +176,14 @@ final class Sightings {
 
   void noteLed(int node, int group) {
     if (peer(node).noteLed(group)) saveSoon(node);
+  }
+
+  void noteLed(Newcomer run, int group) {
+    if (peer(run.node()).noteLed(run, group)) saveSoon(run.node());
+  }
+
+  @Nullable Newcomer lastRunOf(int node) {
+    return peer(node).lastRun(node);
   }
 
   /** Aligned, so that the news of all peers shares one write. */

@@ -67,7 +67,7 @@ final class SnapshotPuller {
 
   /** See {@link Replica#hasRoomForSnapshot}. */
   boolean hasRoom() {
-    return !(urgent ? group.storage.isSpent() : group.storage.isExhausted());
+    return urgent ? group.storage.unspentBytes() > 0 : !group.storage.isExhausted();
   }
 
   void onOffer(Offer offer) {

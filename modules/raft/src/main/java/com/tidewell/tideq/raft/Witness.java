@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +65,9 @@ final class Witness implements Greeter {
 
   private int unsyncedDoubts;
 
+  /** The most that this run is known to have promised before it went back in time. */
+  private long forgottenAddress;
+
   Witness(Storage storage, Loop loop) {
     this.storage = storage;
     this.loop = loop;
@@ -101,6 +105,16 @@ final class Witness implements Greeter {
   /** Called by a group in which that member is trusted, or can be vouched for. */
   void noteLed(int member, int group) {
     sightings.noteLed(member, group);
+  }
+
+  /** The same for a run that only the group's leader may have met. */
+  void noteLed(Newcomer run, int group) {
+    sightings.noteLed(run, group);
+  }
+
+  /** The run of that peer that was met last, or null if it has promised nothing. */
+  @Nullable Newcomer runOf(int peer) {
+    return sightings.lastRunOf(peer);
   }
 
   long boot() {
@@ -144,6 +158,10 @@ final class Witness implements Greeter {
   }
 
   private void check(int peer, Sighting sighting, List<Rebuild> rebuilds) {
+    if (sighting.boot() == boot) {
+      checkOwnRun(peer, sighting.address());
+      return;
+    }
     long rank = history.rankIfForgotten(sighting);
     if (rank == 0 || rank < doubts.soundFrom()) return;
     for (var rebuild : rebuilds) {
@@ -152,6 +170,17 @@ final class Witness implements Greeter {
         return;
       }
     }
+    doubtAll(peer, rank);
+  }
+
+  /** A machine that is restored with its memory goes on in the same run. */
+  private void checkOwnRun(int peer, long address) {
+    if (address <= Math.max(promisedAddress.get(), forgottenAddress)) return;
+    forgottenAddress = address;
+    doubtAll(peer, history.rank());
+  }
+
+  private void doubtAll(int peer, long rank) {
     LOG.warn("Node {} has seen more on this node's disk than it holds", peer);
     outrank(rank);
     raise(doubts.withSoundFrom(rank + 1));

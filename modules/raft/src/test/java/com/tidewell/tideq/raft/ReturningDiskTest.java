@@ -49,6 +49,58 @@ class ReturningDiskTest {
     assertThat(nodes.currentLeader(SHARED)).isZero();
   }
 
+  @Story
+  void followerThatNeverMetTheEmptyRunKnowsOfItFromItsLeader(long seed) {
+    var trio = new Trio(seed);
+    var nodes = trio.nodes;
+    trio.write(1, 5);
+    int leader = trio.leader();
+    int rebuilt = trio.follower(0);
+    int behind = trio.follower(1);
+    trio.simulation.runFor(2_000);
+    var disk = takeDisk(nodes, rebuilt);
+    nodes.network().cut(rebuilt, behind);
+    nodes.network().cut(behind, rebuilt);
+    runWithoutDisks(nodes, rebuilt);
+    nodes.crash(behind);
+    trio.write(6, 10);
+    nodes.crash(leader);
+
+    nodes.rollBack(rebuilt, disk);
+    nodes.heal();
+    nodes.restart(behind);
+    nodes.restart(rebuilt);
+    trio.simulation.runFor(10_000);
+
+    assertThat(trio.hasLeader()).isFalse();
+    nodes.restart(leader);
+    trio.simulation.runFor(10_000);
+    assertThat(trio.read(behind)).isEqualTo(Trio.numbers(1, 10));
+  }
+
+  /** No simulated process can go back in time, so the peer is told of a later stamp instead. */
+  @Story
+  void runThatWasRestoredWithItsMemoryIsSuspectOnce(long seed) {
+    var trio = new Trio(seed);
+    trio.write(1, 5);
+    int restored = trio.follower(0);
+    var own = trio.nodes.greeter(restored);
+    var witness = trio.nodes.greeter(trio.leader());
+    witness
+        .meet(restored, witness.greeting(restored), own.greeting(trio.leader()))
+        .stamped(own.stamp() + 1_000_000);
+    var greeting = witness.greeting(restored);
+
+    own.greeted(trio.leader(), greeting, () -> {});
+
+    trio.simulation.runUntil(() -> trio.replica(restored).status().suspect());
+    trio.simulation.runUntil(() -> !trio.replica(restored).status().suspect());
+    trio.simulation.checkAlways(
+        () -> assertThat(trio.replica(restored).status().suspect()).isFalse());
+    own.greeted(trio.leader(), greeting, () -> {});
+    trio.simulation.runFor(2_000);
+  }
+
   private static SimulatedNodes<Map<Integer, Ledger>> start(long seed) {
     var nodes =
         new SimulatedNodes<Map<Integer, Ledger>>(

@@ -46,6 +46,28 @@ class RollCallTest {
   }
 
   @Story
+  void leaderThatLostItsLastSyncTakesItBackBeforeItsHolderIsGone(long seed) {
+    var trio = new Trio(seed);
+    int leader = trio.leader();
+    int holder = trio.follower(0);
+    int behind = trio.follower(1);
+    trio.simulation.runFor(1_000);
+    trio.nodes.isolate(behind);
+    var image = trio.nodes.image(leader);
+    trio.write(1, 1);
+    trio.nodes.rollBack(leader, image);
+    trio.nodes.restart(leader);
+    trio.simulation.runFor(300);
+
+    trio.nodes.crash(holder);
+    trio.nodes.heal();
+    trio.simulation.runFor(10_000);
+    trio.nodes.restart(holder);
+
+    assertAllHold(trio, numbers(1, 1));
+  }
+
+  @Story
   void replicasThatWereGivenUpElectNobodyBeforeAFarSurvivorIsHeard(long seed) {
     var trio = new Trio(seed);
     trio.write(1, 5);

@@ -11,6 +11,7 @@ import com.tidewell.tideq.raft.Message.Vote;
 import com.tidewell.tideq.raft.Message.VoteRequest;
 import com.tidewell.tideq.raft.Message.Vouch;
 import java.util.ArrayList;
+import java.util.List;
 
 /** Orders of events that are too rare for random faults to find reliably. */
 class ScriptedPeersTest {
@@ -37,7 +38,7 @@ class ScriptedPeersTest {
     puppets.say(2, append(1, 0, 0, 0, 10, 11));
     puppets.simulation.runFor(60);
     puppets.say(3, append(2, 0, 0, 0, 20));
-    puppets.say(3, new Heartbeat(2, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE));
+    puppets.say(3, new Heartbeat(2, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE, List.of()));
 
     puppets.simulation.runUntil(
         () -> puppets.heard(3, Ack.class).stream().anyMatch(ack -> ack.synced == 1));
@@ -55,7 +56,7 @@ class ScriptedPeersTest {
     assertThat(puppets.ledger.values).isEmpty();
 
     // It has overtaken the third entry, which must not wait once it comes.
-    puppets.say(2, new Heartbeat(1, 1, 3, 0, 0, Long.MAX_VALUE, Trouble.NONE));
+    puppets.say(2, new Heartbeat(1, 1, 3, 0, 0, Long.MAX_VALUE, Trouble.NONE, List.of()));
     assertThat(puppets.ledger.values).hasSize(2);
     puppets.say(2, append(1, 2, 1, 2, 3));
     assertThat(puppets.ledger.values).hasSize(3);
@@ -68,11 +69,11 @@ class ScriptedPeersTest {
   @Story
   void newRoundIsAnsweredAtOnceAndRepeatsOnlyOnceATick(long seed) {
     var puppets = new Puppets(seed);
-    puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE));
+    puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE, List.of()));
     assertThat(puppets.heard(2, Ack.class)).hasSize(1);
 
     for (int repeat = 0; repeat < 10; repeat++)
-      puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE));
+      puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, Long.MAX_VALUE, Trouble.NONE, List.of()));
     puppets.simulation.runFor(300);
 
     assertThat(puppets.heard(2, Ack.class)).hasSizeBetween(2, 3);
@@ -100,7 +101,7 @@ class ScriptedPeersTest {
   void replicaWhoseAppliedEntriesTheOthersForgotStopsAndAgreesToNothing(long seed) {
     var puppets = new Puppets(seed);
     puppets.say(2, append(1, 0, 0, 0, 10, 11, 12));
-    puppets.say(2, new Heartbeat(1, 1, 3, 3, 0, Long.MAX_VALUE, Trouble.NONE));
+    puppets.say(2, new Heartbeat(1, 1, 3, 3, 0, Long.MAX_VALUE, Trouble.NONE, List.of()));
 
     assertThatThrownBy(() -> puppets.say(3, append(2, 1, 1, 0, 20)))
         .hasStackTraceContaining("entry 2 of group 0 would be replaced");

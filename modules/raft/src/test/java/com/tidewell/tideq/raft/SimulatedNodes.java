@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.simkit.SimDisk;
@@ -112,6 +113,10 @@ public final class SimulatedNodes<T> {
 
   public NodeStorage storage(int node) {
     return boots.get(node).storage;
+  }
+
+  Greeter greeter(int node) {
+    return boots.get(node).raft.greeter();
   }
 
   public SimProcess process(int node) {

@@ -196,8 +196,8 @@ final class Group implements GroupStorage {
   }
 
   @Override
-  public boolean isSpent() {
-    return node.room.isSpent();
+  public long unspentBytes() {
+    return node.room.unspentBytes();
   }
 
   @Override

@@ -127,8 +127,8 @@ public interface GroupStorage {
   /** Whether half the reserve is gone too. Only a group that is stuck without them takes bodies. */
   boolean isExhausted();
 
-  /** Whether three quarters of the reserve are gone. The rest is never for bodies. */
-  boolean isSpent();
+  /** What is left before three quarters of the reserve are gone. The rest is never for bodies. */
+  long unspentBytes();
 
   /** How long the oldest unsynced record of the node has waited. */
   long stalledMillis();

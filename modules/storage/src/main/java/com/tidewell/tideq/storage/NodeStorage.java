@@ -65,6 +65,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
     Recovery.format(disk, disk.newWorker("format").random());
   }
 
+  /** Whether it holds no data, and so can be formatted. */
+  public static boolean isBlank(Disk disk) {
+    return Recovery.isBlank(disk);
+  }
+
   /**
    * Recovers whatever the disk holds, and takes the disk over.
    *
@@ -127,6 +132,16 @@ public final class NodeStorage implements Storage, AutoCloseable {
   @Override
   public long roomBytes() {
     return Math.max(0, room.bytes());
+  }
+
+  @Override
+  public long roomForMovesBytes() {
+    return room.untroubledBytes();
+  }
+
+  @Override
+  public boolean isExhausted() {
+    return room.isExhausted();
   }
 
   @Override

@@ -72,6 +72,12 @@ final class Room {
     return unreservedBytes() < comfortBytes();
   }
 
+  /** How much more can be stored before tenants may be refused. */
+  long untroubledBytes() {
+    return Math.max(
+        0, (unreservedBytes() - logBytes / SHORT_DIVISOR) / (SHORT_DIVISOR + 1) * SHORT_DIVISOR);
+  }
+
   boolean isNearlyShort() {
     return unreservedBytes() < comfortBytes() * 5 / 4;
   }
@@ -88,8 +94,9 @@ final class Room {
     return bytes() < settings.reserveBytes() / 2;
   }
 
-  boolean isSpent() {
-    return bytes() < settings.reserveBytes() / 4;
+  /** What is left before it is spent. */
+  long unspentBytes() {
+    return Math.max(0, bytes() - settings.reserveBytes() / 4);
   }
 
   /** Whether the log or a checkpoint waits for room on the device. */

@@ -41,6 +41,12 @@ public interface Storage {
   /** What may still be stored, the reserve included. */
   long roomBytes();
 
+  /** What replicas that move here may take, without any tenant being refused for it. */
+  long roomForMovesBytes();
+
+  /** Whether half of the reserve is gone. */
+  boolean isExhausted();
+
   /** The size of the log, as of the last second or so. */
   long logBytes();
 

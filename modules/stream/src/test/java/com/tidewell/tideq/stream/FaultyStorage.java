@@ -108,8 +108,8 @@ final class FaultyStorage implements GroupStorage {
   }
 
   @Override
-  public boolean isSpent() {
-    return real.isSpent();
+  public long unspentBytes() {
+    return real.unspentBytes();
   }
 
   @Override

@@ -278,6 +278,25 @@ class StreamWritesTest {
     assertThat(cluster.on(cluster.leader()).releasedThrough(ORDERS)).isEqualTo(10);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10_000})
+  void anExhaustedReplicaSpendsNothingOnMoreThanItCanHold(long behindMillis) {
+    int small = cluster.follower();
+    int leader = cluster.leader();
+    cluster.appendAll(ORDERS, 1, 5);
+    cluster.simulation.runFor(3_000);
+    cluster.nodes.disk(small).leaveFree(170 << 10);
+    cluster.simulation.runFor(1_000);
+    cluster.appendAll(ORDERS, 6, 3_000);
+    cluster.simulation.runFor(behindMillis);
+    long room = cluster.nodes.storage(small).roomBytes();
+
+    cluster.nodes.crash(leader);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.nodes.storage(small).roomBytes()).isGreaterThan(room - (32 << 10));
+  }
+
   @Test
   void aLeaderTooBusyForEntriesStillAnswersARetry() {
     var narrow = new SimulatedStream(1, RaftSettings.defaults().withBuffers(4_000, 4_000, 4_000));
