@@ -56,6 +56,10 @@ final class Mover {
 
     long term;
     boolean failing;
+
+    /** The target has had no room, so one message is enough to find out when it has. */
+    boolean probing;
+
     long purgedThrough;
 
     /** The target's first answer since this leader last sent anything, or null. */
@@ -142,7 +146,7 @@ final class Mover {
             ? batch(lane, Iterables.filter(waiting, sequence -> sequence <= lane.purgedThrough))
             : List.<Move>of();
     long untilQuietMillis = lane.triedMillis + QUIET_MILLIS - stores.loop().nowMillis();
-    if (purged.isEmpty()) seekMemory(lane, batch(lane, waiting));
+    if (purged.isEmpty()) seekMemory(lane, nextBatch(lane));
     else if (untilQuietMillis > 0) stores.loop().schedule(untilQuietMillis, () -> step(lane));
     else replace(lane, purged, null, (record, _) -> record.finish(stores.stateMillis()));
   }
@@ -151,6 +155,10 @@ final class Mover {
     var view = stores.isLeader() ? views.get(lane.subject) : null;
     var departures = view == null ? null : view.departures();
     return departures == null ? List.of() : departures.to(lane.target);
+  }
+
+  private List<Move> nextBatch(Lane lane) {
+    return batch(lane, lane.probing ? Iterables.limit(waiting(lane), 1) : waiting(lane));
   }
 
   private List<Move> batch(Lane lane, Iterable<Long> sequences) {
@@ -199,7 +207,7 @@ final class Mover {
 
   private void takeTurn(Lane lane) {
     if (memory.isSilent(lane.target.shard())) retryLater(lane);
-    else read(lane, batch(lane, waiting(lane)));
+    else read(lane, nextBatch(lane));
   }
 
   private void read(Lane lane, List<Move> moves) {
@@ -255,6 +263,7 @@ final class Mover {
                 lane,
                 new Call.Admit(lane.subject, messages),
                 reply -> {
+                  lane.probing = reply.equals(new Reply.Refused(Refusal.DISK_FULL));
                   if (reply instanceof Reply.Admitted(int count))
                     end(lane, moves.subList(0, messages.size()), count);
                   else retryLater(lane);

@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -121,5 +122,23 @@ class MoveTargetsTest {
     shards.simulation.runFor(100);
 
     assertThat(replies).containsExactly(new Reply.Messages(List.of()));
+  }
+
+  @Test
+  void fullTargetIsOfferedOneMessageAtATimeAndGetsAllOnceItHasRoom() {
+    var dead = shards.queueOn(1, STANDARD);
+    source.deadLetterTo(dead.part, 1);
+    exhaust(source, IntStream.range(0, 10).mapToObj(i -> "poison " + i).toList());
+    shards.fullShards.add(1);
+    source.receive(10, 30);
+    shards.simulation.runFor(2_000);
+
+    shards.refusedMoves = 0;
+    shards.simulation.runFor(10_000);
+    assertThat(shards.refusedMoves).isBetween(1, 11);
+
+    shards.fullShards.clear();
+    shards.simulation.runFor(2_000);
+    assertThat(dead.tally().visible()).isEqualTo(10);
   }
 }

@@ -81,6 +81,11 @@ final class SimulatedShards {
 
   boolean courierLosesReplies;
 
+  /** The shards that refuse moves for lack of room, and how many messages they have refused. */
+  final Set<Integer> fullShards = new HashSet<>();
+
+  int refusedMoves;
+
   /** How long a call to another shard is under way. */
   long courierDelayMillis;
 
@@ -313,6 +318,11 @@ final class SimulatedShards {
   }
 
   private void carry(Part part, Call<?> call, Consumer<Reply> done) {
+    if (call instanceof Call.Admit admit && fullShards.contains(part.shard())) {
+      refusedMoves += admit.messages().size();
+      done.accept(new Reply.Refused(Refusal.DISK_FULL));
+      return;
+    }
     var unavailable = new Reply.Refused(Refusal.UNAVAILABLE);
     Runnable deliver =
         () ->
