@@ -1,0 +1,66 @@
+package com.tidewell.tideq.storage.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.base.disk.CorruptPagesException;
+import com.tidewell.tideq.storage.StorageSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A directory stands in for a file with a bad sector: it opens, and then its reads fail. */
+@EnabledOnOs(OS.LINUX)
+class UnreadablePagesTest {
+  private static final StorageSettings SETTINGS = StorageSettings.of(0);
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createPages() {
+    open();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST-", "CURRENT"})
+  void fileThatOpensAndCannotBeReadIsDamage(String prefix) throws IOException {
+    Files.createDirectory(remove(prefix));
+
+    assertThatThrownBy(this::open).isInstanceOf(CorruptPagesException.class);
+  }
+
+  @Test
+  void fileThatCannotBeOpenedIsNoReasonToRebuild() throws IOException {
+    var lock = remove("LOCK");
+    Files.createSymbolicLink(lock, lock);
+
+    assertThatThrownBy(this::open).isExactlyInstanceOf(UncheckedIOException.class);
+    assertThat(directory.resolve("pages/CORRUPT")).doesNotExist();
+  }
+
+  private Path remove(String prefix) throws IOException {
+    try (var files = Files.list(directory.resolve("pages"))) {
+      var file =
+          files
+              .filter(each -> each.getFileName().toString().startsWith(prefix))
+              .findAny()
+              .orElseThrow();
+      Files.delete(file);
+      return file;
+    }
+  }
+
+  private void open() {
+    try (var disk = LocalDisk.open(directory, SETTINGS, _ -> {})) {
+      disk.openPages().close();
+    }
+  }
+}
