@@ -1,6 +1,6 @@
 # A copy of a cluster at new addresses talked to the original
 
-**Fixed.**
+**Fixed**, for a copy in which every founder has a new address. **Open** for one that keeps a live founder's.
 
 **Found by** an independent tester of the operator's tools. A cold copy of a cluster with two joined nodes ran beside the original, with every address in its files edited. Purges on the copy destroyed the original's messages. After a plain move, the joined nodes could not reach each other.
 
@@ -12,4 +12,7 @@
 
 **Test.** `CopiedClusterTest`.
 
-**Cost.** About 9 bytes for each founder in a greeting, for 64 at most. When every founder moves, a joined node has no links until its own file says so. A copy that keeps a founder's address cannot be told from the original.
+**Cost.** About 9 bytes for each founder in a greeting, for 64 at most. When every founder moves, a joined node has no links until its own file says so.
+
+**What is left.** Take two histories. In one, founders 1 and 2 are moved to new hosts. In the other they are copied, and the originals are just then out of reach. Node 3 gets the same greetings in both, and must link in the first.
+While the originals do talk to it, it could notice two live runs of one node. That was not built. `SiteTest` has a test that is expected to fail.

@@ -1,6 +1,6 @@
 # A replaced node deleted the last good copy of a body on its return
 
-**Fixed**, but for the log that recovery sets aside.
+**Fixed.**
 
 **Found by** the project's own simulation, and written down as a [choice](missing-bodies.md): to wait for a dead node would leave every other message a replica short.
 
@@ -13,5 +13,5 @@ The shard's replicas read all of theirs, and fetch from it what they lack. It de
 
 **Cost.** Such a node frees its disk later, by one reading of the shard, and not while the shard lacks a majority.
 
-**What remains.** A node whose storage cannot be recovered sets its log aside, and deletes it if the refill needs the room and every group has a leader.
-Nothing can read that log, whose index is lost, so keeping it would save no message and would leave the node's shards a replica short. We did not try to write a reader.
+**The log that recovery sets aside** is [kept](bug-old-log-deleted-for-room.md) too, while [no current replica](bug-empty-replica-vouched-for-bodies.md) has every body. Nothing reads it, since its index is lost.
+A body that only it holds has been damaged on all three replicas, and is reported as lost. We did not try to write a reader.

@@ -1,6 +1,6 @@
 # After `accept-loss` on disks under their reserve, no queue ever opened
 
-**Fixed**, for disks that have at least half of their reserve.
+**Fixed**, for disks that have at least half of their reserve. **Open** for the rest.
 
 **Found by** an independent tester of the operator's tools, on three nodes with 42 MB free and a reserve of 55. After 100 s nothing was copied, and the closed queues could be neither drained nor purged.
 
@@ -16,4 +16,5 @@ The second allowed 120 s and failed with the fix too, which looked like a stall.
 
 **Cost.** During such a copy a node can dip under half its reserve, by the pages that are under way, and its other streams then fall behind until cleanup has run.
 
-**What is left.** If live data alone leaves a replica with under half its reserve, and no majority has room, the copy still waits until room is added. No test shows that.
+**What is left.** If live data alone leaves a replica with under half its reserve, and no majority has room, the copy still waits until room is added. `SalvageTest.queueOnDisksThatAreUnderHalfTheirReserveIsSalvaged` is expected to fail.
+No fix was built. A lower threshold would only move the limit, and take the room that deletes and checkpoints need. A real fix gives bodies a new subject without copying them.

@@ -4,10 +4,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- A founder can adopt a joined node's directory of format 2, which names no owner.
-- A follower that never met a node's empty run notes no doubt for its group. A machine that is restored with its memory is not seen as a rollback.
-- `accept-loss` is not bound to the preview that was confirmed.
-- A copy of a cluster that keeps a live founder's address still reaches the original.
+- A machine that is restored with its memory holds no roll call, so it may vote before a witness has greeted it. If it writes past the lost address first, nobody notices.
 - `tideq send` exits with 0 and sends nothing if its body is `--version` or `-h=true`, with no `--` before it.
 
 ## Stalls and refusals
@@ -18,11 +15,8 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - A node that is cut from a shard's three replicas answers 503, though its peers reach them. One just cut from the catalog served no new key for 12 s.
 - `CreateQueue` got 503 in 6 of 7 calls just after two nodes paused, and in a fifth of 600 calls that shared a doubtful ID.
 - With one node out and commits near 3 s, receives get 503, some after claiming. With a cut link and a slow third disk, a shard's two leads stayed apart for 90 s.
-- A target with full disks is sent each batch of moves again every second. A drained node with a full disk stayed unready.
-- A salvage on disks with under half of their reserve left keeps its queues closed until room is added.
 - A restart just after all nodes woke made the others answer 503 for half a second.
-- A bad sector under `pages/` stops its node at every start. Links between members are not counted among the open files.
-- `join` into a folder with data admits the node before it fails. `dev` exits once its first tenant's key is revoked. `bench` once ended on a 503.
+- `dev` exits once its first tenant's key is revoked. `bench` once ended on a 503.
 - Delayed messages can expire without counting in `tideq_nearing_retention_messages`.
 
 ## Tests

@@ -111,7 +111,12 @@ public interface Admin {
       long lastIndex,
       boolean suspect,
       long missingBodies,
-      boolean kept) {}
+      boolean kept) {
+    /** Names this replica with just this log. */
+    public String mark() {
+      return group + ":" + node + ":" + lastTerm + ":" + lastIndex;
+    }
+  }
 
   /** What {@link #acceptLoss} would choose from just now, or its refusal. It changes nothing. */
   CompletableFuture<List<Remnant>> previewLoss(int shard, Set<Integer> goneNodes);
@@ -121,9 +126,15 @@ public interface Admin {
    * from the replica that holds most. Acknowledged work may be undone. Safe to repeat.
    *
    * @param goneNodes nodes whose data will never return; every replica out of reach must be named
+   * @param keep unless it is empty, the call is rejected if it would keep a replica whose {@link
+   *     Remnant#mark} is not among these
    * @return the nodes whose replicas were kept
    */
-  CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes);
+  CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes, Set<String> keep);
+
+  default CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
+    return acceptLoss(shard, goneNodes, Set.of());
+  }
 
   /**
    * Deletes the visible messages of which every replica has said that it lacks the body.

@@ -125,8 +125,7 @@ public final class Node {
           new LaneDirectory(loop, catalog, index, tenantIndex, router, lobby, holdings));
     }
     var hosting = new Hosting(spec.id(), catalog, hosts);
-    var control =
-        new Control(home, peers.getFirst(), catalog, hosting, spec.cpuMillis(), storage::roomBytes);
+    var control = new Control(home, peers.getFirst(), catalog, hosting, spec.cpuMillis(), storage);
     home.execute(() -> {
       catalog.start(storage);
       hosting.start(storage);
@@ -200,6 +199,11 @@ public final class Node {
    */
   public void shareVitals(Supplier<SortedMap<String, Long>> source) {
     control.shareVitals(source);
+  }
+
+  /** As its copy of the catalog has them, once that is loaded. */
+  public int memberCount() {
+    return catalog.topology().members().size();
   }
 
   /** How many replicas each shard should have, as the catalog should. */

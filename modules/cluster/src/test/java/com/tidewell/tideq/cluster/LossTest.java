@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -399,5 +400,32 @@ class LossTest {
     cluster.start(3);
     cluster.awaitReady();
     assertThat(cluster.lookUp(1, "recent")).isEqualTo(recent);
+  }
+
+  @Test
+  void lossIsNotAcceptedOnAnotherReplicaThanThePreviewHasShown() {
+    var old = cluster.queueOnEachShard(1).get(SHARD);
+    jobs(0, 20).forEach(job -> cluster.send(2, old, job));
+    cluster.simulation.runFor(500);
+    cluster.kill(1, 4, 5);
+    wipeAndStart(1, 5);
+    cluster.start(4);
+    cluster.simulation.runFor(10_000);
+    var keep =
+        cluster
+            .<List<Admin.Remnant>>on(2, node -> node.admin().previewLoss(SHARD, Set.of(4)))
+            .stream()
+            .filter(Admin.Remnant::kept)
+            .map(Admin.Remnant::mark)
+            .collect(Collectors.toSet());
+    Runnable accept = () -> cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of(4), keep));
+
+    cluster.kill(4);
+    assertThatThrownBy(accept::run).hasMessageContaining("changed since the preview");
+
+    cluster.start(4);
+    cluster.simulation.runFor(5_000);
+    accept.run();
+    assertThat(cluster.drain(2, awaitFreshSubject(old))).isEqualTo(jobs(0, 20));
   }
 }

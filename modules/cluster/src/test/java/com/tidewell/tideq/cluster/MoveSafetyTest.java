@@ -201,6 +201,24 @@ class MoveSafetyTest {
     assertThat(cluster.hosts(SHARD)).as("only node 2 has every body").contains(3);
   }
 
+  @Test
+  void aNodeThatOnlyOffersItsBodiesIsReady() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    cluster.join(1, 4, "");
+    cluster.kill(3);
+    shard.awaitMoveOff(3);
+    cluster.eventually(60_000, () -> cluster.hosts(Admin.CATALOG).contains(4));
+    List.of(1, 2, 4).forEach(shard::damage);
+    cluster.setBodyTraffic(3, SHARD, false);
+
+    cluster.start(3);
+    cluster.simulation.runFor(30_000);
+
+    assertThat(cluster.hosts(SHARD)).contains(3);
+    assertThat(cluster.node(3).backend(0).admin().isReady()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"0", "100", "200", "300"})
   void aMoveWhoseNewNodeDiesAfterItsOldOneGoesOnToAThird(long delayMillis) {

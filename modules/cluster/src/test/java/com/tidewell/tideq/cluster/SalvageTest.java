@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -253,6 +254,19 @@ class SalvageTest {
     awaitSalvage();
 
     assertThat(cluster.drain(2, queue(lost))).hasSizeGreaterThan(600).isEqualTo(jobs);
+  }
+
+  @Test
+  @KnownBug("After accept-loss, queues stay closed while a replica has under half of its reserve")
+  void queueOnDisksThatAreUnderHalfTheirReserveIsSalvaged() {
+    fillDisks();
+    cluster.simulation.runFor(10_000);
+    restartWithDisksOf(cluster.disk(1).usedBytes() + (128 << 10));
+
+    acceptLoss();
+    cluster.simulation.runFor(180_000);
+
+    awaitSalvage();
   }
 
   @Test

@@ -265,7 +265,8 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
+  public CompletableFuture<List<Integer>> acceptLoss(
+      int shard, Set<Integer> goneNodes, Set<String> keep) {
     return found(null, Refusal.UNAVAILABLE);
   }
 

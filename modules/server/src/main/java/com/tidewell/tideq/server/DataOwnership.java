@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server;
 
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.disk.Disk;
@@ -10,6 +11,8 @@ import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Owner;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Keeps a node off another's data. What that data remembers of its own peers would make sound nodes
@@ -54,9 +57,17 @@ final class DataOwnership {
         "a node of a cluster with another secret");
     var sighted = RaftNode.sightedNodes(inspector);
     require(
-        !sighted.contains(config.id())
-            || config.founders().stream().allMatch(founder -> sighted.contains(founder.id())),
+        !sighted.contains(config.id()) || sighted.containsAll(possibleWriters(inspector)),
         "another node of this cluster");
+  }
+
+  private Set<Integer> possibleWriters(Inspector inspector) {
+    var nodes = new HashSet<Integer>();
+    config.founders().forEach(founder -> nodes.add(founder.id()));
+    for (var member : SavedCopy.changedMembers(inspector)) {
+      if (member.role() != Member.Role.REMOVED) nodes.add(member.id());
+    }
+    return nodes;
   }
 
   private void require(boolean isOwn, String writer) {

@@ -44,11 +44,20 @@ public final class NodeProcess {
     var _ = server.servePeers();
   }
 
-  /** Makes the directory of a node that has never run. */
-  public static void create(Path nodeDir, NodeConfig config) throws IOException {
+  /** Makes the directory if need be, and refuses it if {@link #create} could not use it. */
+  public static void requireUnused(Path nodeDir, NodeConfig config) throws IOException {
     UserException.require(
         !Files.exists(NodeConfig.file(nodeDir)), nodeDir + " already holds a node");
     Files.createDirectories(nodeDir);
+    try (var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail)) {
+      UserException.require(
+          NodeStorage.isBlank(disk), NodeConfig.dataDir(nodeDir) + " already holds data");
+    }
+  }
+
+  /** Makes the directory of a node that has never run. */
+  public static void create(Path nodeDir, NodeConfig config) throws IOException {
+    requireUnused(nodeDir, config);
     try (var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail)) {
       NodeStorage.format(disk);
       new DataOwnership(config, nodeDir, disk).mark();

@@ -41,7 +41,7 @@ public final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
 
   private final NodeConfig config;
-  private final OpenFiles files = OpenFiles.ofThisProcess();
+  private final OpenFiles files;
   private final NodeTls tls;
   private final LoopGroup loopGroup;
   private final List<Loop> loops;
@@ -100,6 +100,8 @@ public final class NodeServer implements AutoCloseable {
         };
     node = on(loops.getFirst(), () -> Node.start(spec, raftSettings, storage, loops, network));
     mesh = joined.join();
+    int peers = on(loops.getFirst(), node::memberCount) - 1;
+    files = OpenFiles.ofThisProcess().withPeers(peers, loops.size());
     var monitor =
         new Monitor(
             node,

@@ -14,6 +14,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.Replica;
+import com.tidewell.tideq.storage.Storage;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ public final class Control {
   private final Hosting hosting;
   private final Lookout lookout;
   private final LongSupplier cpuMillis;
-  private final LongSupplier roomBytes;
+  private final Storage storage;
   private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
 
   public Control(
@@ -49,14 +50,14 @@ public final class Control {
       Catalog catalog,
       Hosting hosting,
       LongSupplier cpuMillis,
-      LongSupplier roomBytes) {
+      Storage storage) {
     this.self = peers.self();
     this.home = home;
     this.exchange = new Exchange(home, peers, Ports.CONTROL, catalog.topology());
     this.catalog = catalog;
     this.hosting = hosting;
     this.cpuMillis = cpuMillis;
-    this.roomBytes = roomBytes;
+    this.storage = storage;
     lookout = new Lookout(self, home, exchange, catalog.topology(), hosting);
     hosting.bequeathBy(new Bequests(self, home, exchange, catalog.topology())::settle);
   }
@@ -226,7 +227,8 @@ public final class Control {
                 new Report(
                     self,
                     cpuMillis(),
-                    roomBytes.getAsLong(),
+                    storage.roomForMovesBytes(),
+                    storage.isExhausted(),
                     catalog.restorableRevision(),
                     groups,
                     shards,

@@ -187,10 +187,13 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> acceptLoss(int shard, Set<Integer> goneNodes) {
+  public CompletableFuture<List<Integer>> acceptLoss(
+      int shard, Set<Integer> goneNodes, Set<String> keep) {
     return Job.start(
         loop,
-        job -> surveyShard(job, shard, survey -> lastResort.accept(job, shard, goneNodes, survey)));
+        job ->
+            surveyShard(
+                job, shard, survey -> lastResort.accept(job, shard, goneNodes, keep, survey)));
   }
 
   @Override

@@ -29,39 +29,45 @@ final class LastResort {
   }
 
   void preview(Job<List<Admin.Remnant>> job, int shard, Set<Integer> goneNodes, Survey survey) {
-    withLostGroups(
-        job,
-        shard,
-        goneNodes,
-        survey,
-        lost -> {
-          var remnants = new ArrayList<Admin.Remnant>();
-          for (int group : lost) {
-            int kept = survivor(survey, group);
-            survey.replicas(group).stream()
-                .sorted(Comparator.comparingInt(Report.Seen::node))
-                .forEach(seen ->
-                    remnants.add(
-                        new Admin.Remnant(
-                            Groups.kind(group),
-                            seen.node(),
-                            seen.status().lastTerm(),
-                            seen.status().lastIndex(),
-                            seen.status().suspect(),
-                            survey.bodies(group, seen.node()).missing(),
-                            seen.node() == kept)));
-          }
-          job.succeed(remnants);
-        });
+    withLostGroups(job, shard, goneNodes, survey, lost -> job.succeed(remnants(survey, lost)));
   }
 
-  void accept(Job<List<Integer>> job, int shard, Set<Integer> goneNodes, Survey survey) {
+  private static List<Admin.Remnant> remnants(Survey survey, List<Integer> groups) {
+    var remnants = new ArrayList<Admin.Remnant>();
+    for (int group : groups) {
+      int kept = survivor(survey, group);
+      survey.replicas(group).stream()
+          .sorted(Comparator.comparingInt(Report.Seen::node))
+          .forEach(seen ->
+              remnants.add(
+                  new Admin.Remnant(
+                      Groups.kind(group),
+                      seen.node(),
+                      seen.status().lastTerm(),
+                      seen.status().lastIndex(),
+                      seen.status().suspect(),
+                      survey.bodies(group, seen.node()).missing(),
+                      seen.node() == kept)));
+    }
+    return remnants;
+  }
+
+  void accept(
+      Job<List<Integer>> job, int shard, Set<Integer> goneNodes, Set<String> keep, Survey survey) {
     withLostGroups(
         job,
         shard,
         goneNodes,
         survey,
         lost -> {
+          var chosen =
+              remnants(survey, lost).stream().filter(Admin.Remnant::kept).map(Admin.Remnant::mark);
+          if (!keep.isEmpty() && !chosen.allMatch(keep::contains)) {
+            job.reject(
+                "The replicas of %s have changed since the preview. Nothing was done: look at them again.",
+                Groups.describe(shard));
+            return;
+          }
           Runnable crown = () -> crownSurvivors(job, lost, survey);
           if (shard == Groups.CATALOG_SHARD) crown.run();
           else closeSubjects(job, shard, crown);

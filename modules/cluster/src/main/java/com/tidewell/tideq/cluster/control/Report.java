@@ -15,6 +15,7 @@ import java.util.TreeMap;
 /**
  * What one node says of itself and of each of its replicas.
  *
+ * @param roomBytes what replicas that move there may take
  * @param restorableRevision how new its copy of the catalog is, or 0 if that is not whole
  * @param shards one for each of its shards
  */
@@ -22,6 +23,7 @@ record Report(
     int node,
     long cpuMillis,
     long roomBytes,
+    boolean exhausted,
     long restorableRevision,
     List<Seen> groups,
     List<Usage> shards,
@@ -105,6 +107,7 @@ record Report(
     out.number(node)
         .number(cpuMillis)
         .number(roomBytes)
+        .bool(exhausted)
         .number(restorableRevision)
         .list(groups)
         .list(shards);
@@ -116,6 +119,7 @@ record Report(
         in.smallNumber(),
         in.number(),
         in.number(),
+        in.bool(),
         in.number(),
         in.list(Seen::decode),
         in.list(Usage::decode),

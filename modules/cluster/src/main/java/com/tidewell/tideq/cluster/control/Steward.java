@@ -44,8 +44,7 @@ public final class Steward {
   private static final long MOST_REST_MILLIS = 3_600_000;
 
   /** What the latest survey found. */
-  private record Findings(
-      Health health, Map<Integer, Long> heldBytes, Map<Integer, Long> roomBytes) {}
+  private record Findings(Health health, Survey survey) {}
 
   private final Catalog catalog;
   private final Topology topology;
@@ -132,8 +131,7 @@ public final class Steward {
   private void review(Job<Boolean> round, Survey survey) {
     long now = home.nowMillis();
     var leaderless = findings == null ? Set.<Integer>of() : findings.health().leaderless();
-    findings =
-        new Findings(watch.assess(survey, topology, now), survey.heldBytes(), survey.roomBytes());
+    findings = new Findings(watch.assess(survey, topology, now), survey);
     long restMillis =
         Math.max(LEAST_SURVEY_MILLIS, SURVEY_MILLIS_PER_NODE * topology.members().size());
     // A lead that was only being handed over must not hold up the plan for a whole rest.
@@ -193,7 +191,8 @@ public final class Steward {
     }
     var weights = catalog.tables().weights.sorted();
     boolean mayTrade = home.nowMillis() >= exchangeDueMillis && gate.isOpen(placements, weights);
-    var loads = new Loads(weights, findings().heldBytes(), findings().roomBytes(), mayTrade);
+    var survey = findings().survey();
+    var loads = new Loads(weights, survey.heldBytes(), survey.roomBytes(placements), mayTrade);
     var changes = Planner.plan(members, placements, findings().health(), loads, cells);
     if (mayTrade && changes.isEmpty() && isCalm(placements)) gate.close(placements, weights);
     var moves = changes.values().stream().filter(Placement::isMoving).toList();

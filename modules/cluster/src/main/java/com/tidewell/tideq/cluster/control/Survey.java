@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.control;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.stream.BodyHealth;
 import java.util.ArrayList;
@@ -191,9 +192,41 @@ final class Survey {
         .collect(Collectors.toMap(Report.Usage::shard, Report.Usage::heldBytes, Math::max));
   }
 
-  /** By node. */
-  Map<Integer, Long> roomBytes() {
-    return byNode.values().stream().collect(Collectors.toMap(Report::node, Report::roomBytes));
+  /** By node, what is left for moves once it holds all that these placements give it. */
+  Map<Integer, Long> roomBytes(Map<Integer, Placement> placements) {
+    var held = heldBytes();
+    var room = new HashMap<Integer, Long>();
+    byNode.forEach((node, report) -> room.put(node, report.roomBytes()));
+    placements.forEach((shard, placement) -> {
+      for (int node : placement.advanced().replicas()) {
+        long lacked = Math.max(0, held.getOrDefault(shard, 0L) - heldBytes(node, shard));
+        room.computeIfPresent(node, (_, bytes) -> Math.max(0, bytes - lacked));
+      }
+    });
+    return room;
+  }
+
+  private long heldBytes(int node, int shard) {
+    var report = byNode.get(node);
+    if (report == null) return 0;
+    return report.shards().stream()
+        .filter(usage -> usage.shard() == shard)
+        .mapToLong(Report.Usage::heldBytes)
+        .sum();
+  }
+
+  /** By shard with bodies, the node that has no vote in it yet, and no room to earn one. */
+  Map<Integer, Integer> stranded() {
+    var stranded = new HashMap<Integer, Integer>();
+    heldBytes()
+        .forEach((shard, bytes) -> {
+          for (var member : bytes == 0 ? List.<ReplicaStatus.Member>of() : members(shard)) {
+            var report = byNode.get(member.node());
+            if (!member.voter() && report != null && report.exhausted())
+              stranded.put(shard, member.node());
+          }
+        });
+    return stranded;
   }
 
   ClusterStatus status(Topology topology, List<ClusterStatus.BusyQueue> busyQueues) {

@@ -99,8 +99,9 @@ public final class Hosting {
     return ready && !leaving && !isCutOff();
   }
 
+  /** One that has moved hears from no leader, and does not count. */
   public boolean hasReplicas() {
-    return !running.isEmpty();
+    return running.stream().anyMatch(this::belongsHere);
   }
 
   /** Safe for any thread. */
@@ -277,8 +278,12 @@ public final class Hosting {
 
   /** While any of its groups has a leader, taking the node from a load balancer mends nothing. */
   private boolean isCutOff() {
-    var hosted = hosted();
-    return !hosted.isEmpty() && hosted.stream().allMatch(Hosted::isOutOfTouch);
+    var placed =
+        lanes.stream()
+            .flatMap(lane -> lane.hosted.entrySet().stream())
+            .filter(each -> belongsHere(each.getKey()))
+            .toList();
+    return !placed.isEmpty() && placed.stream().allMatch(each -> each.getValue().isOutOfTouch());
   }
 
   private void awaitReadiness() {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.placement;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -8,8 +9,19 @@ import java.util.Set;
  * @param up the nodes that answered
  * @param dead those that have been down for long, to the leaders of their shards too
  * @param leaderless the shards in which a group has no leader, and so cannot change its members
+ * @param stranded by shard, a newcomer whose disk has filled before it got its vote
  */
-public record Health(Set<Integer> up, Set<Integer> dead, Set<Integer> leaderless) {
+public record Health(
+    Set<Integer> up, Set<Integer> dead, Set<Integer> leaderless, Map<Integer, Integer> stranded) {
+  public Health(Set<Integer> up, Set<Integer> dead, Set<Integer> leaderless) {
+    this(up, dead, leaderless, Map.of());
+  }
+
+  /** Whether a move of that shard would wait for that node in vain. */
+  boolean isHopeless(int shard, int node) {
+    return dead.contains(node) || stranded.getOrDefault(shard, 0) == node;
+  }
+
   public boolean isDown(int node) {
     return !up.contains(node);
   }

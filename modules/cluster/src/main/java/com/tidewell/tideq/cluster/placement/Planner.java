@@ -108,14 +108,14 @@ public final class Planner {
     });
   }
 
-  /** Turns a move round if the node that it was for has gone. */
+  /** Turns a move round if the node that it was for has gone, or has filled up. */
   private void rescue(int shard, Placement placement) {
     if (placement.joining() != 0) {
-      if (!isActive(placement.joining()) || health.dead().contains(placement.joining()))
+      if (!isActive(placement.joining()) || health.isHopeless(shard, placement.joining()))
         change(shard, placement.abandoned());
     } else if (placement.leaving() != 0 && !health.isDown(placement.leaving())) {
       placement.replicas().stream()
-          .filter(health.dead()::contains)
+          .filter(node -> health.isHopeless(shard, node))
           .findFirst()
           .ifPresent(dead -> change(shard, placement.swapping(dead, placement.leaving())));
     } else if (isGone(placement.leaving())

@@ -48,6 +48,7 @@ class JointMajorityTest {
                     node,
                     0,
                     0,
+                    false,
                     0,
                     List.of(new Report.Seen(node, GROUP, JOINT)),
                     List.of(),

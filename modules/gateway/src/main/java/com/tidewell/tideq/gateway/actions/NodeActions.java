@@ -100,7 +100,8 @@ final class NodeActions {
   static CompletableFuture<Result> acceptLoss(Exchange exchange) {
     return exchange
         .admin()
-        .acceptLoss(shard(exchange), goneNodes(exchange))
+        .acceptLoss(
+            shard(exchange), goneNodes(exchange), Set.copyOf(exchange.params().texts("keep")))
         .thenApply(kept -> out -> out.numbers("keptNodes", "node", kept));
   }
 
@@ -188,6 +189,7 @@ final class NodeActions {
       out.bool("suspect", replica.suspect());
       out.number("missingBodies", replica.missingBodies());
       out.bool("kept", replica.kept());
+      out.text("mark", replica.mark());
     };
   }
 }

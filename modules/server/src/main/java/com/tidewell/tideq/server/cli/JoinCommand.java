@@ -1,11 +1,10 @@
 package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.client.ClusterFile;
-import com.tidewell.tideq.server.NodeConfig;
+import com.tidewell.tideq.server.NodeProcess;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -99,14 +98,13 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
   /** Finds what can be found before the cluster is told, since an ID is never taken back. */
   private void requireAdmissible(ClusterFile cluster, Founding founding, Hosts.Host host)
       throws IOException {
-    UserException.require(!Files.exists(NodeConfig.file(dir)), dir + " already holds a node");
     UserException.require(
         replaces == null || cluster.nodes().stream().anyMatch(node -> node.id() == replaces),
         "--replaces: the cluster file has no node " + replaces);
     founding.requireOf(tideq());
-    var _ = founding.config(1, host);
+    var config = founding.config(1, host);
     if (zone != null) confirmIfNew(zone);
-    Files.createDirectories(dir);
+    NodeProcess.requireUnused(dir, config);
   }
 
   /** A second name for one zone would put two replicas where they fail together. */

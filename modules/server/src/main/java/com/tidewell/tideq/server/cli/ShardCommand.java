@@ -82,11 +82,19 @@ final class ShardCommand extends Subcommand {
           @Nullable List<Integer> gone,
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
-    var request = Map.of("shard", shard, "goneNodes", Objects.requireNonNullElse(gone, List.of()));
-    remnants(tideq().admin("PreviewLoss", request)).toString().lines().forEach(output::note);
+    List<Integer> goneNodes = Objects.requireNonNullElse(gone, List.of());
+    var preview = tideq().admin("PreviewLoss", Map.of("shard", shard, "goneNodes", goneNodes));
+    remnants(preview).toString().lines().forEach(output::note);
+    var keep =
+        preview
+            .path("replicas")
+            .valueStream()
+            .filter(replica -> replica.path("kept").asBoolean())
+            .map(replica -> replica.path("mark").asString())
+            .toList();
     confirmation.require("may lose acknowledged messages, and bring deleted ones back", shard);
     output.print(
-        tideq().admin("AcceptLoss", request),
+        tideq().admin("AcceptLoss", Map.of("shard", shard, "goneNodes", goneNodes, "keep", keep)),
         answer ->
             "Going on from the replicas on nodes " + Table.joined(answer.path("keptNodes")) + ".");
   }

@@ -1,0 +1,53 @@
+package com.tidewell.tideq.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Moves toward nodes that have little room. */
+class RoomForMovesTest {
+  private static final String LARGE = "x".repeat(8_000);
+
+  @Test
+  void rebuildAfterADeathLeavesRoomForSends() {
+    var cluster = new TestCluster(1, 4, 16);
+    cluster.kill(1, 2, 3, 4);
+    for (int node = 1; node <= 4; node++) cluster.disk(node).setCapacity(8 << 20);
+    cluster.start(1, 2, 3, 4);
+    cluster.awaitReady();
+    var queues = cluster.queueOnEachShard(1);
+    for (int i = 0; i < 56; i++) {
+      for (var queue : queues) cluster.send(1, queue, LARGE);
+      cluster.simulation.runFor(200);
+    }
+
+    cluster.kill(4);
+    cluster.simulation.runFor(4 * TestCluster.REPLACE_AFTER_MILLIS);
+
+    for (var queue : queues) cluster.send(1, queue, LARGE);
+    assertThat(queues)
+        .filteredOn(queue -> cluster.hosts(TestCluster.shardOf(queue)).size() == 3)
+        .hasSizeGreaterThan(4);
+  }
+
+  @Test
+  void moveToANodeThatFillsUpGoesToAnother() {
+    var cluster = new TestCluster(1, 3, 1);
+    Queue queue = cluster.create(1, "orders");
+    for (int i = 0; i < 100; i++) cluster.send(1, queue, LARGE);
+    cluster.join(1, 4, "");
+    cluster.starve(4, Groups.stream(0));
+    cluster.on(1, node -> node.admin().setDraining(3, true));
+    cluster.eventually(30_000, () -> cluster.hosts(0).contains(4));
+    cluster.disk(4).leaveFree(300 << 10);
+    cluster.feedAll();
+
+    cluster.join(1, 5, "");
+
+    cluster.eventually(120_000, () -> cluster.hosts(0).equals(List.of(1, 2, 5)));
+    assertThat(cluster.drain(5, queue)).hasSize(100);
+  }
+}
