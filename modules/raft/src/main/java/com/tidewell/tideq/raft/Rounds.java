@@ -100,7 +100,7 @@ final class Rounds {
       var run = follower.trust == Trust.TRUSTED ? null : core.group.witness.runOf(follower.node);
       if (run != null) newcomers.add(run);
     }
-    return newcomers;
+    return List.copyOf(newcomers);
   }
 
   private void beat(boolean awaited) {
