@@ -3,7 +3,6 @@ package com.tidewell.tideq.acceptance;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.simkit.KnownBug;
 import java.nio.file.Files;
 import java.util.Base64;
 import java.util.SplittableRandom;
@@ -35,7 +34,6 @@ class SmallNodeTest {
   }
 
   @Test
-  @KnownBug("A node can take more memory than memoryMb")
   void theLimitsOnAndOffTheHeapFitInTheNodesMemory() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
       shrink(cluster);

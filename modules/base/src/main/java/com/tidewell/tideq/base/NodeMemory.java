@@ -10,12 +10,16 @@ public record NodeMemory(long bytes) {
   public static final NodeMemory SMALLEST = new NodeMemory(128L << 20);
 
   private static final NodeMemory DEFAULT = new NodeMemory(4096L << 20);
-  private static final long SMALL_BYTES = 512L << 20;
 
-  /** A fifth of the default memory holds the keys of over 200,000 sends a second. */
-  private static final int DEDUP_DIVISOR = 5;
+  /** Up to here the larger collector and compiler would leave no room for anything off the heap. */
+  private static final long SMALL_BYTES = 640L << 20;
 
-  private static final long LEAST_DEDUP_BYTES = 8 << 20;
+  private static final long SET_ASIDE_BYTES = 128L << 20;
+
+  /** The JVM's code, classes and threads, as measured under load. Mapped files are not counted. */
+  private static final long SMALL_RUNTIME_BYTES = 80L << 20;
+
+  private static final long LARGE_RUNTIME_BYTES = 176L << 20;
 
   /** A part of the heap, in MB on the smallest node and on a default one. */
   public enum Share {
@@ -55,6 +59,11 @@ public record NodeMemory(long bytes) {
     }
   }
 
+  /** For a process that may use this much in all. */
+  public static NodeMemory ofProcess(long bytes) {
+    return new NodeMemory(bytes - SET_ASIDE_BYTES <= SMALL_BYTES ? bytes - SET_ASIDE_BYTES : bytes);
+  }
+
   /** The launcher, which must know it before the JVM starts, has the same rule. */
   public long heapBytes() {
     return bytes <= SMALL_BYTES ? bytes * 11 / 16 : bytes / 2;
@@ -71,9 +80,21 @@ public record NodeMemory(long bytes) {
         + scale(share.defaultBytes - share.smallestBytes, heap - least, usual - least);
   }
 
-  /** Off the heap. */
+  public OffHeap offHeap() {
+    return OffHeap.of(this);
+  }
+
   public long dedupBytes() {
-    return Math.max(bytes / DEDUP_DIVISOR, LEAST_DEDUP_BYTES);
+    return offHeap().dedupBytes();
+  }
+
+  /** What the heap and the JVM leave. The collector's tables grow with the heap. */
+  public long offHeapBytes() {
+    long beside =
+        bytes <= SMALL_BYTES
+            ? bytes + SET_ASIDE_BYTES - SMALL_RUNTIME_BYTES
+            : bytes - LARGE_RUNTIME_BYTES;
+    return beside - heapBytes() - heapBytes() / 48;
   }
 
   private static long scale(long amount, long part, long whole) {

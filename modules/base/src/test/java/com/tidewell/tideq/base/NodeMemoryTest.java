@@ -19,6 +19,18 @@ class NodeMemoryTest {
   }
 
   @Test
+  void allThatLiesOffTheHeapFitsBesideItAndTheJvmAtEverySize() {
+    for (long mb = 256; mb <= 1 << 18; mb += 1 + mb / 8192) {
+      var memory = NodeMemory.ofProcess(mb * MB);
+      var parts = memory.offHeap();
+      long caches = parts.logCacheBytes() + parts.pageBytes();
+      long sum = parts.answerBytes() + parts.linkBytes() + parts.dedupBytes() * 17 / 16 + caches;
+      long jvm = (mb <= 768 ? 80 : 176) * MB;
+      assertThat(memory.heapBytes() + jvm + sum).as("%d MB", mb).isLessThanOrEqualTo(mb * MB);
+    }
+  }
+
+  @Test
   void defaultNodeHoldsWhatTheManualPromises() {
     var memory = new NodeMemory(4096 * MB);
     long queuesAndTenants = 60_000L * (768 + 1536 + 80) + 3_000L * 3 * 1024;
@@ -28,6 +40,7 @@ class NodeMemoryTest {
         .isTrue();
     assertThat(FairShare.admits(leases, leases, memory.bytes(Share.QUEUES))).isTrue();
     assertThat(FairShare.admits(polls, polls, memory.bytes(Share.QUEUES))).isTrue();
+    assertThat(memory.dedupBytes()).isEqualTo(4096 * MB / 5);
     assertThat(memory.bytes(Share.CONNECTIONS)).isGreaterThan(100_000L * 2_560);
   }
 }

@@ -5,7 +5,10 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.tidewell.tideq.base.NodeMemory;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -25,12 +28,14 @@ final class HeapCeiling {
 
   private final Path nodeDir;
   private final long ownMb;
+  private final long ownDirectMb;
   private final long ceilingMb;
 
   /** Records the ceiling of this run, so call it before anything is stored. */
-  HeapCeiling(Path nodeDir, long ownBytes) {
+  HeapCeiling(Path nodeDir, NodeMemory memory) {
     this.nodeDir = nodeDir;
-    ownMb = ownBytes >> 20;
+    ownMb = memory.heapBytes() >> 20;
+    ownDirectMb = memory.offHeapBytes() >> 20;
     ceilingMb = Long.getLong("tideq.heapMb", ownMb);
     if (!Long.valueOf(ceilingMb).equals(Long.getLong("tideq.recordedHeapMb"))) record(ceilingMb);
     if (ceilingMb > ownMb) {
@@ -49,6 +54,10 @@ final class HeapCeiling {
   /** Call it once the node serves no more and has no log to replay, as it pauses the process. */
   void lowerIfDataFits() {
     if (ceilingMb <= ownMb) return;
+    if (directMb() > ownDirectMb) {
+      LOG.warn("The dedup keys still take more than the {} MB off the heap", ownDirectMb);
+      return;
+    }
     for (int i = 1; ; i++) {
       long liveMb = collectMb();
       if (liveMb <= ownMb * 3 / 4) {
@@ -60,6 +69,11 @@ final class HeapCeiling {
         return;
       }
     }
+  }
+
+  private static long directMb() {
+    var pools = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class);
+    return pools.stream().mapToLong(BufferPoolMXBean::getMemoryUsed).sum() >> 20;
   }
 
   /** What a full collection leaves. */

@@ -3,6 +3,7 @@ package com.tidewell.tideq.server;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.NodeSpec;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -58,9 +59,6 @@ public record NodeConfig(
   private static final double LOOPS_PER_CORE = 0.7;
 
   /** bin/tideq sizes a small node's heap from the same two figures. */
-  private static final int SMALL_MEMORY_MB = 512;
-
-  private static final int RUNTIME_MB = 128;
   private static final long MIN_BYTES_PER_LOOP = 128 << 20;
 
   /** One of the nodes that the cluster was created with. */
@@ -206,8 +204,7 @@ public record NodeConfig(
 
   /** What caches and buffers are sized from. Half of the smallest node is the JVM and its code. */
   long memoryBytes() {
-    int total = totalMemoryMb();
-    return (long) (total <= SMALL_MEMORY_MB ? total - RUNTIME_MB : total) << 20;
+    return NodeMemory.ofProcess((long) totalMemoryMb() << 20).bytes();
   }
 
   /**

@@ -36,7 +36,7 @@ public final class NodeProcess {
   private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
     this.config = config;
     var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail);
-    heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()).heapBytes());
+    heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()));
     var addresses = new PeerAddresses(config.movedNodes());
     server = new NodeServer(config, nodeDir, disk, addresses, NodeProcess::fail);
     node = server.node();

@@ -95,7 +95,9 @@ public final class NodeServer implements AutoCloseable {
     var security = tls.linkSecurity();
     Network network =
         greeter -> {
-          joined.complete(new Mesh(security, config.id(), loopGroup, greeter, addresses));
+          long unsentBytes = spec.memory().offHeap().linkBytes();
+          joined.complete(
+              new Mesh(security, config.id(), loopGroup, greeter, addresses, unsentBytes));
           return joined.join()::peers;
         };
     node = on(loops.getFirst(), () -> Node.start(spec, raftSettings, storage, loops, network));

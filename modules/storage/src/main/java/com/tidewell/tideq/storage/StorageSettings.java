@@ -8,7 +8,7 @@ import com.tidewell.tideq.base.NodeMemory;
  * @param blockBytes batches are padded to a multiple of this, so no synced block is written again
  * @param chunkBytes the unit in which the log's memory is reused: a power of two, in whole blocks
  * @param logCacheBytes memory for the newest part of the log, synced or not
- * @param pageCacheBytes memory for the page database
+ * @param pageCacheBytes memory for the page database: its cache and its write buffers
  * @param unsavedPageBytes heap for changed pages: half of it brings a checkpoint forward
  * @param segmentBytes the size of a log file; one that holds a single larger record is larger
  * @param checkpointBytes how much log brings a checkpoint forward, which bounds the time to restart
@@ -48,13 +48,14 @@ public record StorageSettings(
 
   /** For a node whose whole process may use this much memory. Storage takes about a quarter. */
   public static StorageSettings of(long memoryBytes) {
-    long logCacheBytes = Long.highestOneBit(Math.clamp(memoryBytes / 16, 4 * MIB, 1024 * MIB));
+    var memory = new NodeMemory(memoryBytes);
+    long logCacheBytes = memory.offHeap().logCacheBytes();
     return new StorageSettings(
         /* blockBytes= */ 4 * KIB,
         /* chunkBytes= */ 1024 * KIB,
         logCacheBytes,
-        /* pageCacheBytes= */ Math.clamp(memoryBytes / 16, 4 * MIB, 2048 * MIB),
-        new NodeMemory(memoryBytes).bytes(NodeMemory.Share.UNSAVED_PAGES),
+        /* pageCacheBytes= */ memory.offHeap().pageBytes(),
+        memory.bytes(NodeMemory.Share.UNSAVED_PAGES),
         /* segmentBytes= */ (int) Math.min(logCacheBytes, Addresses.MAX_SEGMENT_BYTES),
         /* checkpointMillis= */ 5_000,
         /* checkpointBytes= */ Math.min(4 * logCacheBytes, 512 * MIB),

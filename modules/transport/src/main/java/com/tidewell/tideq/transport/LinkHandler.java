@@ -28,6 +28,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   private final Mesh mesh;
   private final End end;
   private final Intake intake;
+  private final UnsentBudget.Charge unsent;
   private final Frames frames = new Frames();
   private final Bytes ownChallenge = LinkSecurity.newChallenge();
   private final Batch batch = new Batch();
@@ -48,6 +49,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     this.mesh = mesh;
     this.end = end;
     intake = new Intake(mesh.group());
+    unsent = mesh.unsent().new Charge();
   }
 
   void onChallenge(Channel channel) {}
@@ -97,6 +99,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   final void write(Channel channel, Encoder content) {
     var frame = frames.frame(channel, content.array(), 0, content.size());
     var _ = channel.writeAndFlush(frame, channel.voidPromise());
+    unsent.count(channel);
   }
 
   private void write(Channel channel, Bytes content) {

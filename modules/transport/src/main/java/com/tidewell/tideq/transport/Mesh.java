@@ -35,13 +35,20 @@ public final class Mesh {
   private final AddressBook addresses;
   private final Switchboard<MovableLoop> switchboard = new Switchboard<>();
   private final Outbox[] outboxes;
+  private final UnsentBudget unsent;
 
   /** Replaced whole, so that any thread may read it. Node IDs are too free to index an array. */
   private volatile Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
 
+  /** All links together may hold {@code unsentBytes} that their sockets have not taken. */
   public Mesh(
-      LinkSecurity security, int self, LoopGroup group, Greeter greeter, AddressBook addresses) {
-    this(security, self, group, greeter, addresses, IDLE_MILLIS);
+      LinkSecurity security,
+      int self,
+      LoopGroup group,
+      Greeter greeter,
+      AddressBook addresses,
+      long unsentBytes) {
+    this(security, self, group, greeter, addresses, unsentBytes, IDLE_MILLIS);
   }
 
   Mesh(
@@ -50,7 +57,9 @@ public final class Mesh {
       LoopGroup group,
       Greeter greeter,
       AddressBook addresses,
+      long unsentBytes,
       long idleMillis) {
+    unsent = new UnsentBudget(unsentBytes);
     this.security = security;
     this.idleMillis = idleMillis;
     this.self = self;
@@ -115,6 +124,10 @@ public final class Mesh {
 
   int self() {
     return self;
+  }
+
+  UnsentBudget unsent() {
+    return unsent;
   }
 
   LoopGroup group() {

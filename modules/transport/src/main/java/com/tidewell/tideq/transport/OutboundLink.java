@@ -24,10 +24,6 @@ final class OutboundLink {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final long REDIAL_MILLIS = 50;
   private static final int LOOKS_TO_BE_IDLE = 4;
-  private static final int CONGESTED_BYTES = 4 << 20;
-
-  /** Past this much unsent, batches are lost, as they may be on any network. */
-  private static final long MAX_UNSENT_BYTES = 24 << 20;
 
   private record Open(Channel channel, LinkHandler handler, Meeting meeting) {}
 
@@ -79,7 +75,7 @@ final class OutboundLink {
 
   void send(int port, Encodable message) {
     if (channel == null) dial();
-    if (channel == null || fullWhileOpening || unsentBytes() > MAX_UNSENT_BYTES) return;
+    if (channel == null || fullWhileOpening || mesh.unsent().isFull(unsentBytes())) return;
     if (batch.size() == 0) batch.reserve(usualBytes);
     Batch.add(batch, port, message);
     if (!booked) {
@@ -121,7 +117,7 @@ final class OutboundLink {
 
   /** Safe for any thread. */
   boolean isCongested() {
-    return fullWhileOpening || unsentBytes() > CONGESTED_BYTES;
+    return fullWhileOpening || mesh.unsent().isCongested(unsentBytes());
   }
 
   LinkKind kind() {
@@ -141,12 +137,7 @@ final class OutboundLink {
 
   private long unsentBytes() {
     var link = backedUp ? open : null;
-    return link == null ? 0 : unsentBytes(link.channel());
-  }
-
-  private static long unsentBytes(Channel connection) {
-    var unsent = connection.unsafe().outboundBuffer();
-    return unsent == null ? 0 : unsent.totalPendingWriteBytes();
+    return link == null ? 0 : UnsentBudget.bytesOf(link.channel());
   }
 
   private void begin(Open link) {
@@ -171,7 +162,7 @@ final class OutboundLink {
     link.handler().write(link.channel(), batch);
     usualBytes = Math.min(batch.size(), Batch.FULL_BYTES);
     batch.release();
-    boolean isBackedUp = unsentBytes(link.channel()) > 0;
+    boolean isBackedUp = UnsentBudget.bytesOf(link.channel()) > 0;
     if (backedUp != isBackedUp) backedUp = isBackedUp;
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Loop;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -46,6 +48,36 @@ class SlowLoopTest {
 
     assertThat(sent).isLessThan(TOO_MANY);
     for (int i = 0; i < sent; i++) assertThat(two.received.take()).isEqualTo(MESSAGE);
+  }
+
+  @Test
+  void linksToManySuchLoopsHoldNoMoreThanTheirBudgetAndLeaveRoomForOthers() throws Exception {
+    network.unsentBytes = 12 << 20;
+    var one = network.startWithOneLoop(1);
+    var stall = new CountDownLatch(1);
+    for (int id = 2; id <= 7; id++) {
+      var slow = network.startWithOneLoop(id);
+      one.assertReaches(slow);
+      slow.loops.getFirst().execute(() -> Uninterruptibles.awaitUninterruptibly(stall));
+    }
+    var healthy = network.startWithOneLoop(8);
+    long before = directBytes();
+
+    try {
+      for (int i = 0; i < TOO_MANY * 3; i++) one.send(2 + i % 6, MESSAGE);
+      one.assertReaches(healthy);
+
+      // The pool keeps some more than is in use. With no budget the links would hold 144 MB.
+      assertThat(directBytes() - before).isLessThan(48 << 20);
+    } finally {
+      stall.countDown();
+    }
+    for (int id = 2; id <= 7; id++)
+      assertThat(one.findsRoomFor(id, Duration.ofSeconds(20))).isTrue();
+  }
+
+  private static long directBytes() {
+    return ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric().usedDirectMemory();
   }
 
   @Test

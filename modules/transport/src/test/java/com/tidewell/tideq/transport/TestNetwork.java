@@ -61,6 +61,9 @@ final class TestNetwork implements AutoCloseable {
     assertThat(failures).isEmpty();
   }
 
+  /** The budget of the nodes that start from now on. */
+  long unsentBytes = 96 << 20;
+
   final class Node implements Greeter {
     final LoopGroup group;
     final List<Loop> loops;
@@ -85,7 +88,7 @@ final class TestNetwork implements AutoCloseable {
       TestLoops.spreadOver(group, threads);
       loops = group.loops();
       running.add(group);
-      mesh = new Mesh(security, id, group, this, addresses::get, idleMillis);
+      mesh = new Mesh(security, id, group, this, addresses::get, unsentBytes, idleMillis);
       Peers peers = mesh.peers(lanes - 1);
       peers.listen(PORT, (_, message) -> received.add(message.rest()));
       peers.listen(OTHER_PORT, (_, message) -> received.add(message.rest()));

@@ -42,8 +42,10 @@ final class RocksOptions implements AutoCloseable {
 
   final FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
-  RocksOptions(long cacheBytes, int openFiles, boolean create) {
-    cache = new LRUCache(cacheBytes);
+  RocksOptions(long memoryBytes, int openFiles, boolean create) {
+    // One is filled while another is flushed.
+    long writeBufferBytes = Math.clamp(memoryBytes / 4, 4 * MIB, 64 * MIB);
+    cache = new LRUCache(Math.max(memoryBytes - 2 * writeBufferBytes, memoryBytes / 4));
     var tables =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
@@ -55,7 +57,7 @@ final class RocksOptions implements AutoCloseable {
             .setCreateIfMissing(create)
             .setTableFormatConfig(tables)
             .setAtomicFlush(true)
-            .setWriteBufferSize(Math.clamp(cacheBytes, 4 * MIB, 64 * MIB))
+            .setWriteBufferSize(writeBufferBytes)
             // Every checkpoint makes a small file that spans all keys. To merge many at a time
             // into a small level keeps the rewriting down.
             .setLevel0FileNumCompactionTrigger(8)
