@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterClock;
+import com.tidewell.tideq.base.NodeMemory;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -344,6 +345,33 @@ class ConnectionTest {
     }
 
     assertThat(sockets).extracting(socket -> socket.read().status()).containsOnly(200);
+  }
+
+  @Test
+  void slowUploadsLeaveRoomForOneThatComesPromptlyInPieces() {
+    String slow = node.request("SendMessage", SEND.replace("hello", "x".repeat(20_000)));
+    String prompt = node.request("SendMessage", SEND.replace("hello", "x".repeat(40_000)));
+    var sockets = Stream.generate(() -> node.connect().write(slow.substring(0, 6_000))).limit(24);
+    var producers = sockets.toList();
+    for (int at = 6_000; at < 18_000; at += 3_000) {
+      node.loop.runFor(300);
+      for (var producer : producers) producer.write(slow.substring(at, at + 3_000));
+    }
+
+    var quiet = node.connect().write(prompt.substring(0, 30_000));
+    node.loop.runFor(1);
+
+    assertThat(quiet.write(prompt.substring(30_000)).read().status()).isEqualTo(200);
+  }
+
+  @Test
+  void theSmallestNodeTakesTheLargestMessageHoweverItIsEscaped() {
+    var smallest = new TestNode(NodeMemory.SMALLEST.bytes(NodeMemory.Share.REQUESTS));
+    smallest.call("CreateQueue", "{'QueueName':'jobs'}");
+
+    var sent = smallest.call("SendMessage", SEND.replace("hello", "\\u007f".repeat(1 << 20)));
+
+    assertThat(sent.status()).isEqualTo(200);
   }
 
   @Test

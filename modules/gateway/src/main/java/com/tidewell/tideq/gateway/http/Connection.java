@@ -39,9 +39,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   /** Past this, pipelined requests would have too little of their life left. */
   private static final long MAX_BACKLOG_MILLIS = CallLimits.PATIENCE_MILLIS / 2;
 
-  /** A smaller unfinished request is tracked only while memory is scarce. */
-  private static final int LARGE_UPLOAD_BYTES = 32 << 10;
-
   private static final long NO_BACKLOG = Long.MAX_VALUE;
 
   /** Goes with a connection that moves to another loop. */
@@ -69,6 +66,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   private final Connections connections;
   private final Channel channel;
   private final Runnable moveAway;
+  private final UploadTracker upload;
   private final boolean encrypted;
   private final int channelHash;
   private final ChannelFutureListener onClose = _ -> close();
@@ -99,16 +97,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
 
   private @Nullable HttpCall call;
 
-  /** The request that is being read, if it is among the node's {@link Uploads}. */
-  private Uploads.@Nullable Upload upload;
-
   /** Since when pipelined requests may have waited, here or in the socket, by the cluster clock. */
   private long backlogMillis = NO_BACKLOG;
 
   private long resumedMillis;
-
-  /** How many uploads have ended. */
-  private int uploadsEnded;
 
   private int maxBodyBytes;
   private boolean keepAlive;
@@ -121,6 +113,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
     this.moveAway = moveAway;
     this.connections = connections;
     this.channel = channel;
+    upload = new UploadTracker(connections, this::giveWay);
     channelHash = channel.hashCode();
     encrypted = channel.pipeline().get(SslHandler.class) != null;
     signed = channel.hasAttr(SIGNED);
@@ -361,36 +354,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
     close();
   }
 
+  /** The rest of a refused body is read and dropped, so that its client gets to see the answer. */
   private void trackUpload() {
-    var memory = connections.budget().calls();
-    long bytes = unreadBytes + (call == null ? 0 : call.heldBytes());
-    if (upload == null) {
-      if (bytes < LARGE_UPLOAD_BYTES && !memory.isScarce()) return;
-      int number = uploadsEnded;
-      Runnable end =
-          () -> {
-            if (number == uploadsEnded) giveWay();
-          };
-      upload = new Uploads.Upload(() -> connections.execute(end));
-      memory.uploads().add(upload, connections.turnMillis());
+    if (call == null) {
+      if (!upload.advance(0, unreadBytes)) giveWay();
+    } else if (!upload.advance(call.bodyLength(), unreadBytes + call.heldBytes())) {
+      refuse(Trouble.OVERLOADED, Phase.DISCARDING);
     }
-    long readBytes = call == null ? 0 : call.bodyLength();
-    boolean grew = memory.uploads().advance(upload, readBytes, bytes, connections.turnMillis());
-    if (memory.isHalfSpent()) memory.uploads().shed(connections.turnMillis());
-    if (grew && bytes >= LARGE_UPLOAD_BYTES && memory.isFullForUploads()) refuseUpload();
-  }
-
-  /** The rest of a body is read and dropped, so that its client gets to see the answer. */
-  private void refuseUpload() {
-    if (call == null) giveWay();
-    else refuse(Trouble.OVERLOADED, Phase.DISCARDING);
-  }
-
-  private void endUpload() {
-    if (upload == null) return;
-    connections.budget().calls().uploads().remove(upload);
-    upload = null;
-    uploadsEnded++;
   }
 
   /** Returns false if more bytes must come first. */
@@ -440,8 +410,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
     } else if (count > maxBodyBytes - current.bodyLength()) {
       refuse(Trouble.TOO_LARGE, afterRefusal);
     } else if (!current.append(in, start, count, maxBodyBytes)) {
-      endUpload();
-      connections.budget().calls().uploads().shed(connections.turnMillis());
+      upload.endForWantOfRoom();
       refuse(Trouble.OVERLOADED, afterRefusal);
     } else if (last) {
       date(current);
@@ -498,7 +467,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
 
   private void letGo() {
     phase = Phase.CLOSED;
-    endUpload();
+    upload.end();
     connections.forget(this);
     uncount();
   }
@@ -523,7 +492,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements ClientSoc
   private void enter(Phase next) {
     long now = connections.turnMillis();
     if (phase == Phase.CLOSED) return;
-    endUpload();
+    upload.end();
     phase = next;
     deadlineMillis = now + next.limitMillis;
   }

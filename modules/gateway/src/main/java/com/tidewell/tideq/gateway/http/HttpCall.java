@@ -252,8 +252,8 @@ public final class HttpCall {
     int capacity = grows ? Math.min(2 * (size + count), maxBytes) : body.length;
     if (grows && capacity <= MOST_POOLED_BYTES) capacity = ArrayPool.capacityFor(capacity);
     // A body is held twice: as it came, and in the call that is made from it.
-    int moreBytes =
-        OVERHEAD_BYTES + head.sizeBytes() + capacity + Math.min(capacity, maxBytes) - heldBytes;
+    int weight = OVERHEAD_BYTES + head.sizeBytes() + capacity + Math.min(capacity, maxBytes);
+    int moreBytes = budget.calls().chargeFor(weight) - heldBytes;
     if (moreBytes > 0 && !budget.tryHold(moreBytes)) return false;
     heldBytes += moreBytes;
     if (grows) growBody(capacity);

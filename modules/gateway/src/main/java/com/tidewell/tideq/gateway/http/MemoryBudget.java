@@ -9,6 +9,9 @@ public final class MemoryBudget implements WidePolls.Allowance {
   private static final int SMALL_BYTES = 5 << 10;
   private static final int MOST_SLICE_BYTES = 256 << 10;
 
+  /** About the size of the largest message, when all its bytes are escaped. */
+  private static final int LEAST_CAP_BYTES = 6 << 20;
+
   private final long maxBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
@@ -33,6 +36,11 @@ public final class MemoryBudget implements WidePolls.Allowance {
     return maxBytes / 64;
   }
 
+  /** What a request of this weight is charged, so that a small node can take each by itself. */
+  int chargeFor(int bytes) {
+    return (int) Math.min(bytes, Math.max(maxBytes - maxBytes / 4, LEAST_CAP_BYTES));
+  }
+
   /** The last eighth is kept for small calls, so that receives and deletes outlast sends. */
   boolean tryHold(long bytes) {
     long limit = bytes <= SMALL_BYTES ? maxBytes : maxBytes - maxBytes / 8;
@@ -51,9 +59,9 @@ public final class MemoryBudget implements WidePolls.Allowance {
     return heldBytes.get() > maxBytes / 2;
   }
 
-  /** The rest is kept for requests that are small, or come whole. */
-  boolean isFullForUploads() {
-    return heldBytes.get() > maxBytes - maxBytes / 4 && uploads.areOverShare();
+  /** Slow ones leave an eighth to prompt ones. The rest is for those that are small, or whole. */
+  boolean isFullForUploads(boolean isPrompt) {
+    return heldBytes.get() > maxBytes / 16 * (isPrompt ? 13 : 11) && uploads.areOverShare();
   }
 
   Uploads uploads() {
