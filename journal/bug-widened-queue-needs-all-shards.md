@@ -1,12 +1,20 @@
 # A queue that was widened unasked needs all its shards
 
-**Open.**
+**Fixed for receives. Impossible for sends, once a queue is wide.**
 
-**Found by** the authors of [the widening](widening-unasked.md), who accepted it.
+**Found by** the authors of [the widening](widening-unasked.md), who accepted it. It takes the loss of a shard's majority, which is two nodes.
 
-**Cause.** A send's dedup key picks its part. Only that part knows whether an earlier attempt was stored, so sending it elsewhere while the part is down could store it twice.
-It takes the loss of a shard's majority, which is two nodes.
+**Receives.** One asked the parts in turn, and waited 10 s at a dead one though others had messages. On five real nodes with two killed, four workers got 5 messages in 20 s.
+Now a part whose shard is silent is asked last, and the router keeps a call of its own there to notice its return. The same workers got 987. A receive that finds the other parts empty still waits and gets 503, since it may not answer empty.
+A marked retry still asks every part first, as its earlier claim may be at any.
 
-**Fix.** None was tried. Widening nothing unasked would end it, and leave the busiest queue to one node. Receives could pass over a dead part, but could then not answer empty.
+**Sends.** A send's dedup key picks its part. Take two histories in which that part's shard goes silent and a send arrives: in one the part has stored that key and its answer was lost, and in the other it has not.
+The other shards see the same in both. Storing the send elsewhere duplicates it in the first, and acknowledging it unstored loses it in the second. So it must wait, as every send does on a narrow queue whose shard is down.
+Widening nothing unasked would avoid the case. We kept it: a send's chance to meet a dead shard is the same at any width, and the busiest queue would be left to one node.
 
-**Test.** `AutoWideningTest.itGoesOnTakingEverySendWhileTheShardThatItBeganOnIsServed`, which is expected to fail.
+**Tests.** `WideQueueTest.aSilentPartHoldsUpNoReceiveUntilTheOthersAreEmpty` of the gateway failed before, and `SlowShardTest.aShardIsSilentUntilItIsBackThoughCallersKeepAway` holds the router's half.
+`AutoWideningTest.itGoesOnTakingEverySendWhileTheShardThatItBeganOnIsServed` is expected to fail.
+
+**Wrong guess.** At first a shard was silent only once a call had stalled there. Each loop then lost a worker for 10 s to each dead shard, and the workers got 13 messages.
+
+**Cost.** A receive on a wide queue that has been idle for 8 s sends one more small call to each part.

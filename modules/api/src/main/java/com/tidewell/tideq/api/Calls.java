@@ -27,6 +27,11 @@ public interface Calls {
     return false;
   }
 
+  /** Whether the part's shard has not been heard lately, or leaves this loop's calls waiting. */
+  default boolean isSilent(Part part) {
+    return false;
+  }
+
   /**
    * The client endpoint of the node that this loop's calls to the shard go to, if it is another.
    */

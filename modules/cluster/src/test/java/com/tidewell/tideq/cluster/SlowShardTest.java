@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Backend;
@@ -10,6 +11,7 @@ import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,25 @@ class SlowShardTest {
     }
 
     assertThat(stuck).filteredOn(call -> !call.isDone()).hasSizeBetween(FIT, FIT + 2);
+  }
+
+  @Test
+  void aShardIsSilentUntilItIsBackThoughCallersKeepAway() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    var calls = cluster.node(4).backend(0).calls();
+    BooleanSupplier isSilent =
+        () -> cluster.on(4, _ -> completedFuture(calls.isSilent(queue.parts().getFirst())));
+    send(cluster, cluster.node(4).backend(0), queue, 1).forEach(cluster::finish);
+    assertThat(isSilent.getAsBoolean()).isFalse();
+    cluster.kill(1, 2);
+    cluster.simulation.runFor(30_000);
+    assertThat(isSilent.getAsBoolean()).isTrue();
+
+    cluster.start(1, 2);
+    cluster.simulation.runFor(5_000);
+
+    assertThat(isSilent.getAsBoolean()).isFalse();
   }
 
   @Test

@@ -12,6 +12,8 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,16 @@ final class FakeCalls implements Calls {
 
   boolean isSaturated;
 
+  final Set<Part> silent = new HashSet<>();
+
   FakeCalls(Loop loop, Queues queues) {
     later = task -> loop.schedule(0, task);
     this.queues = queues;
+  }
+
+  @Override
+  public boolean isSilent(Part part) {
+    return silent.contains(part);
   }
 
   void deliver() {

@@ -16,6 +16,7 @@ import com.tidewell.tideq.api.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,9 @@ final class FakeShards implements Queues {
 
   /** The same for counts, which precede a purge or a deletion for its audit line. */
   boolean holdingCounts;
+
+  /** The parts at which every call is held. */
+  final Set<Part> down = new HashSet<>();
 
   /** What every call throws. */
   @Nullable Error failure;
@@ -83,6 +87,10 @@ final class FakeShards implements Queues {
     return calls.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
+  int heldBy(Part part) {
+    return stored.getOrDefault(part, List.of()).size();
+  }
+
   @Override
   @SuppressWarnings("unchecked") // Each call gets the reply that it declares.
   public <R extends Reply> CompletableFuture<R> call(Queue queue, Part part, Call<R> call) {
@@ -92,7 +100,7 @@ final class FakeShards implements Queues {
     var reply = new CompletableFuture<Reply>();
     if (call instanceof Call.Receive receive && receive.isWatch()) {
       watches.put(part, reply);
-    } else if (call instanceof Call.Count ? holdingCounts : holding) {
+    } else if (down.contains(part) || (call instanceof Call.Count ? holdingCounts : holding)) {
       held.add(reply);
     } else {
       reply.complete(answer(part, call, stored.computeIfAbsent(part, _ -> new ArrayList<>())));

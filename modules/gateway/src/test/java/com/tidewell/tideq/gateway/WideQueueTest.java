@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WideQueueTest {
   private static final int MESSAGES = 40;
@@ -58,6 +60,26 @@ class WideQueueTest {
                 node.call("ReceiveMessage", "{'QueueUrl':'wide'}").text("/Messages/0/MessageId"));
     assertThat(received).containsExactlyInAnyOrderElementsOf(ids).doesNotHaveDuplicates();
     assertThat(node.call("ReceiveMessage", "{'QueueUrl':'wide'}").body()).isEqualTo("{}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aSilentPartHoldsUpNoReceiveUntilTheOthersAreEmpty(int waitSeconds) {
+    var silent = node.shards.partsSentTo().iterator().next();
+    int elsewhere = MESSAGES - node.shards.heldBy(silent);
+    node.shards.down.add(silent);
+    node.calls.silent.add(silent);
+    String receive = "{'QueueUrl':'wide','WaitTimeSeconds':" + waitSeconds + "}";
+
+    for (int i = 0; i < elsewhere; i++) {
+      var socket = node.connect().write(node.request("ReceiveMessage", receive));
+      node.loop.runFor(waitSeconds * 1_000L);
+      assertThat(socket.read()).isNotNull().matches(answer -> answer.body().contains("MessageId"));
+    }
+
+    assertThat(node.shards.held).isEmpty();
+    var last = node.connect().write(node.request("ReceiveMessage", "{'QueueUrl':'wide'}"));
+    assertThat(last.read()).as("an empty answer, which would be wrong").isNull();
   }
 
   @Test

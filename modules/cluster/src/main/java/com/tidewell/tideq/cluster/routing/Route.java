@@ -79,6 +79,8 @@ final class Route {
   /** When the shard last came back within reach, or ended a silence. */
   private long resumedMillis = LeaderCache.NEVER;
 
+  private long stalledMillis = LeaderCache.NEVER;
+
   private boolean awaitsLink;
   private boolean isBackingOff;
 
@@ -120,6 +122,15 @@ final class Route {
   /** For how long calls that should be answered promptly have had no answer at all. */
   long unansweredMillis(long now) {
     return prompt == 0 ? 0 : now - Math.max(servedMillis, promptSinceMillis);
+  }
+
+  /** Whether no leader has been heard lately, or it has stalled and answered nothing since. */
+  boolean isSilent(long now) {
+    return !lead.isUsable(now) || stalledMillis > servedMillis;
+  }
+
+  boolean awaitsAnAnswer() {
+    return prompt > 0;
   }
 
   boolean hasServedSince(long millis) {
@@ -242,6 +253,7 @@ final class Route {
     boolean unanswered = unansweredMillis(now) > STALL_MILLIS;
     boolean wasRationed = pinned.isRationed();
     pinned.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
+    if (pinned.isRationed()) stalledMillis = now;
     if (wasRationed || pinned.hasRoomFor(0)) return;
     for (var call : calls.select(shard, _ -> true).reversed()) {
       if (pinned.hasRoomFor(0) || size <= 1) return;

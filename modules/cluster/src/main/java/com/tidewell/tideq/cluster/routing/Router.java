@@ -155,6 +155,16 @@ public final class Router implements Calls {
     return route(shard).hasServedSince(clock.nowMillis() - withinMillis);
   }
 
+  /** The caller may now keep away from it, so a call of our own waits there for its return. */
+  @Override
+  public boolean isSilent(Part part) {
+    var route = route(part.shard());
+    boolean isSilent = route.isSilent(clock.nowMillis());
+    if (isSilent && !route.awaitsAnAnswer())
+      call(part, Engine.ANY_VERSION, new Call.Count(), Job.PATIENCE_MILLIS, _ -> {});
+    return isSilent;
+  }
+
   @Override
   public boolean isSaturated() {
     return pacer.isPacing() || shortTicks * TICK_MILLIS >= Lobby.STALL_MILLIS;

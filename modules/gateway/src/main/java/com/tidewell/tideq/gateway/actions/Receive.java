@@ -33,6 +33,10 @@ final class Receive extends MessageAction {
 
   private long stamp;
   private boolean replay;
+
+  /** How far the part that is asked first lies from the attempt's own. */
+  private int firstOffset;
+
   private int firstWaitMillis;
   private long firstWaitEndMillis;
   private int promisedBytes;
@@ -85,6 +89,7 @@ final class Receive extends MessageAction {
         show(wide().askWhereClaimed());
         return;
       }
+      firstOffset = wide().next(0, 0);
       firstWaitMillis =
           WideReceive.firstStayMillis(
               exchange.context().widePolls(), route.queue(), firstWaitMillis);
@@ -179,7 +184,7 @@ final class Receive extends MessageAction {
 
   /** The attempt picks the part that is asked first, so that none of them starves. */
   private int firstPart() {
-    return route().width() == 1 ? 0 : Math.floorMod(attempt, route().width());
+    return route().width() == 1 ? 0 : Math.floorMod(attempt + firstOffset, route().width());
   }
 
   private int hideSeconds() {
@@ -202,7 +207,7 @@ final class Receive extends MessageAction {
                 neededBytes);
     return route().width() == 1
         ? first.thenApply(reply -> new WideReceive.Found(part, reply))
-        : first.thenCompose(reply -> wide().afterFirst(0, firstWaitMillis, reply));
+        : first.thenCompose(reply -> wide().afterFirst(firstOffset, firstWaitMillis, reply));
   }
 
   private WideReceive wide() {

@@ -52,32 +52,58 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
 
   /** Goes on from the first part's reply. That part is counted from the attempt's own. */
   CompletableFuture<Found> afterFirst(int first, int stayMillis, Reply.Messages reply) {
-    return stayMillis == 0 ? answerOrAskNext(first, 0, reply) : answerOrWait(partAt(first), reply);
+    return stayMillis == 0 ? answerOrAskNext(first, 0L, reply) : answerOrWait(partAt(first), reply);
+  }
+
+  /**
+   * The offset of the part to ask next. Silent ones come last, so that they hold up no receive that
+   * another could serve.
+   *
+   * @param asked a bit for each offset that has been asked, which must not be all
+   */
+  int next(int from, long asked) {
+    int width = queue.parts().size();
+    int silent = -1;
+    for (int step = 0; step < width; step++) {
+      int offset = (from + step) % width;
+      if ((asked & 1L << offset) != 0) continue;
+      if (!isSilent(partAt(offset))) return offset;
+      if (silent < 0) silent = offset;
+    }
+    return silent;
+  }
+
+  private boolean isSilent(Part part) {
+    return exchange.context().backend().calls().isSilent(part);
   }
 
   private CompletableFuture<Found> answerOrWait(Part asked, Reply.Messages reply) {
     if (!reply.messages().isEmpty()) return completedFuture(new Found(asked, reply));
-    if (receive.waitLeftMillis() == 0) return askInTurn(0, 0);
+    if (receive.waitLeftMillis() == 0) return askInTurn(0, 0L);
     return exchange
         .awaitTurn(queue, receive.waitLeftMillis())
-        .thenCompose(turn -> turn.isEmpty() ? askInTurn(0, 0) : take(turn.get()));
+        .thenCompose(turn -> turn.isEmpty() ? askInTurn(0, 0L) : take(turn.get()));
   }
 
   private CompletableFuture<Found> take(WidePolls.Turn turn) {
     return ask(turn.part(), STAY_MILLIS)
-        .whenComplete((reply, _) -> turn.end(reply != null && reply.messages().isEmpty()))
+        .whenComplete((reply, _) ->
+            turn.end(reply == null ? isSilent(turn.part()) : reply.messages().isEmpty()))
         .thenCompose(reply -> answerOrWait(turn.part(), reply));
   }
 
-  private CompletableFuture<Found> askInTurn(int first, int asked) {
-    return ask(partAt(first + asked), 0).thenCompose(reply -> answerOrAskNext(first, asked, reply));
+  private CompletableFuture<Found> askInTurn(int from, long asked) {
+    int offset = next(from, asked);
+    return ask(partAt(offset), 0).thenCompose(reply -> answerOrAskNext(offset, asked, reply));
   }
 
   /** A receive is empty only after every part was. */
-  private CompletableFuture<Found> answerOrAskNext(int first, int asked, Reply.Messages reply) {
-    return reply.messages().isEmpty() && asked + 1 < queue.parts().size()
-        ? askInTurn(first, asked + 1)
-        : completedFuture(new Found(partAt(first + asked), reply));
+  private CompletableFuture<Found> answerOrAskNext(
+      int offset, long askedBefore, Reply.Messages reply) {
+    long asked = askedBefore | 1L << offset;
+    return reply.messages().isEmpty() && Long.bitCount(asked) < queue.parts().size()
+        ? askInTurn(offset, asked)
+        : completedFuture(new Found(partAt(offset), reply));
   }
 
   private CompletableFuture<Reply.Messages> ask(Part part, int waitMillis) {
