@@ -365,6 +365,20 @@ class ConnectionTest {
   }
 
   @Test
+  void slowUploadsThatAreSmallLeaveRoomToo() {
+    String slow = node.request("SendMessage", SEND.replace("hello", "x".repeat(8_000)));
+    var sockets = Stream.generate(() -> node.connect().write(slow.substring(0, 1_000))).limit(100);
+    var producers = sockets.toList();
+    for (int at = 1_000; at < 8_000; at += 1_000) {
+      node.loop.runFor(300);
+      for (var producer : producers) producer.write(slow.substring(at, at + 1_000));
+    }
+
+    assertThat(node.call("SendMessage", SEND.replace("hello", "x".repeat(40_000))).status())
+        .isEqualTo(200);
+  }
+
+  @Test
   void theSmallestNodeTakesTheLargestMessageHoweverItIsEscaped() {
     var smallest = new TestNode(NodeMemory.SMALLEST.bytes(NodeMemory.Share.REQUESTS));
     smallest.call("CreateQueue", "{'QueueName':'jobs'}");
