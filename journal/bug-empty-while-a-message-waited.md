@@ -13,3 +13,4 @@
 **Cost.** Such an empty answer waits for the other call's commit, or the whole second beside a message that cannot be read.
 
 **What is left.** After that second the answer is still empty, which SQS allows and no promise forbids. An error instead would fail every poll of a queue that has one unreadable message.
+Nor can the message be given: either its body cannot be read, or another call's claim is in the log, and a second would give one job to two workers. Waiting for that to end has no bound, and a poll's wait has.

@@ -11,6 +11,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](separate-machines.md).
 - `GetMessage` for an absent ID scans a whole dead-letter queue. A floor that is raised walks every lease in one turn.
+- In a tester's recorded run, a FIFO receive's third attempt got messages of its first two, and seven stayed hidden. Two ways for both to claim are fixed since: [a named receive](bug-named-receive-has-no-order.md), and [a failover](bug-retries-forgotten-at-a-failover.md). A live retry of a receive also got 503 once.
 - One source whose shard is down holds up a move task that returns messages to several.
 - A node that is cut from a shard's three replicas answers 503, though its peers reach them. One just cut from the catalog served no new key for 12 s.
 - `CreateQueue` got 503 in 6 of 7 calls just after two nodes paused, and in a fifth of 600 calls that shared a doubtful ID.

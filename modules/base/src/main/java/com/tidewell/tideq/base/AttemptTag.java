@@ -6,12 +6,16 @@ package com.tidewell.tideq.base;
  *
  * <ul>
  *   <li>{@link #ANY}: all of them.
+ *   <li>{@link #RETRY}: all of them, and for longer.
  *   <li>{@link #first}: all but a first attempt that was made in another second.
  *   <li>{@link #doubtful}: different calls may have this hash, so the tag also names one request.
  * </ul>
  */
 public final class AttemptTag {
   public static final long ANY = 0;
+
+  /** Of a marked retry under a unique ID. Its call's earlier attempts may still be on their way. */
+  public static final long RETRY = Integer.MAX_VALUE;
 
   /** The number of an attempt whose hash is made with no ID of its call. */
   public static final int ANONYMOUS = 0;
@@ -60,7 +64,7 @@ public final class AttemptTag {
   /** Whether an attempt with this tag can be a repeat of one that was stored with the other. */
   public static boolean mayRepeat(long tag, long stored) {
     if (isDoubtful(tag)) return tag == stored || number(tag) > number(stored);
-    return tag == stored || tag == ANY || stored == ANY;
+    return tag == stored || matchesAll(tag) || matchesAll(stored);
   }
 
   /** Whether an attempt with this tag can be one that the stored attempt was made to replace. */
@@ -84,6 +88,10 @@ public final class AttemptTag {
   public static long decode(Decoder in) {
     long head = in.fixed32();
     return isDoubtful(head) ? (head << Integer.SIZE) | Integer.toUnsignedLong(in.fixed32()) : head;
+  }
+
+  private static boolean matchesAll(long tag) {
+    return tag == ANY || tag == RETRY;
   }
 
   private static int number(long tag) {

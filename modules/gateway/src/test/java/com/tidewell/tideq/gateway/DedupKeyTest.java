@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.base.AttemptTag;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class DedupKeyTest {
     var original = node.shards.sentKeys().getFirst();
     assertThat(original.attempt()).isNotZero();
     assertThat(node.shards.sentKeys().getLast())
-        .isEqualTo(new DedupKey(original.high(), original.low(), 0));
+        .isEqualTo(new DedupKey(original.high(), original.low(), AttemptTag.RETRY));
   }
 
   @Test

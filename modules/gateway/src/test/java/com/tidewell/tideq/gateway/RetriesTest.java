@@ -226,6 +226,18 @@ class RetriesTest {
         .isEqualTo(-1109725059192560587L);
   }
 
+  @ParameterizedTest
+  @CsvSource({BOTO + ", 1, false", BOTO + ", 2, true", CPP + ", 2, false", KOTLIN + ", 2, false"})
+  void onlyTheKeysOfRetriesUnderAUniqueIdAreKeptForLonger(
+      String agent, int number, boolean isKept) {
+    node.call("SendMessage", SEND, attempt(agent, number));
+    node.call("PurgeQueue", JOBS, attempt(agent, number));
+
+    var purge = node.shards.callsOf(Call.Purge.class).getFirst().key();
+    assertThat(List.of(node.shards.sentKeys().getFirst(), purge))
+        .allMatch(key -> (key.attempt() == AttemptTag.RETRY) == isKept);
+  }
+
   @Test
   void purgesWithNoIdShareAHashAndNothingElse() {
     node.call("PurgeQueue", JOBS);

@@ -27,6 +27,7 @@ final class DedupRows {
 
   private static final int ROW_ENTRIES = 128;
 
+  private final DedupWindow window;
   private final Pages table;
   private final RowWriter rows;
   private final Encoder openRow = new Encoder(32);
@@ -40,10 +41,11 @@ final class DedupRows {
   private boolean changed;
 
   /** Reads the bounds. {@link #load} must follow. */
-  DedupRows(Pages table) {
+  DedupRows(Pages table, DedupWindow window) {
+    this.window = window;
     this.table = table;
     rows = new RowWriter(table);
-    var bounds = table.get(RowKind.DEDUP_BOUNDS.key());
+    var bounds = table.get(boundsKey());
     if (bounds == null) return;
     var in = new Decoder(bounds);
     first = in.number() / ROW_ENTRIES * ROW_ENTRIES;
@@ -128,20 +130,24 @@ final class DedupRows {
     if (!changed) return;
     if (openRow.size() > 0) saveOpenRow();
     var bounds = new Encoder(32).number(first).number(end).number(newestMillis);
-    table.put(RowKind.DEDUP_BOUNDS.key(), bounds.toBytes());
+    table.put(boundsKey(), bounds.toBytes());
     changed = false;
   }
 
-  static boolean isExpired(long timeMillis, long nowMillis) {
-    return nowMillis - timeMillis >= Stream.DEDUP_WINDOW_MILLIS;
+  DedupWindow window() {
+    return window;
+  }
+
+  boolean isExpired(long timeMillis, long nowMillis) {
+    return nowMillis - timeMillis >= window.millis;
   }
 
   private void saveOpenRow() {
-    rows.put(RowKind.DEDUP_ENTRIES, 0, rowOf(end - 1), openRow);
+    rows.put(RowKind.DEDUP_ENTRIES, window.ordinal(), rowOf(end - 1), openRow);
   }
 
   private void dropOldestRow() {
-    rows.delete(RowKind.DEDUP_ENTRIES, 0, rowOf(first));
+    rows.delete(RowKind.DEDUP_ENTRIES, window.ordinal(), rowOf(first));
     first += ROW_ENTRIES;
     changed = true;
   }
@@ -180,7 +186,11 @@ final class DedupRows {
   }
 
   /** The key of the row that holds that entry. */
-  private static Bytes rowKey(long number) {
-    return RowKind.DEDUP_ENTRIES.key(0, rowOf(number));
+  private Bytes rowKey(long number) {
+    return RowKind.DEDUP_ENTRIES.key(window.ordinal(), rowOf(number));
+  }
+
+  private Bytes boundsKey() {
+    return RowKind.DEDUP_BOUNDS.key(window.ordinal(), 0);
   }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * The keys of the last {@link Stream#DEDUP_WINDOW_MILLIS}, each with the answer that it got.
+ * The keys of one {@link DedupWindow}, each with the answer that it got.
  *
  * <p>The entries are in {@link DedupRows}. Memory holds only an index of 6 to 10 bytes a key, which
  * tells nearly every new key without reading a row. It differs between replicas and is not saved.
@@ -66,7 +66,11 @@ final class DedupTable {
   private final List<DedupSlice> slices = new ArrayList<>();
 
   DedupTable(Pages table, DedupBudget.Share share) {
-    this(new DedupRows(table), share);
+    this(table, share, DedupWindow.RECENT);
+  }
+
+  DedupTable(Pages table, DedupBudget.Share share, DedupWindow window) {
+    this(new DedupRows(table, window), share);
     var _ = load(Integer.MAX_VALUE);
   }
 
@@ -77,7 +81,7 @@ final class DedupTable {
 
   /** It is of no use until {@link #load} has come to an end. */
   static DedupTable toBeLoaded(Pages table, DedupBudget.Share share) {
-    return new DedupTable(new DedupRows(table), share);
+    return new DedupTable(new DedupRows(table, DedupWindow.RECENT), share);
   }
 
   /** About how much memory the index will take. */
@@ -109,6 +113,16 @@ final class DedupTable {
       for (int at = from; at < from + count; at++) sum += slice.firstSlot(hashes[at]);
     }
     return sum;
+  }
+
+  /** False if the index alone shows that no entry has this append's hash. */
+  boolean mayHave(Append append) {
+    return !slices.isEmpty() && findSuspectRows(hashOf(append));
+  }
+
+  /** A table of the same stream for another window. */
+  DedupTable sibling(Pages table, DedupWindow window) {
+    return new DedupTable(table, share, window);
   }
 
   /**
@@ -157,7 +171,7 @@ final class DedupTable {
       for (var entry : rows.read(row).reversed()) {
         if (entry.key().high == key.high
             && entry.key().low == key.low
-            && !DedupRows.isExpired(entry.timeMillis(), nowMillis)) found.add(entry);
+            && !rows.isExpired(entry.timeMillis(), nowMillis)) found.add(entry);
       }
     }
     return List.copyOf(found);
@@ -214,6 +228,10 @@ final class DedupTable {
       share.free(slices.removeFirst().memory);
   }
 
+  long size() {
+    return rows.size();
+  }
+
   boolean isEmpty() {
     return rows.size() == 0;
   }
@@ -244,7 +262,7 @@ final class DedupTable {
     var last = slices.getLast();
     long atThatRate =
         (rows.end() - last.firstEntry)
-            * (Stream.DEDUP_WINDOW_MILLIS / SLICES_A_WINDOW)
+            * (rows.window().millis / SLICES_A_WINDOW)
             / Math.max(1, nowMillis - last.openedMillis);
     int entries = fitting(Math.min(atThatRate, MAX_GROWTH * rows.size()));
     return share.canSpare(2 * DedupSlice.bytesFor(entries))
@@ -256,8 +274,9 @@ final class DedupTable {
     slices.add(new DedupSlice(firstEntry, fitting(entries), timeMillis, share));
   }
 
-  private static int fitting(long entries) {
-    return Math.clamp(entries, MIN_SLICE_ENTRIES, DedupSlice.MAX_ENTRIES);
+  private int fitting(long entries) {
+    return Math.clamp(
+        entries, MIN_SLICE_ENTRIES, Math.min(DedupSlice.MAX_ENTRIES, rows.window().mostKeys));
   }
 
   private static long scopedHigh(long subject, long high) {

@@ -253,7 +253,7 @@ public final class ReplicatedStream implements Stream {
     machine.save();
     context.close();
     context.peers().stopListening(Ports.bodies(context.group()));
-    context.state().dedup().close();
+    context.state().close();
     fetcher.close();
   }
 
@@ -292,7 +292,7 @@ public final class ReplicatedStream implements Stream {
   private void tick() {
     // A restart can lose time that is not in the log, and every key would live that much longer.
     if (replica.isLeader()
-        && !context.state().dedup().isEmpty()
+        && context.state().hasKeys()
         && replica.timeMillis() - replica.appliedTimeMillis() >= TICK_MILLIS) {
       replica.propose(new Command.Tick(), Replica.NO_DEADLINE, null);
     }

@@ -36,7 +36,7 @@ final class StreamMachine implements StateMachine<PendingWrite> {
   @Override
   public void load(Pages pages) {
     boolean isSnapshot = context.isLoaded();
-    if (isSnapshot) context.state().dedup().close();
+    if (isSnapshot) context.state().close();
     long cacheBytes = context.settings().cacheBytes() * 2 / 3;
     context.setState(
         new StreamState(pages, context.bodies(), listeners, cacheBytes, keys.take(pages)));

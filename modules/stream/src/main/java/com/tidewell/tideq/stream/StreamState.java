@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -19,6 +20,7 @@ final class StreamState {
   private final List<Stream.Listener> listeners;
   private final MessageIndex index;
   private final DedupTable dedup;
+  private final RetriedKeys retried;
   private final Marks marks;
   private final MessageIndex.ReleaseListener dropBodies;
   private final Prefetcher prefetcher;
@@ -44,6 +46,7 @@ final class StreamState {
     dropBodies = bodies::drop;
     index = new MessageIndex(table, cacheBytes);
     this.dedup = dedup;
+    retried = new RetriedKeys(dedup.sibling(table, DedupWindow.RETRIED));
     marks = new Marks(dedup);
     prefetcher = new Prefetcher(index, bodies, dedup);
     var row = table.get(RowKind.RELIED_ON.key());
@@ -65,6 +68,16 @@ final class StreamState {
     return dedup;
   }
 
+  boolean hasKeys() {
+    return !dedup.isEmpty() || !retried.table().isEmpty();
+  }
+
+  /** Frees the memory of the dedup keys. */
+  void close() {
+    dedup.close();
+    retried.table().close();
+  }
+
   Marks marks() {
     return marks;
   }
@@ -80,13 +93,11 @@ final class StreamState {
   /** Null stands for the usual outcome: an append has been stored as its subject's last message. */
   @Nullable StreamOutcome apply(Command command, long timeMillis, long address, int length) {
     dedup.expire(timeMillis);
+    retried.table().expire(timeMillis);
     return switch (command) {
-      case Append append -> append(append, timeMillis, address, length);
+      case Append append -> appendUnlessRetried(append, timeMillis, address, length);
       case Command.AppendOnce append -> appendOnce(append, timeMillis, address, length);
-      case Command.Mark mark -> {
-        var subject = index.subject(mark.subject());
-        yield marks.apply(mark, subject.last, obstacle(subject, mark.version()), timeMillis);
-      }
+      case Command.Mark mark -> markUnlessRetried(mark, timeMillis);
       case Command.FormerMark mark -> {
         var subject = index.subject(mark.subject());
         yield marks.apply(mark, subject.last, obstacle(subject, mark.version()), timeMillis);
@@ -119,8 +130,34 @@ final class StreamState {
   void save() {
     index.save();
     dedup.save();
+    retried.table().save();
     if (reliedOn != savedReliedOn) table.put(RowKind.RELIED_ON.key(), numberRow(reliedOn));
     savedReliedOn = reliedOn;
+  }
+
+  private StreamOutcome markUnlessRetried(Command.Mark mark, long timeMillis) {
+    var retry = retried.find(DedupTable.Use.MARK, mark.subject(), mark.key(), timeMillis);
+    if (retry != null) return retry;
+    var subject = index.subject(mark.subject());
+    var outcome = marks.apply(mark, subject.last, obstacle(subject, mark.version()), timeMillis);
+    if (mark.key().attempt() == AttemptTag.RETRY && outcome instanceof Done done)
+      retried.keep(DedupTable.Use.MARK, mark.subject(), mark.key(), done.sequence(), timeMillis);
+    return outcome;
+  }
+
+  private @Nullable StreamOutcome appendUnlessRetried(
+      Append append, long timeMillis, long address, int length) {
+    if (retried.table().mayHave(append)) {
+      var retry = retried.find(DedupTable.Use.APPEND, append.subject, append.key(), timeMillis);
+      if (retry != null) return retry;
+    }
+    var outcome = append(append, timeMillis, address, length);
+    if (append.attempt == AttemptTag.RETRY && (outcome == null || outcome instanceof Done)) {
+      long sequence =
+          outcome instanceof Done done ? done.sequence() : index.subject(append.subject).last;
+      retried.keep(DedupTable.Use.APPEND, append.subject, append.key(), sequence, timeMillis);
+    }
+    return outcome;
   }
 
   private @Nullable StreamOutcome append(Append append, long timeMillis, long address, int length) {

@@ -52,12 +52,45 @@ class SharedKeyTest {
   }
 
   @Test
+  void aFirstAttemptThatAProxyHeldBackForAsLongAsItsSignatureLastsDoesNothing() {
+    var retry = new Stream.Key(1, 2, AttemptTag.RETRY);
+    var first = new Stream.Key(1, 2, AttemptTag.first(1));
+    long sequence = append(retry);
+    assertThat(mark(retry)).isEqualTo(new Done(sequence, false));
+    append(new Stream.Key(3, 4, AttemptTag.ANY));
+    cluster.simulation.runFor(900_000);
+    cluster.nodes.ids().forEach(cluster.nodes::powerCut);
+    cluster.nodes.ids().forEach(cluster.nodes::restart);
+    cluster.simulation.runFor(900_000);
+
+    assertThat(append(first)).isEqualTo(sequence);
+    assertThat(mark(first)).isEqualTo(new Done(sequence, true));
+
+    cluster.simulation.runFor(400_000);
+    assertThat(cluster.on(cluster.leader()).dedupBytes()).isZero();
+  }
+
+  @Test
   @KnownBug("A request that is held back for over five minutes is taken for a new call")
-  void aFirstAttemptThatAProxyHeldBackForMinutesIsNotStoredAgain() {
-    long retry = append(new Stream.Key(1, 2, AttemptTag.ANY));
+  void aFirstAttemptUnderADoubtfulIdThatAProxyHeldBackForMinutesIsNotStoredAgain() {
+    append(attempt(2));
     cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 1_000);
 
-    assertThat(append(new Stream.Key(1, 2, AttemptTag.first(1)))).isEqualTo(retry);
+    assertThat(outcome(attempt(1))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+  }
+
+  @Test
+  void retriedSendsLeaveRoomForTheKeysOfRetriedPurges() {
+    var share = new DedupBudget(1 << 30).newShare();
+    var keys = new RetriedKeys(new DedupTable(new MemoryPages(), share, DedupWindow.RETRIED));
+    for (int i = 0; i < 100_000; i++)
+      keys.keep(DedupTable.Use.APPEND, ORDERS, new Stream.Key(i, 2, AttemptTag.RETRY), i, 0);
+    var purge = new Stream.Key(1, 2, AttemptTag.RETRY);
+    keys.keep(DedupTable.Use.MARK, ORDERS, purge, 5, 0);
+
+    assertThat(keys.find(DedupTable.Use.MARK, ORDERS, purge, 0)).isEqualTo(new Done(5, true));
+    assertThat(share.bytes()).isLessThan(256 << 10);
+    keys.table().close();
   }
 
   @Test

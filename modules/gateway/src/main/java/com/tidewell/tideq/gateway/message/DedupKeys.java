@@ -76,14 +76,14 @@ public final class DedupKeys {
     start(Purpose.UNNAMED_SEND, subject, invocation, hasId).value(entryId).value(message.bodyMd5);
     attributesMd5.encodeAsText(fields);
     fields.value(message.groupId).signed(delaySeconds);
-    finish(hasId ? invocation.tag() : AttemptTag.ANY, into);
+    finish(hasId ? invocation.streamTag() : AttemptTag.ANY, into);
   }
 
   /** An account's purges with no ID all have one hash, and so lock each other out. */
   public DedupKey purge(long firstSubject, Invocation invocation) {
     start(Purpose.PURGE, firstSubject, invocation, true);
     var key = new SendKey();
-    finish(invocation.tag(), key);
+    finish(invocation.streamTag(), key);
     return key.toRecord();
   }
 

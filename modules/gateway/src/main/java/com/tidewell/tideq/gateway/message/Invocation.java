@@ -103,6 +103,11 @@ public final class Invocation {
         isSlowToRetry ? AttemptTag.ANONYMOUS_AND_SLOW : AttemptTag.ANONYMOUS, request);
   }
 
+  /** The same for a key in a stream, which keeps those of retries for longer. */
+  long streamTag() {
+    return unique() && isRetry() ? AttemptTag.RETRY : tag();
+  }
+
   boolean hasId() {
     return !id.isEmpty();
   }

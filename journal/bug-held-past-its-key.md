@@ -1,0 +1,25 @@
+# A request that was held for over five minutes was taken for a new call
+
+**Fixed** for sends and purges under a unique ID. **Open** for the rest.
+
+**Found by** ourselves, in [suspended machines](suspended-machines.md). A proxy, or machines that sleep in turns, can deliver a first attempt after its retry's key has expired. A send is then stored twice, and a purge takes newer messages.
+
+**Cause.** A key lasted 315 s, and a signature lasts up to 30 minutes.
+
+**Wrong guess.** That all keys would have to last that long, at six times the memory. A held attempt does harm only if its client has gone on, and then it has made a retry.
+
+**Fix.** A marked retry has a tag of its own, and the stream keeps its key in a second table for 35 minutes. No older entry has that tag, so those apply as before.
+
+**Test.** `SharedKeyTest.aFirstAttemptThatAProxyHeldBackForAsLongAsItsSignatureLastsDoesNothing` failed without the second table.
+
+**What is open.** `aFirstAttemptUnderADoubtfulIdThatAProxyHeldBackForMinutesIsNotStoredAgain` is expected to fail.
+
+| Case | Why |
+|---|---|
+| No ID, or a retry that is not marked | Nothing says that an attempt is still out. With no ID, the held one is the same bytes as a new call. |
+| A doubtful ID | Its forks would refuse each other's calls for 35 minutes. We did not build it. |
+| A dedup ID | Its window is promised to end. |
+| Over 8,192 retries at a shard in 35 minutes | The table is bounded, so that a client which marks every send cannot fill the memory. Purges have as many again. |
+| A queue that is widened in between | Its former widths are dropped after 315 s. |
+
+**Cost.** Up to about 250 KB of the memory for dedup keys, for each replica of a shard that has had retries. Its sends then probe one more index, and if it is quiet it writes a tick every 10 to 20 s for 35 minutes, not five. The effect on speed was not measured.
