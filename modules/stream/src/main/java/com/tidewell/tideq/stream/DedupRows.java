@@ -143,11 +143,11 @@ final class DedupRows {
   }
 
   private void saveOpenRow() {
-    rows.put(RowKind.DEDUP_ENTRIES, window.ordinal(), rowOf(end - 1), openRow);
+    rows.put(RowKind.DEDUP_ENTRIES, window.id, rowOf(end - 1), openRow);
   }
 
   private void dropOldestRow() {
-    rows.delete(RowKind.DEDUP_ENTRIES, window.ordinal(), rowOf(first));
+    rows.delete(RowKind.DEDUP_ENTRIES, window.id, rowOf(first));
     first += ROW_ENTRIES;
     changed = true;
   }
@@ -187,10 +187,10 @@ final class DedupRows {
 
   /** The key of the row that holds that entry. */
   private Bytes rowKey(long number) {
-    return RowKind.DEDUP_ENTRIES.key(window.ordinal(), rowOf(number));
+    return RowKind.DEDUP_ENTRIES.key(window.id, rowOf(number));
   }
 
   private Bytes boundsKey() {
-    return RowKind.DEDUP_BOUNDS.key(window.ordinal(), 0);
+    return RowKind.DEDUP_BOUNDS.key(window.id, 0);
   }
 }
