@@ -4,7 +4,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- A machine that is restored with its memory holds no roll call, so it may vote before a witness has greeted it. If it writes past the lost address first, nobody notices.
 - `tideq send` exits with 0 and sends nothing if its body is `--version` or `-h=true`, with no `--` before it.
 
 ## Stalls and refusals

@@ -2,9 +2,12 @@ package com.tidewell.tideq.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 
 /** Nodes 2 and 3 run for a while without their disks, and then get them back. */
 class ReturningDiskTest {
@@ -85,11 +88,7 @@ class ReturningDiskTest {
     trio.write(1, 5);
     int restored = trio.follower(0);
     var own = trio.nodes.greeter(restored);
-    var witness = trio.nodes.greeter(trio.leader());
-    witness
-        .meet(restored, witness.greeting(restored), own.greeting(trio.leader()))
-        .stamped(own.stamp() + 1_000_000);
-    var greeting = witness.greeting(restored);
+    var greeting = greetingOfOneThatSaw(trio, restored, own.stamp() + 1_000_000);
 
     own.greeted(trio.leader(), greeting, () -> {});
 
@@ -99,6 +98,28 @@ class ReturningDiskTest {
         () -> assertThat(trio.replica(restored).status().suspect()).isFalse());
     own.greeted(trio.leader(), greeting, () -> {});
     trio.simulation.runFor(2_000);
+  }
+
+  @Test
+  @KnownBug("A machine that is restored with its memory can lose sends")
+  void runThatWasRestoredWithItsMemoryIsSuspectThoughItHasWrittenSince() {
+    var trio = new Trio(1);
+    trio.write(1, 5);
+    int restored = trio.follower(0);
+    var own = trio.nodes.greeter(restored);
+    var greeting = greetingOfOneThatSaw(trio, restored, own.stamp() + 1);
+    trio.write(6, 10);
+
+    own.greeted(trio.leader(), greeting, () -> {});
+
+    trio.simulation.runUntil(() -> trio.replica(restored).status().suspect());
+  }
+
+  private static Bytes greetingOfOneThatSaw(Trio trio, int node, long stamp) {
+    var witness = trio.nodes.greeter(trio.leader());
+    var heard = trio.nodes.greeter(node).greeting(trio.leader());
+    witness.meet(node, witness.greeting(node), heard).stamped(stamp);
+    return witness.greeting(node);
   }
 
   private static SimulatedNodes<Map<Integer, Ledger>> start(long seed) {
