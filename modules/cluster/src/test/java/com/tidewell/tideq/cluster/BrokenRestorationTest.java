@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.Ports;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +34,28 @@ class BrokenRestorationTest {
       cluster.on(4, node -> node.directory().delete(ACCOUNT, name));
 
     assertThat(queuesAfterLosingTheDonor(cluster, messages).size()).isIn(1499, 1501);
+  }
+
+  /** The founders had the catalog, and know no other node until they have borrowed a copy. */
+  @Test
+  void replicasThatWereAllWipedRestoreTheCatalogFromNodesThatJoined() {
+    var cluster = new TestCluster(1, 3, 2);
+    for (int id = 4; id <= 6; id++) cluster.join(1, id, "");
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(30_000);
+    var founders = List.of(1, 2, 3);
+    assertThat(cluster.hosts(Admin.CATALOG)).isEqualTo(founders);
+    founders.forEach(cluster::wipe);
+    founders.forEach(id -> cluster.starvePort(id, Ports.CATALOG));
+    cluster.start(1, 2, 3);
+    cluster.simulation.runFor(3_000);
+
+    cluster.on(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of()));
+    cluster.simulation.runFor(15_000);
+    cluster.feedAll();
+
+    assertThat(cluster.<List<Queue>>on(4, node -> node.directory().list(ACCOUNT, "", "", 10)))
+        .containsExactly(queue);
   }
 
   /** Enough for several pages, so that one change can be on the first and one on the last. */

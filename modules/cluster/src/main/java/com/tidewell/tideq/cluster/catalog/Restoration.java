@@ -30,6 +30,11 @@ public final class Restoration {
     losses = server.replica().lossesAccepted();
   }
 
+  /** That of the catalog as it has survived, or 0 if a broken restoration has left a mixture. */
+  public long ownRevision() {
+    return server.isHalfRestored() ? 0 : server.revision();
+  }
+
   /** Runs {@code done} whether or not it succeeds. A broken restoration can be begun again. */
   public void run(int donor, long donorRevision, Runnable done) {
     LOG.warn(
@@ -38,7 +43,7 @@ public final class Restoration {
         donor,
         donorRevision);
     // An older copy is better than a mixture, in which entries name others that are not there.
-    if (donorRevision > (server.isHalfRestored() ? 0 : server.revision())) {
+    if (donorRevision > ownRevision()) {
       copyAfter(Bytes.EMPTY, donor, donorRevision, done);
     } else {
       propose(new Command.Reopen(losses, donorRevision), done, done);

@@ -152,7 +152,7 @@ public final class Topology implements Exchange.AddressBook {
   }
 
   /** The nodes that have been heard of, and that the copy still does not know. */
-  List<Integer> strangers() {
+  public List<Integer> strangers() {
     return hearsay.keySet().stream().filter(node -> member(node) == null).toList();
   }
 }

@@ -40,6 +40,7 @@ public final class Control {
   private final Catalog catalog;
   private final Hosting hosting;
   private final Lookout lookout;
+  private final Donors donors;
   private final LongSupplier cpuMillis;
   private final Storage storage;
   private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
@@ -58,6 +59,7 @@ public final class Control {
     this.hosting = hosting;
     this.cpuMillis = cpuMillis;
     this.storage = storage;
+    donors = new Donors(this, catalog.topology());
     lookout = new Lookout(self, home, exchange, catalog.topology(), hosting);
     hosting.bequeathBy(new Bequests(self, home, exchange, catalog.topology())::settle);
   }
@@ -121,12 +123,17 @@ public final class Control {
         (_, _, answer) -> answer.accept(catalog.topology().placement(Groups.CATALOG_SHARD)));
     exchange.serve(Orders.PING, (_, _, answer) -> answer.accept(Orders.NOTHING));
     exchange.serve(Orders.DELETE_LOST, (_, order, answer) -> deleteLost(order.group(), answer));
+    donors.serveOn(exchange);
     exchange.start();
     lookout.start();
   }
 
   int self() {
     return self;
+  }
+
+  Donors donors() {
+    return donors;
   }
 
   Loop home() {

@@ -69,7 +69,8 @@ final class LastResort {
             return;
           }
           Runnable crown = () -> crownSurvivors(job, lost, survey);
-          if (shard == Groups.CATALOG_SHARD) crown.run();
+          if (shard == Groups.CATALOG_SHARD)
+            control.donors().recommendTo(job, survivor(survey, Groups.CATALOG), crown);
           else closeSubjects(job, shard, crown);
         });
   }

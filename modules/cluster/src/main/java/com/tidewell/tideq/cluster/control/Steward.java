@@ -104,14 +104,14 @@ public final class Steward {
     round.whenOver(this::start);
     var restoration = catalog.restoration();
     if (restoration != null) {
-      control.surveyAll(
-          round,
-          survey ->
-              survey
-                  .newestCopy()
-                  .ifPresent(donor ->
-                      restoration.run(
-                          donor.node(), donor.restorableRevision(), () -> round.succeed(true))));
+      Runnable end = () -> round.succeed(true);
+      control
+          .donors()
+          .choose(
+              round,
+              restoration.ownRevision(),
+              donor -> restoration.run(donor.node(), donor.restorableRevision(), end),
+              end);
     } else if (surveyDue) {
       catalog.sync(round, () -> control.surveyAll(round, survey -> review(round, survey)));
     } else {

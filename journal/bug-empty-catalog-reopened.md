@@ -1,0 +1,17 @@
+# Accepting the catalog's loss reopened an empty one
+
+**Fixed.**
+
+**Found by** an independent tester of the operator's tools. A cluster had grown from three founders, which kept the catalog. They lost their disks and were started empty.
+`accept-loss catalog` then restored revision 0, though the other nodes had whole copies. Those reloaded the empty catalog, and dropped the replicas of healthy shards.
+
+**Cause.** The node that took the command checked its own copy, but the survivor chose the donor. It asked only the nodes that its copy named, which were the founders, and took 0 for "nothing newer".
+
+**Fix.** The node that takes the command first tells the survivor of the newest copy that it can find, and of its node's address. For 15 s the survivor takes no older one.
+It also asks every node that has called it, which still holds if it restarts. And it never reopens an empty catalog: it waits for a copy.
+
+**Test.** `BrokenRestorationTest.replicasThatWereAllWipedRestoreTheCatalogFromNodesThatJoined` failed before.
+
+**Cost.** A new order between nodes, and one more survey. If the best donor dies just then, the catalog opens 15 s later.
+
+**What is left.** A newer copy on a node that is down is not waited for, and the preview does not name the copy. Start every node that you can first.
