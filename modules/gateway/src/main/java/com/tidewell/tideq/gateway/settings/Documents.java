@@ -5,15 +5,19 @@ import com.tidewell.tideq.gateway.wire.Characters;
 import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads the attributes whose values are JSON documents. */
 public final class Documents {
   private static final int MAX_BYTES = 8_192;
+  private static final Pattern REGION = Pattern.compile("(arn:aws[a-z-]*:sqs:)[^:]*(?=:\\d{12}:)");
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -44,6 +48,23 @@ public final class Documents {
   static void checkEscapes(String attribute, String text) {
     if (!parse(attribute, text).toString().codePoints().allMatch(Characters::isAllowed))
       throw invalid(attribute, "It has an escape for a character that is not allowed.");
+  }
+
+  /** The same text for a stored document whatever its spacing, order of members and regions. */
+  static String canonical(String attribute, String text) {
+    try {
+      var sorted = JSON.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED);
+      return inRegion(sorted.writeValueAsString(parse(attribute, text)), "");
+    } catch (SqsException _) {
+      // An older build took it.
+      return text;
+    }
+  }
+
+  /** The document with that region in each ARN of a queue. */
+  static String inRegion(String text, String region) {
+    String escaped = region.replace("\\", "\\\\").replace("\"", "\\\"");
+    return REGION.matcher(text).replaceAll("$1" + Matcher.quoteReplacement(escaped));
   }
 
   static ObjectNode object() {

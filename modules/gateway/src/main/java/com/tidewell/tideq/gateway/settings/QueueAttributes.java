@@ -81,6 +81,8 @@ public final class QueueAttributes {
     var settings = queue.settings();
     var all = new TreeMap<>(settings.documents());
     all.remove(SettingsEditor.SCOPE_CHANGED);
+    for (String name : List.of(RedrivePolicy.ATTRIBUTE, RedriveAllowPolicy.ATTRIBUTE))
+      all.computeIfPresent(name, (_, text) -> Documents.inRegion(text, region));
     all.put("QueueArn", QueueName.of(queue).arn(region));
     all.put("CreatedTimestamp", Long.toString(queue.createdSeconds()));
     all.put("LastModifiedTimestamp", Long.toString(queue.modifiedSeconds()));

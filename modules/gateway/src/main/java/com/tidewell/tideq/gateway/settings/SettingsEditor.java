@@ -61,10 +61,10 @@ public final class SettingsEditor {
 
   /** The first of these attributes that has another value now, or null. */
   public @Nullable String firstToDiffer(Map<String, String> attributes) {
-    var before = settings();
+    var before = meaning();
     for (var attribute : attributes.entrySet()) {
       set(attribute.getKey(), attribute.getValue());
-      if (!settings().equals(before)) return attribute.getKey();
+      if (!meaning().equals(before)) return attribute.getKey();
     }
     return null;
   }
@@ -109,6 +109,16 @@ public final class SettingsEditor {
 
   public QueueSettings settings() {
     return draft.settings();
+  }
+
+  /** The settings, without what two ways to write one document differ in. */
+  private QueueSettings meaning() {
+    return settings()
+        .with(copy -> {
+          for (String name :
+              List.of(Policy.ATTRIBUTE, RedrivePolicy.ATTRIBUTE, RedriveAllowPolicy.ATTRIBUTE))
+            copy.documents.computeIfPresent(name, Documents::canonical);
+        });
   }
 
   private void set(String name, String value) {
