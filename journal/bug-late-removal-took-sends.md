@@ -17,3 +17,4 @@ So a revoked key got one call through a node that had missed both changes. The k
 **Test.** `CutOffChangeTest.aRemovalTakesNoSendThatWasAcknowledgedAfterItsTime` and `norDoesOneThatCommitsLate`, and `KeysAndQuotasTest.aKeyIsCheckedAgainWhenItsNodeHasCaughtUpForANewRoute`. All failed before.
 
 **Cost.** A catalog write and a shard commit for each queue, 128 at a time, within the call. It gets 503, and leaves its tenant suspended, while a shard of one of them is down.
+In simulation, with syncs of 150 ms, a tenant with 3,000 queues took four calls.

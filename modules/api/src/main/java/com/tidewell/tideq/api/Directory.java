@@ -42,6 +42,14 @@ public interface Directory {
    */
   CompletableFuture<Queue> queue(long account, String name);
 
+  /**
+   * The same for a call that only receives messages or uses their receipts. It does not wait while
+   * the queue takes no sends, as before a change that destroys messages.
+   */
+  default CompletableFuture<Queue> queueToTakeFrom(long account, String name) {
+    return queue(account, name);
+  }
+
   /** The queue that has this subject, as far as this node's copy knows. */
   @Nullable Queue queueOf(long subject);
 

@@ -131,6 +131,32 @@ class CutOffChangeTest {
       assertThat(scene.succeeds(cluster.begin(far, delete))).isTrue();
   }
 
+  @Test
+  void aHoldEndsThoughTheCatalogsLeaderCannotReachItsShard() {
+    var scene = new Scene();
+    var cluster = scene.cluster;
+    int leader = cluster.leader(Admin.CATALOG);
+    for (int host : cluster.hosts(TestCluster.shardOf(scene.queue))) {
+      cluster.network.cut(leader, host);
+      cluster.network.cut(host, leader);
+    }
+    var _ = cluster.begin(leader, node -> node.directory().delete(ACCOUNT, scene.queue.name()));
+    cluster.simulation.runFor(1_000);
+
+    assertThat(scene.trySend()).isTrue();
+  }
+
+  @Test
+  void workersGoOnWhileTheirQueueIsHeld() {
+    atEachMoment(
+        Scene::shortenRetention,
+        scene -> {
+          var route =
+              scene.begin(node -> node.directory().queueToTakeFrom(ACCOUNT, scene.queue.name()));
+          assertThat(scene.cluster.drain(scene.gateway, scene.cluster.finish(route))).isEmpty();
+        });
+  }
+
   /** A node cannot tell an entry that will commit from one that will be replaced. */
   @Test
   @KnownBug("A change that got 503 can take effect when the catalog's majority returns")
@@ -145,7 +171,8 @@ class CutOffChangeTest {
   }
 
   @Test
-  @KnownBug("A queue stops if the catalog loses its majority while its retention is shortened")
+  @KnownBug(
+      "A queue takes no sends if the catalog loses its majority while its retention is shortened")
   void aQueueGoesOnTakingSends() {
     atEachMoment(Scene::shortenRetention, scene -> assertThat(scene.trySend()).isTrue());
   }

@@ -29,8 +29,8 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
     /** They may still hold the queue. */
     DELETING,
     /**
-     * A change that destroys messages may follow, however late. So this version is nobody's route,
-     * and shards that have it take no message.
+     * A change that destroys messages may follow, however late. So this version is a route only for
+     * calls that add none, and shards that have it take no moves.
      */
     HELD
   }

@@ -61,8 +61,9 @@ final class Housekeeping {
   }
 
   private void takeOver(Job<Queue> job, QueueEntry entry) {
-    Runnable endingHold = () -> holdEndedMillis.put(QueueName.of(entry.queue()), home.nowMillis());
-    changes.takeOver(job, entry, endingHold, () -> job.succeed(entry.queue()));
+    if (entry.phase() == QueueEntry.Phase.HELD)
+      holdEndedMillis.put(QueueName.of(entry.queue()), home.nowMillis());
+    changes.takeOver(job, entry, () -> job.succeed(entry.queue()));
   }
 
   /** Those whose dead-letter queue has a new subject. */

@@ -494,27 +494,17 @@ final class QueueChanges {
   }
 
   /**
-   * For a change whose caller has gone. A hold is ended, and what it was for is not done.
-   *
-   * @param endingHold runs just before the write that ends it
+   * For a change whose caller has gone. A hold is ended, and what it was for is not done. That
+   * needs no word from the queue's shards, which only other nodes may be able to reach.
    */
-  void takeOver(Job<?> job, QueueEntry entry, Runnable endingHold, Runnable next) {
+  void takeOver(Job<?> job, QueueEntry entry, Runnable next) {
     if (entry.phase() != QueueEntry.Phase.HELD) {
       finish(job, entry, next);
       return;
     }
     var queue = entry.queue();
     LongConsumer settle = _ -> finish(job, queues.get(QueueName.of(queue)), next);
-    // A caller that only waits for a slow shard keeps its head start.
-    routes.enact(
-        job,
-        entry,
-        () -> {
-          endingHold.run();
-          begin(
-              job, queue.version(), QueueEntry.Phase.CONFIGURING, queue, recent.unnoted(), settle);
-        },
-        next);
+    begin(job, queue.version(), QueueEntry.Phase.CONFIGURING, queue, recent.unnoted(), settle);
   }
 
   /** Goes on once the entry's change, or one that has overwritten it, has been carried through. */

@@ -44,10 +44,18 @@ record QueueDirectory(
 
   @Override
   public CompletableFuture<Queue> queue(long account, String name) {
-    var key = new QueueName(account, name);
+    return find(new QueueName(account, name), /* mayAdd= */ true);
+  }
+
+  @Override
+  public CompletableFuture<Queue> queueToTakeFrom(long account, String name) {
+    return find(new QueueName(account, name), /* mayAdd= */ false);
+  }
+
+  private CompletableFuture<Queue> find(QueueName key, boolean mayAdd) {
     var known = routes.known(key);
     if (known != null) return CompletableFuture.completedFuture(known);
-    return start(job -> routes.find(job, key, false));
+    return start(job -> routes.find(job, key, mayAdd));
   }
 
   @Override

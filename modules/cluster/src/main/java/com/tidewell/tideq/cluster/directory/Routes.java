@@ -78,17 +78,23 @@ final class Routes {
   /**
    * Finds the route, or has a quorum confirm that there is none.
    *
-   * @param current whether the copy has been brought up to date since the call began
+   * @param mayAdd whether the call may add messages, and so must wait for the end of a hold
    */
-  void find(Job<Queue> job, QueueName name, boolean current) {
+  void find(Job<Queue> job, QueueName name, boolean mayAdd) {
+    find(job, name, mayAdd, /* current= */ false);
+  }
+
+  /** The copy is current if it has been brought up to date since the call began. */
+  private void find(Job<Queue> job, QueueName name, boolean mayAdd, boolean current) {
     var entry = queues.get(name);
-    Runnable again = () -> find(job, name, current);
-    if (entry != null && entry.phase() == QueueEntry.Phase.HELD) {
+    Runnable again = () -> find(job, name, mayAdd, current);
+    if (mayAdd && entry != null && entry.phase() == QueueEntry.Phase.HELD) {
       awaitEndOfHold(job, entry, again);
     } else if (entry != null && entry.phase() != QueueEntry.Phase.DELETING) {
       enact(job, entry, () -> job.succeed(entry.queue()), again);
     } else if (!current) {
-      catalog.syncUnless(job, () -> isLive(queues.get(name)), synced -> find(job, name, synced));
+      catalog.syncUnless(
+          job, () -> isLive(queues.get(name)), synced -> find(job, name, mayAdd, synced));
     } else if (entry == null) {
       job.refuse(Refusal.NO_SUCH_QUEUE);
     } else {

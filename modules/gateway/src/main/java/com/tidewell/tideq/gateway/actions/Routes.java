@@ -76,11 +76,17 @@ final class Routes {
     var outcome =
         known != null
             ? runOnce(exchange, known, step)
-            : exchange
-                .directory()
-                .queue(name.account(), name.name())
-                .thenCompose(queue -> runOnce(exchange, queue, step));
+            : find(exchange, name).thenCompose(queue -> runOnce(exchange, queue, step));
     return outcome.exceptionallyCompose(failure -> retry(exchange, name, step, tries, failure));
+  }
+
+  private static CompletableFuture<Queue> find(Exchange exchange, QueueName name) {
+    var directory = exchange.directory();
+    return switch (exchange.kind()) {
+      case RECEIVE, DELETE, CHANGE_VISIBILITY ->
+          directory.queueToTakeFrom(name.account(), name.name());
+      case SEND, OTHER -> directory.queue(name.account(), name.name());
+    };
   }
 
   private static <T> CompletableFuture<T> retry(
