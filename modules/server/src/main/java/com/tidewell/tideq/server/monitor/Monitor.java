@@ -72,7 +72,7 @@ public final class Monitor implements Pages {
             new NodeMetrics(
                 node.backend(0).admin(),
                 shardCount,
-                node.replicasPerShard(),
+                node::replicasPerShard,
                 storage,
                 loops,
                 node.dedupBudget(),

@@ -24,6 +24,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeMetrics {
   private final Admin admin;
   private final int shardCount;
-  private final int replicasPerShard;
+  private final IntSupplier replicasPerShard;
   private final NodeStorage storage;
   private final LoopGroup loops;
   private final DedupBudget dedup;
@@ -47,7 +48,7 @@ final class NodeMetrics {
   NodeMetrics(
       Admin admin,
       int shardCount,
-      int replicasPerShard,
+      IntSupplier replicasPerShard,
       NodeStorage storage,
       LoopGroup loops,
       DedupBudget dedup,
@@ -177,7 +178,7 @@ final class NodeMetrics {
         "tideq_group_missing_replicas",
         "Replicas that are silent, suspect, or not yet rebuilt after a loss. From the leader.",
         groups,
-        group -> missingReplicas(group, replicasPerShard));
+        group -> missingReplicas(group, replicasPerShard.getAsInt()));
   }
 
   /** After an accepted loss the survivors are the only voters. */

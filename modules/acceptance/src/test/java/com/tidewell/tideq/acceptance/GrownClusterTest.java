@@ -1,0 +1,55 @@
+package com.tidewell.tideq.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster that began as one node. */
+@Timeout(300)
+class GrownClusterTest {
+  @TempDir private Path newDir;
+
+  @Test
+  void aShardThatIsBackToOneReplicaLacksTwo() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      assertThat(missingReplicas(cluster)).isNotEmpty().allMatch(line -> line.endsWith(" 0.0"));
+      var joined = List.of(cluster.join(newDir.resolve("a")), cluster.join(newDir.resolve("b")));
+      DevCluster.await("all is on three nodes", () -> hasThreeOfEach(cluster));
+
+      joined.forEach(cluster::kill);
+      for (var shard : List.of("catalog", "0")) {
+        var loss = Map.of("shard", shard, "goneNodes", joined);
+        DevCluster.await(
+            "the loss is accepted",
+            () -> catchThrowable(() -> cluster.admin("AcceptLoss", loss)) == null);
+      }
+
+      DevCluster.await(
+          "two replicas are missed",
+          () ->
+              missingReplicas(cluster).stream()
+                  .anyMatch(line -> line.contains("shard=\"0\"") && line.endsWith(" 2.0")));
+    }
+  }
+
+  private static boolean hasThreeOfEach(DevCluster cluster) {
+    return assertDoesNotThrow(() -> cluster.run("nodes", "can-stop", 1)).status() == 0;
+  }
+
+  private static List<String> missingReplicas(DevCluster cluster) {
+    return cluster
+        .get(1, "/metrics", null)
+        .join()
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("tideq_group_missing_replicas"))
+        .toList();
+  }
+}
