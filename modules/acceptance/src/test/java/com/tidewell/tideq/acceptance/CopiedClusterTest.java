@@ -13,6 +13,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** A cluster that has grown, some of whose nodes are then given other addresses. */
 @Timeout(300)
@@ -48,9 +50,11 @@ class CopiedClusterTest {
       int second = cluster.join(newDir.resolve("b"));
       var moves =
           Map.of(first, "127.0.0.1:" + FreePorts.take(1), second, "127.0.0.1:" + FreePorts.take(1));
-      var setting =
-          "%nmovedNodes: {%d: \"%s\", %d: \"%s\"}%n"
-              .formatted(first, moves.get(first), second, moves.get(second));
+      var setting = new StringBuilder("\nmovedNodes:\n");
+      moves.forEach((node, peer) ->
+          setting.append(
+              "  - {id: %d, peer: \"%s\", endpoint: \"http://new%1$d:9324\"}%n"
+                  .formatted(node, peer)));
 
       for (int node : moves.keySet()) cluster.stop(node);
       for (int node : moves.keySet()) {
@@ -64,6 +68,26 @@ class CopiedClusterTest {
       cluster.stop(1);
 
       assertThat(isUp(cluster, first, second)).isTrue();
+      assertThat(nodeIn("ListNodes", cluster, first, second).path("peer").asString())
+          .isEqualTo(moves.get(second));
+      assertThat(nodeIn("ListNodes", cluster, first, second).path("endpoint").asString())
+          .isEqualTo("http://new" + second + ":9324");
+    }
+  }
+
+  @Test
+  void aFounderThatWasOnceDrainedIsShownWhereItsSettingsPutIt() throws Exception {
+    try (var cluster = DevCluster.start(4, "--shards", "1")) {
+      cluster.admin("DrainNode", Map.of("id", 4));
+      cluster.stop(1);
+      edit(cluster, 1, text -> text.replace(cluster.endpoint(4).toString(), "http://new4:9324"));
+      cluster.restart(1);
+      cluster.awaitReady(1);
+
+      var shown = nodeIn("ListNodes", cluster, 1, 4);
+
+      assertThat(shown.path("role").asString()).isEqualToIgnoringCase("draining");
+      assertThat(shown.path("endpoint").asString()).isEqualTo("http://new4:9324");
     }
   }
 
@@ -82,14 +106,20 @@ class CopiedClusterTest {
   }
 
   private static boolean isUp(DevCluster cluster, int asked, int node) {
+    return nodeIn("Status", cluster, asked, node).path("up").asBoolean(false);
+  }
+
+  private static JsonNode nodeIn(String action, DevCluster cluster, int asked, int node) {
     try (var client =
         new BlockingClient(
             cluster.file().withNodes(List.of(cluster.file().nodes().get(asked - 1))))) {
       return client
-          .call(cluster.file().admin(), Actions.admin("Status"), Map.of())
+          .call(cluster.file().admin(), Actions.admin(action), Map.of())
           .path("nodes")
           .valueStream()
-          .anyMatch(each -> each.path("id").asInt() == node && each.path("up").asBoolean());
+          .filter(each -> each.path("id").asInt() == node)
+          .findAny()
+          .orElse(MissingNode.getInstance());
     }
   }
 }

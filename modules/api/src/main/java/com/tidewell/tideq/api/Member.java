@@ -24,6 +24,10 @@ public record Member(int id, String peer, String endpoint, String zone, String m
     return new Member(id, peer, endpoint, zone, machine, next);
   }
 
+  public Member atAddressesOf(Member other) {
+    return new Member(id, other.peer, other.endpoint, zone, machine, role);
+  }
+
   @Override
   public void encode(Encoder out) {
     out.number(id).text(peer).text(endpoint).text(zone).text(machine).choice(role);

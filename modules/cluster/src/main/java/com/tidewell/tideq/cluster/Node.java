@@ -96,6 +96,7 @@ public final class Node {
             home,
             peers.getFirst(),
             founders,
+            spec.moved().stream().map(Founder::asMember).toList(),
             spec.shards(),
             spec.cellSize(),
             CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()));

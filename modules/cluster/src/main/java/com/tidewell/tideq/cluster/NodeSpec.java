@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
  * What a node is told when it starts.
  *
  * @param shards fixed when the cluster is created, as is {@code cellSize}
+ * @param moved nodes that are no longer where they joined; only their addresses count
  * @param cpuMillis the CPU time that this process has used
  * @param memoryBytes what {@link NodeMemory} divides
  * @param replaceAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
@@ -19,6 +20,7 @@ public record NodeSpec(
     int shards,
     int cellSize,
     List<Founder> founders,
+    List<Founder> moved,
     LongSupplier cpuMillis,
     long memoryBytes,
     long replaceAfterMillis,

@@ -176,7 +176,15 @@ final class TestCluster {
             replayMillis == 0 ? process.newLoop() : process.newBusyLoop(replayMillis));
     var spec =
         new NodeSpec(
-            id, shards, cellSize, founders, () -> id, 64 << 20, REPLACE_AFTER_MILLIS, WEIGHING);
+            id,
+            shards,
+            cellSize,
+            founders,
+            List.of(),
+            () -> id,
+            64 << 20,
+            REPLACE_AFTER_MILLIS,
+            WEIGHING);
     Network dialled =
         greeter -> {
           var peers = network.join(id, process, greeter).peers(loops);

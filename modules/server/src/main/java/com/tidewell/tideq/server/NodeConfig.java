@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secret the cluster's permanent secret, in Base64
  * @param cellSize 0, as in a file that has none, for a cluster without cells
- * @param movedNodes where to dial nodes that are no longer where they joined
+ * @param movedNodes nodes that are no longer where they joined
  */
 public record NodeConfig(
     int id,
@@ -45,7 +44,7 @@ public record NodeConfig(
     @Nullable Integer replaceAfterSeconds,
     @Nullable Integer warmUpSeconds,
     List<Member> founders,
-    @Nullable Map<Integer, String> movedNodes) {
+    @Nullable List<Member> movedNodes) {
 
   private static final int SECRET_BYTES = 32;
   private static final int MIN_MEMORY_MB = 256;
@@ -61,12 +60,13 @@ public record NodeConfig(
   /** bin/tideq sizes a small node's heap from the same two figures. */
   private static final long MIN_BYTES_PER_LOOP = 128 << 20;
 
-  /** One of the nodes that the cluster was created with. */
+  /** One of the nodes that the cluster was created with, or one that has moved. */
   public record Member(
       int id, String peer, String endpoint, @Nullable String zone, @Nullable String machine) {
     public Member {
       UserException.require(
-          id > 0 && endpoint != null, "each founder needs an id, a peer and an endpoint");
+          id > 0 && endpoint != null,
+          "each founder and moved node needs an id, a peer and an endpoint");
       var _ = address("peer", peer);
     }
 
@@ -114,7 +114,10 @@ public record NodeConfig(
         "publicUrl must be like https://queues.example.com, not '" + publicUrl + "'");
     var _ = address("clientListen", clientListen);
     var _ = address("peerListen", peerListen);
-    if (movedNodes != null) movedNodes.values().forEach(peer -> address("movedNodes", peer));
+  }
+
+  List<Founder> moved() {
+    return movedNodes == null ? List.of() : movedNodes.stream().map(Member::toFounder).toList();
   }
 
   public static void requireCellSize(int cellSize) {

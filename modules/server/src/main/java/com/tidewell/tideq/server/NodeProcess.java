@@ -37,7 +37,7 @@ public final class NodeProcess {
     this.config = config;
     var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail);
     heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()));
-    var addresses = new PeerAddresses(config.movedNodes());
+    var addresses = new PeerAddresses();
     server = new NodeServer(config, nodeDir, disk, addresses, NodeProcess::fail);
     node = server.node();
     addresses.learnFrom(node);

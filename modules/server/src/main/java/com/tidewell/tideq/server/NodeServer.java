@@ -86,6 +86,7 @@ public final class NodeServer implements AutoCloseable {
             config.shards(),
             config.cellSize(),
             founders,
+            config.moved(),
             NodeServer::cpuMillis,
             config.memoryBytes(),
             config.replaceAfterMillis(),

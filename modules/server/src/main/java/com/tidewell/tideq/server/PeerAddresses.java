@@ -12,14 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves peers' names in the background, so that a slow name server never stalls a loop. */
 final class PeerAddresses implements Mesh.AddressBook {
-  private final Map<Integer, String> moved;
+
   private final Map<String, InetSocketAddress> resolved = new ConcurrentHashMap<>();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Node node;
-
-  PeerAddresses(@Nullable Map<Integer, String> moved) {
-    this.moved = moved == null ? Map.of() : moved;
-  }
 
   void learnFrom(Node node) {
     this.node = node;
@@ -29,7 +25,7 @@ final class PeerAddresses implements Mesh.AddressBook {
   @Override
   public @Nullable InetSocketAddress addressOf(int peer) {
     var source = node;
-    var name = source == null ? null : moved.getOrDefault(peer, source.peerAddress(peer));
+    var name = source == null ? null : source.peerAddress(peer);
     if (name == null) return null;
     var address = NodeConfig.address("peer", name);
     if (InetAddresses.isInetAddress(address.getHost())) return resolve(address);

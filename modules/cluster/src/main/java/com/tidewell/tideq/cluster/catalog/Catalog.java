@@ -71,13 +71,19 @@ public final class Catalog {
   private long wantedRevision;
 
   public Catalog(
-      Loop home, Peers peers, List<Member> founders, int shards, int cellSize, CatalogSizes sizes) {
+      Loop home,
+      Peers peers,
+      List<Member> founders,
+      List<Member> moved,
+      int shards,
+      int cellSize,
+      CatalogSizes sizes) {
     this.sizes = sizes;
     usage = new Usage(0, sizes.budgetBytes());
     this.home = home;
     deadlines = new Deadlines(home);
     lobby = new Lobby(home, sizes.stalledBytes());
-    topology = new Topology(founders, shards, cellSize, tables);
+    topology = new Topology(founders, moved, shards, cellSize, tables);
     self = peers.self();
     revocations = new Revocations(self, home, tables, topology);
     budget = new CatalogBudget(peers.self(), sizes.budgetBytes(), tables, topology);

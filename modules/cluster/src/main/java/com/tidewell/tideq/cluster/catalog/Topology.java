@@ -12,6 +12,7 @@ import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.ShardLanes;
 import com.tidewell.tideq.cluster.placement.Weight;
 import com.tidewell.tideq.cluster.rpc.Exchange;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Topology implements Exchange.AddressBook {
   private final NavigableMap<Integer, Member> founders = new TreeMap<>();
+
+  /** The nodes whose addresses this node's own settings give. They may differ from node to node. */
+  private final Map<Integer, Member> located = new HashMap<>();
+
   private final List<Placement> first;
   private final int cellSize;
   private final Tables tables;
@@ -35,8 +40,10 @@ public final class Topology implements Exchange.AddressBook {
   /** The addresses of nodes that the copy was too old to know when they called, or were named. */
   private final Map<Integer, String> hearsay = new ConcurrentSkipListMap<>();
 
-  Topology(List<Member> founders, int shards, int cellSize, Tables tables) {
+  Topology(List<Member> founders, List<Member> moved, int shards, int cellSize, Tables tables) {
     founders.forEach(founder -> this.founders.put(founder.id(), founder));
+    moved.forEach(node -> located.put(node.id(), node));
+    located.putAll(this.founders);
     this.first = FirstPlacement.of(founders, shards, cellSize);
     this.cellSize = cellSize;
     this.tables = tables;
@@ -118,7 +125,11 @@ public final class Topology implements Exchange.AddressBook {
   /** Removed nodes too. */
   public @Nullable Member member(int node) {
     var changed = tables.members.get(node);
-    return changed != null ? changed : founders.get(node);
+    return changed != null ? located(changed) : founders.get(node);
+  }
+
+  private Member located(Member member) {
+    return member.atAddressesOf(located.getOrDefault(member.id(), member));
   }
 
   /** Removed nodes count. */
@@ -133,15 +144,13 @@ public final class Topology implements Exchange.AddressBook {
     members.putAll(tables.members.sorted());
     return members.values().stream()
         .filter(member -> member.role() != Member.Role.REMOVED)
+        .map(this::located)
         .toList();
   }
 
-  /**
-   * A founder's address is the one in this node's own settings, which may differ from node to node.
-   */
   @Override
   public @Nullable String peerAddress(int node) {
-    var member = founders.get(node);
+    var member = located.get(node);
     if (member == null) member = tables.members.get(node);
     return member == null ? hearsay.get(node) : member.peer();
   }

@@ -66,7 +66,8 @@ class LedgerTest {
             .toList();
     long ownBytes = CatalogSizes.budgetFor(nodeBytes);
     allowance =
-        new CatalogBudget(1, ownBytes, stated, new Topology(founders, 3, Cells.UNBOUNDED, stated))
+        new CatalogBudget(
+                1, ownBytes, stated, new Topology(founders, List.of(), 3, Cells.UNBOUNDED, stated))
             .allowance();
   }
 

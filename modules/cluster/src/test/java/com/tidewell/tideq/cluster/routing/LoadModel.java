@@ -184,7 +184,13 @@ final class LoadModel {
             .toList();
     var catalog =
         new Catalog(
-            loop, peers, founders, 2, Cells.UNBOUNDED, CatalogSizes.of(1 << 30, 1 << 20, 1 << 16));
+            loop,
+            peers,
+            founders,
+            List.of(),
+            2,
+            Cells.UNBOUNDED,
+            CatalogSizes.of(1 << 30, 1 << 20, 1 << 16));
     var flow = new FlowControl(ROOM_BYTES, BACKLOG_BYTES);
     var transport = new ShardTransport(0, loop, peers, flow, 1 << 20);
     var router =

@@ -7,6 +7,7 @@ import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.placement.Weighing;
 import com.tidewell.tideq.raft.RaftSettings;
 import com.tidewell.tideq.storage.StorageSettings;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** A cluster's size and settings, all so small that rare paths are taken all the time. */
@@ -54,7 +55,15 @@ public record Shape(
             .mapToObj(each -> new Founder(each, "peer" + each, "http://node" + each, "", ""))
             .toList();
     return new NodeSpec(
-        id, shards, cellSize, founders, () -> 0, memoryBytes, replaceAfterMillis, weighing);
+        id,
+        shards,
+        cellSize,
+        founders,
+        List.of(),
+        () -> 0,
+        memoryBytes,
+        replaceAfterMillis,
+        weighing);
   }
 
   /** The ID of the one node that may join later. */
