@@ -23,18 +23,28 @@ public final class ClusterClock {
    * @param millis since that node first heard from another
    * @param gapMillis the count at the last gap that concerns all nodes, or 0
    * @param sendersMillis the sender's {@link #nowMillis}
+   * @param wallMillis the sender's time of day
+   * @param missedMillis how long the sender may have slept unnoticed, by its wall clock's steps
    */
-  public record Reading(long origin, long millis, long gapMillis, long sendersMillis)
+  public record Reading(
+      long origin,
+      long millis,
+      long gapMillis,
+      long sendersMillis,
+      long wallMillis,
+      long missedMillis)
       implements Encodable {
-    public static final int BYTES = 4 * Long.BYTES;
+    public static final int BYTES = 6 * Long.BYTES;
 
     @Override
     public void encode(Encoder out) {
       out.fixed64(origin).fixed64(millis).fixed64(gapMillis).fixed64(sendersMillis);
+      out.fixed64(wallMillis).fixed64(missedMillis);
     }
 
     public static Reading decode(Decoder in) {
-      return new Reading(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+      return new Reading(
+          in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
     }
   }
 
@@ -58,6 +68,7 @@ public final class ClusterClock {
   }
 
   private final LongSupplier monotonicMillis;
+  private final TimeOfDay timeOfDay;
   private volatile Count count;
 
   /** What the monotonic clock lacks: the time of day at the start, and what it has left out. */
@@ -71,10 +82,12 @@ public final class ClusterClock {
   /** About when the last frame came, by the monotonic clock. */
   private volatile long heardMillis;
 
-  public ClusterClock(LongSupplier monotonicMillis, long wallMillis) {
+  public ClusterClock(LongSupplier monotonicMillis, LongSupplier wallMillis) {
     this.monotonicMillis = monotonicMillis;
-    count = new Count(wallMillis, NEVER, 0);
-    offsetMillis = wallMillis - monotonicMillis.getAsLong();
+    long startMillis = wallMillis.getAsLong();
+    count = new Count(startMillis, NEVER, 0);
+    offsetMillis = startMillis - monotonicMillis.getAsLong();
+    timeOfDay = new TimeOfDay(wallMillis, offsetMillis);
     heardMillis = NEVER;
   }
 
@@ -114,20 +127,39 @@ public final class ClusterClock {
   public Reading reading() {
     var known = count;
     long own = monotonicMillis.getAsLong();
-    return new Reading(known.origin, known.at(own), known.gapMillis, own + offsetMillis);
+    var day = timeOfDay.sample(own);
+    return new Reading(
+        known.origin,
+        known.at(own),
+        known.gapMillis,
+        own + offsetMillis,
+        day.millis(),
+        day.missedMillis());
   }
 
   /** Call it before the frame's messages are delivered. */
   public void hear(Reading peer) {
-    hear(peer.origin, peer.millis, peer.gapMillis, peer.sendersMillis);
+    hear(
+        peer.origin,
+        peer.millis,
+        peer.gapMillis,
+        peer.sendersMillis,
+        peer.wallMillis,
+        peer.missedMillis);
   }
 
   /** Hears an encoded {@link Reading}, and makes no object unless it is news. */
   public void hear(Decoder in) {
-    hear(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+    hear(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
   }
 
-  private void hear(long origin, long millis, long peersGapMillis, long sendersMillis) {
+  private void hear(
+      long origin,
+      long millis,
+      long peersGapMillis,
+      long sendersMillis,
+      long wallMillis,
+      long missedMillis) {
     var known = count;
     long own = monotonicMillis.getAsLong();
     boolean isNoNews =
@@ -135,18 +167,23 @@ public final class ClusterClock {
             && origin == known.origin
             && millis <= known.at(own) + TOLERANCE_MILLIS
             && peersGapMillis <= known.gapMillis;
-    if (!isNoNews) learn(new Reading(origin, millis, peersGapMillis, sendersMillis));
+    if (!isNoNews)
+      learn(new Reading(origin, millis, peersGapMillis, sendersMillis, wallMillis, missedMillis));
   }
 
   /** Other threads skip this once they see its count, so the count is published last. */
   private synchronized void learn(Reading peer) {
     long own = monotonicMillis.getAsLong();
     var known = count.zeroMillis == NEVER ? new Count(count.origin, own, 0) : count;
-    var next = peer.origin == known.origin ? catchUp(known, peer, own) : merge(known, peer, own);
+    var day = timeOfDay.sample(own);
+    var next =
+        peer.origin == known.origin ? catchUp(known, peer, own) : merge(known, peer, own, day);
     if (next.gapMillis > 0) {
       markGap(Math.min(own, next.zeroMillis + next.gapMillis));
-      if (next.origin != known.origin || next.gapMillis != known.gapMillis)
+      if (next.origin != known.origin || next.gapMillis != known.gapMillis) {
         disagreementMillis = Math.min(own, next.zeroMillis + next.gapMillis) + offsetMillis;
+        timeOfDay.settleUpTo(next.zeroMillis + next.gapMillis);
+      }
     }
     // Its peers may have been suspended while it ran on alone. Their count is then behind by as
     // much, and would hide a suspension of its own.
@@ -157,24 +194,37 @@ public final class ClusterClock {
 
   private synchronized Count catchUp(Count known, Reading peer, long own) {
     long behindMillis = peer.millis - known.at(own);
-    long leapMillis = behindMillis > TOLERANCE_MILLIS ? behindMillis : 0;
+    var next = leap(known, behindMillis > TOLERANCE_MILLIS ? behindMillis : 0);
+    return new Count(next.origin, next.zeroMillis, Math.max(known.gapMillis, peer.gapMillis));
+  }
+
+  private synchronized Count leap(Count known, long leapMillis) {
     offsetMillis += leapMillis;
-    return new Count(
-        known.origin, known.zeroMillis - leapMillis, Math.max(known.gapMillis, peer.gapMillis));
+    timeOfDay.settle(leapMillis);
+    return new Count(known.origin, known.zeroMillis - leapMillis, known.gapMillis);
   }
 
   /**
    * The nodes of one count may have run a shard while a node of the other was suspended. Only their
    * agreeing on the time of day rules that out. A count that has just begun does not, since its
    * node's earlier process may have run the shard.
+   *
+   * <p>If they agree only since a wall clock was stepped, the step may have ended a suspension. So
+   * its side leaps by as much, once.
    */
-  private Count merge(Count known, Reading peer, long own) {
-    boolean differ = Math.abs(own + offsetMillis - peer.sendersMillis) > CallLimits.SLACK_MILLIS;
-    var older =
-        known.origin < peer.origin
-            ? known
-            : new Count(peer.origin, own - peer.millis, peer.gapMillis);
-    return differ ? withGap(older, own) : older;
+  private Count merge(Count known, Reading peer, long own, TimeOfDay.Sample day) {
+    var peers = new Count(peer.origin, own - peer.millis, peer.gapMillis);
+    if (Math.abs(own + offsetMillis - peer.sendersMillis) <= CallLimits.SLACK_MILLIS)
+      return older(known, peers);
+    if (!day.explains(new TimeOfDay.Sample(peer.wallMillis, peer.missedMillis)))
+      return withGap(older(known, peers), own);
+    return older(
+        leap(known, day.missedMillis()),
+        new Count(peers.origin, peers.zeroMillis - peer.missedMillis, peers.gapMillis));
+  }
+
+  private static Count older(Count one, Count other) {
+    return one.origin < other.origin ? one : other;
   }
 
   private static Count withGap(Count count, long own) {

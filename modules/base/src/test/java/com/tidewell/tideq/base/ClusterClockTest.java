@@ -16,11 +16,13 @@ class ClusterClockTest {
 
   private final class Machine {
     long ownMillis = 77L * machines.size();
+    long wallMillis;
     boolean suspended;
     final ClusterClock clock;
 
     Machine(long skewMillis) {
-      clock = new ClusterClock(() -> ownMillis, trueMillis + skewMillis);
+      wallMillis = trueMillis + skewMillis;
+      clock = new ClusterClock(() -> ownMillis, () -> wallMillis);
       machines.add(this);
     }
 
@@ -135,6 +137,71 @@ class ClusterClockTest {
     assertThat(gateway.doubts(arrived)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, -2_000, -600_000})
+  void restartsAfterAStepOfAllClocksCostTheOthersNothing(long stepMillis) {
+    stepAllClocks(stepMillis);
+
+    for (int restarts = 0; restarts < 3; restarts++) assertThat(restartFailsCalls()).isFalse();
+  }
+
+  @Test
+  void aLongStepForwardCostsOnlyTheFirstRestartAfterIt() {
+    stepAllClocks(SLEEP_MILLIS);
+
+    assertThat(restartFailsCalls()).isTrue();
+    assertThat(restartFailsCalls()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, SLEEP_MILLIS - 2_000, SLEEP_MILLIS + 2_000})
+  void aWallClockThatIsSetRightOnWakingHidesNoSuspension(long wasFastMillis) {
+    var sleeper = new Machine(wasFastMillis);
+    talk(5_000, sleeper, leader);
+    long arrived = sleeper.clock.nowMillis();
+    sleep(sleeper, leader);
+    sleeper.wallMillis = trueMillis;
+
+    talk(100, new Machine(0), sleeper);
+
+    assertThat(sleeper.doubts(arrived)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -600_000})
+  void aShortSleepThatOnlyAWallClockShowedIsCountedByAllSleepers(long earlierStepMillis) {
+    stepAllClocks(earlierStepMillis);
+    long arrived = leader.clock.nowMillis();
+    leader.suspended = true;
+    gateway.suspended = true;
+    talk(5_000);
+    leader.suspended = false;
+    gateway.suspended = false;
+    gateway.wallMillis = trueMillis;
+    talk(20_000, gateway, leader);
+    var restarted = new Machine(0);
+
+    restarted.clock.hear(gateway.clock.reading());
+    leader.clock.hear(restarted.clock.reading());
+
+    assertThat(leader.clock.nowMillis() - arrived).isEqualTo(25_000);
+  }
+
+  private void stepAllClocks(long stepMillis) {
+    talk(700_000, gateway, leader);
+    trueMillis += stepMillis;
+    for (var machine : machines) machine.wallMillis += stepMillis;
+    talk(20_000, gateway, leader);
+  }
+
+  private boolean restartFailsCalls() {
+    long arrived = gateway.clock.nowMillis();
+    long disagreement = gateway.clock.disagreementMillis();
+    talk(1_000, new Machine(0), gateway, leader);
+    talk(3_000, gateway, leader);
+    return gateway.doubts(arrived) || gateway.clock.disagreementMillis() != disagreement;
+  }
+
   /** The others talk among themselves meanwhile. */
   private void sleep(Machine sleeper, Machine... others) {
     sleeper.suspended = true;
@@ -145,7 +212,11 @@ class ClusterClockTest {
   private void talk(long millis, Machine... inTouch) {
     for (long left = millis; left > 0; left -= 100) {
       trueMillis += 100;
-      for (var machine : machines) machine.ownMillis += machine.suspended ? 0 : 100;
+      for (var machine : machines) {
+        if (machine.suspended) continue;
+        machine.ownMillis += 100;
+        machine.wallMillis += 100;
+      }
       for (var from : inTouch) {
         for (var to : inTouch) {
           if (!from.equals(to)) to.clock.hear(from.clock.reading());

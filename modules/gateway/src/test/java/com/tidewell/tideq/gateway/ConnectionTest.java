@@ -255,7 +255,7 @@ class ConnectionTest {
     clock.hear(clock.reading());
     var open = node.connect();
     node.loop.runFor(3_000);
-    var restarted = new ClusterClock(() -> 0, node.loop.wallMillis() + 32_000);
+    var restarted = new ClusterClock(() -> 0, () -> node.loop.wallMillis() + 32_000);
 
     clock.hear(restarted.reading());
     node.loop.runFor(5_000);

@@ -20,7 +20,7 @@ final class ManualLoop implements Loop {
   private final RandomGenerator random = new SplittableRandom(1);
   private long nowMillis;
 
-  private final ClusterClock clusterClock = new ClusterClock(this::nowMillis, START_WALL_MILLIS);
+  private final ClusterClock clusterClock = new ClusterClock(this::nowMillis, this::wallMillis);
   IntPredicate keptClients = _ -> true;
   Executor executor = Runnable::run;
   double load;

@@ -64,6 +64,11 @@ class SuspensionTest {
     var own = clock.reading();
     clock.hear(
         new ClusterClock.Reading(
-            own.origin(), own.millis() + millis, 0, own.sendersMillis() + millis));
+            own.origin(),
+            own.millis() + millis,
+            0,
+            own.sendersMillis() + millis,
+            own.wallMillis() + millis,
+            0));
   }
 }

@@ -34,7 +34,7 @@ public final class SimProcess {
   public SimProcess(Simulation simulation) {
     this.simulation = simulation;
     this.clockOriginMillis = simulation.random().nextLong(1, 1L << 32);
-    clusterClock = new ClusterClock(this::monotonicMillis, wallMillis());
+    clusterClock = new ClusterClock(this::monotonicMillis, this::wallMillis);
   }
 
   public Simulation simulation() {

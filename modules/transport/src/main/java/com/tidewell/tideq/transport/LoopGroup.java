@@ -29,7 +29,7 @@ public final class LoopGroup {
   private final List<MovableLoop> loops;
   private final ClientBuckets buckets;
   private final ClusterClock clusterClock =
-      new ClusterClock(MovableLoop::uptimeMillis, System.currentTimeMillis());
+      new ClusterClock(MovableLoop::uptimeMillis, System::currentTimeMillis);
 
   /** Any thread may review, so that none has to wake for it. This guards what a review uses. */
   private final ReentrantLock reviewing = new ReentrantLock();

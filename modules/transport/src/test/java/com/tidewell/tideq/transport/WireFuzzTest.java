@@ -20,7 +20,7 @@ class WireFuzzTest {
     var parcels = List.of(new Parcel(300, Bytes.utf8("invoice 881")));
     var contents =
         List.of(
-            new Contents(parcels, 7, 2, new ClusterClock.Reading(1, 2, 0, 3)).toBytes(),
+            new Contents(parcels, 7, 2, new ClusterClock.Reading(1, 2, 0, 3, 4, 5)).toBytes(),
             new Hello(1, 2, 3, Bytes.utf8("greeting"), LinkKind.BULK).toBytes(),
             Bytes.EMPTY);
     return Stream.concat(

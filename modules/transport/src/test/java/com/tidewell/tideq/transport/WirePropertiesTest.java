@@ -29,7 +29,9 @@ class WirePropertiesTest {
       var parcels = new ArrayList<Parcel>();
       while (batch.next()) parcels.add(new Parcel(batch.port(), batch.message().rest()));
       var in = batch.clock();
-      var clock = new ClusterClock.Reading(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+      var clock =
+          new ClusterClock.Reading(
+              in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
       return new Contents(parcels, batch.stamp(), batch.threads(), clock);
     }
 
@@ -71,7 +73,8 @@ class WirePropertiesTest {
         messages.stream()
             .map(message -> new Parcel(port ^ message.length, Bytes.wrap(message)))
             .toList();
-    var clock = new ClusterClock.Reading(stamp + 1, stamp + 2, stamp + 3, stamp + 4);
+    var clock =
+        new ClusterClock.Reading(stamp + 1, stamp + 2, stamp + 3, stamp + 4, stamp + 5, stamp + 6);
     var contents = new Contents(parcels, stamp, 3, clock);
     var batch = new Batch();
 
