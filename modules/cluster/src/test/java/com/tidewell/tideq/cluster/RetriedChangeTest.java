@@ -137,6 +137,34 @@ class RetriedChangeTest {
     assertRetentionOnEveryNode(86_400);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5", "-5"})
+  void firstAttemptsOfDifferentSecondsAreDifferentCallsThoughTheyShareAnId(int secondsLater) {
+    cluster.create(1, "jobs");
+    cluster.finish(retain(1, 600, first(0)));
+    cluster.finish(retain(2, 86_400, unique(2)));
+    cluster.finish(retain(2, 600, first(0)));
+    assertRetentionOnEveryNode(86_400);
+
+    cluster.finish(retain(3, 600, first(secondsLater)));
+
+    assertRetentionOnEveryNode(600);
+  }
+
+  /** A slow clock makes the same request as an earlier attempt that was held up. */
+  @Test
+  void aChangeWithNoIdWaitsUntilItsClockReachesThatOfAnEqualOne() {
+    cluster.create(1, "jobs");
+    cluster.finish(retain(1, 600, doubtful(0, 30)));
+    cluster.finish(retain(2, 600, doubtful(0, 0)));
+    cluster.finish(retain(2, 60, unique(1)));
+
+    assertThat(cluster.refusal(retain(3, 600, doubtful(0, 29)))).isEqualTo(Refusal.UNAVAILABLE);
+    assertRetentionOnEveryNode(60);
+    cluster.finish(retain(3, 600, doubtful(0, 30)));
+    assertRetentionOnEveryNode(600);
+  }
+
   @Test
   void anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes() {
     cluster.create(1, "jobs");
@@ -287,6 +315,11 @@ class RetriedChangeTest {
 
   private static CallStamp unique(long hash) {
     return new CallStamp(hash, AttemptTag.ANY, NOW_SECONDS);
+  }
+
+  private static CallStamp first(int secondsLater) {
+    long seconds = NOW_SECONDS + secondsLater;
+    return new CallStamp(1, AttemptTag.first(seconds), seconds);
   }
 
   private CallStamp doubtful(int number, int secondsLater) {

@@ -50,6 +50,8 @@ final class FakeCatalog implements Directory, Admin {
   /** Of each update and deletion. */
   final List<CallStamp> stamps = new ArrayList<>();
 
+  final List<CallStamp> creations = new ArrayList<>();
+
   /** When any name is said to have been deleted. */
   long deletedSeconds;
 
@@ -126,6 +128,7 @@ final class FakeCatalog implements Directory, Admin {
       QueueSettings settings,
       Consumer<QueueSettings> checkExisting,
       @Nullable CallStamp call) {
+    creations.add(call);
     var existing = current.get(new QueueName(account, name));
     if (existing != null) checkExisting.accept(existing.settings());
     var parts =

@@ -117,7 +117,7 @@ public final class RecentCalls {
   /** The note of an earlier attempt that is surely of this call. */
   @Nullable Note find(@Nullable CallStamp call) {
     if (call == null) return null;
-    return withHash(call.hash())
+    return withId(call)
         .filter(
             note -> !AttemptTag.isDoubtful(call.attempt()) || note.call.attempt() == call.attempt())
         .findAny()
@@ -161,7 +161,7 @@ public final class RecentCalls {
   }
 
   private Stream<Note> possible(CallStamp call) {
-    return withHash(call.hash())
+    return withId(call)
         .filter(note ->
             Math.abs(call.signedSeconds() - note.call.signedSeconds())
                 <= AttemptTag.lockOutSeconds(call.attempt()));
@@ -231,6 +231,14 @@ public final class RecentCalls {
   private static void dropOne(List<Note> row) {
     var held = HashMultiset.create(Lists.transform(row, Note::account));
     row.remove(Collections.max(row, Comparator.comparingInt(note -> held.count(note.account))));
+  }
+
+  /** Clones share even a trusted ID, but one call makes no first attempts in two seconds. */
+  private Stream<Note> withId(CallStamp call) {
+    return withHash(call.hash())
+        .filter(note ->
+            AttemptTag.isDoubtful(call.attempt())
+                || AttemptTag.mayRepeat(call.attempt(), note.call.attempt()));
   }
 
   private Stream<Note> withHash(long hash) {

@@ -405,6 +405,11 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
         : shared.read(http.headers(), account, signature.signedSeconds(), request);
   }
 
+  /** The details for a {@link #stamp} that a unique ID alone tells from others. */
+  String unlessUnique(Object details) {
+    return invocation().unique() && invocation().attempt() != 0 ? "" : details.toString();
+  }
+
   /** For a change of the catalog, with what it names. */
   CallStamp stamp(String name, String details) {
     return context.keys().change(invocation(), action(), name, details).arrivedAt(arrivedMillis());

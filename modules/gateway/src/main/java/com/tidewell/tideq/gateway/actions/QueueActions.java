@@ -14,6 +14,7 @@ import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsError;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -47,7 +48,7 @@ final class QueueActions {
                     name.name(),
                     editor.deadLetter(rule.orElse(null)).settings(),
                     existing -> checkSame(new SettingsEditor(name, existing), attributes),
-                    exchange.stamp(name.name(), "")))
+                    exchange.stamp(name.name(), exchange.unlessUnique(List.of(attributes, tags)))))
         .thenApply(_ -> result);
   }
 

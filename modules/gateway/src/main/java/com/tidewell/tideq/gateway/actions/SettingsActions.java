@@ -15,6 +15,7 @@ import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import com.tidewell.tideq.gateway.wire.MapShape;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,13 +56,13 @@ final class SettingsActions {
   static CompletableFuture<Result> tag(Exchange exchange) {
     var tags = exchange.params().textMap("Tags");
     if (tags.isEmpty()) throw Params.missing("Tags");
-    return edit(exchange, ifUnnumbered(exchange, tags), (editor, _) -> editor.tag(tags));
+    return edit(exchange, exchange.unlessUnique(tags), (editor, _) -> editor.tag(tags));
   }
 
   static CompletableFuture<Result> untag(Exchange exchange) {
     var keys = exchange.params().texts("TagKeys");
     if (keys.isEmpty()) throw Params.missing("TagKeys");
-    return edit(exchange, ifUnnumbered(exchange, keys), (editor, _) -> editor.untag(keys));
+    return edit(exchange, exchange.unlessUnique(keys), (editor, _) -> editor.untag(keys));
   }
 
   static CompletableFuture<Result> listTags(Exchange exchange) {
@@ -87,7 +88,7 @@ final class SettingsActions {
     String arn = exchange.queueName().arn(exchange.region());
     return edit(
         exchange,
-        ifUnnumbered(exchange, label),
+        exchange.unlessUnique(List.of(label, accountIds, actions)),
         (editor, current) -> editor.set(Policy.adding(current, arn, label, accountIds, actions)));
   }
 
@@ -95,7 +96,7 @@ final class SettingsActions {
     String label = label(exchange);
     return edit(
         exchange,
-        ifUnnumbered(exchange, label),
+        exchange.unlessUnique(label),
         (editor, current) -> editor.set(Policy.removing(current, label)));
   }
 
@@ -122,11 +123,6 @@ final class SettingsActions {
             current -> change.apply(new SettingsEditor(name, current), current).settings(),
             exchange.stamp(name.name(), details))
         .thenApply(_ -> Result.NONE);
-  }
-
-  /** For the changes that an ID alone tells apart, where there is one. */
-  private static String ifUnnumbered(Exchange exchange, Object details) {
-    return exchange.invocation().attempt() == 0 ? details.toString() : "";
   }
 
   private static String label(Exchange exchange) {

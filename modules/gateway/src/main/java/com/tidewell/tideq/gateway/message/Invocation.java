@@ -116,7 +116,7 @@ public final class Invocation {
    * Whether no other call can have that ID. Some SDKs draw it from a generator that a fork or a
    * snapshot copies.
    */
-  boolean unique() {
+  public boolean unique() {
     return sdk != Sdk.DOUBTFUL && sdk != Sdk.UNIQUE_UNLESS_CLONED;
   }
 

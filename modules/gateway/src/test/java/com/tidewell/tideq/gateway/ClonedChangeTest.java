@@ -1,0 +1,57 @@
+package com.tidewell.tideq.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.CallStamp;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Different changes under one invocation ID, from processes that share a checkpoint. */
+class ClonedChangeTest {
+  private static final String[] CLONE = {
+    "User-Agent", "aws-sdk-kotlin/1.6.62 ua/2.1 api/sqs#1.6.62 lang/kotlin",
+    "amz-sdk-invocation-id", "id-1",
+    "amz-sdk-request", "attempt=1; max=3"
+  };
+
+  private final TestNode node = new TestNode();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "TagQueue | 'Tags':{'owner':'?'}",
+        "UntagQueue | 'TagKeys':['?']",
+        "AddPermission | 'Label':'a','AWSAccountIds':['00000000000?'],'Actions':['SendMessage']",
+        "RemovePermission | 'Label':'?'"
+      })
+  void onlyEqualChangesAreOneCall(String action, String parameters) {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+
+    callAsClones(action, "{'QueueUrl':'jobs'," + parameters + "}");
+
+    assertOnlyTheLastDiffers(node.catalog.stamps);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'Attributes':{'DelaySeconds':'?'}", "'tags':{'owner':'?'}"})
+  void onlyEqualCreationsAreOneCall(String parameters) {
+    callAsClones("CreateQueue", "{'QueueName':'jobs'," + parameters + "}");
+
+    assertOnlyTheLastDiffers(node.catalog.creations);
+  }
+
+  private void callAsClones(String action, String body) {
+    for (String value : List.of("1", "1", "2"))
+      node.exchange(node.request(action, body.replace("?", value), CLONE));
+  }
+
+  private static void assertOnlyTheLastDiffers(List<CallStamp> calls) {
+    assertThat(calls.get(1).hash())
+        .isEqualTo(calls.get(0).hash())
+        .isNotEqualTo(calls.get(2).hash());
+  }
+}
