@@ -223,7 +223,16 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
   }
 
-  record ListRedrives() implements Call<Reply.Redrives> {}
+  /**
+   * Gives a part's tasks.
+   *
+   * @param seenOnAll 0, or the ID of a task that the caller has seen on all its parts
+   */
+  record ListRedrives(long seenOnAll) implements Call<Reply.Redrives> {
+    public ListRedrives() {
+      this(0);
+    }
+  }
 
   /** Takes messages from another engine, each once, in the order of their numbers. */
   record Admit(long sourceSubject, List<Moved> messages) implements Call<Reply.Admitted> {}

@@ -65,7 +65,8 @@ final class CallCodec {
           CallHead.write(out, CallKind.CANCEL_REDRIVE)
               .fixed64(cancel.id())
               .bool(cancel.barsStart());
-      case Call.ListRedrives _ -> CallHead.write(out, CallKind.LIST_REDRIVES);
+      case Call.ListRedrives list ->
+          CallHead.write(out, CallKind.LIST_REDRIVES).fixed64(list.seenOnAll());
       case Call.Admit admit ->
           CallHead.write(out, CallKind.ADMIT)
               .number(admit.sourceSubject())
@@ -114,7 +115,7 @@ final class CallCodec {
               in.number(),
               Redrive.Start.decode(in));
       case CANCEL_REDRIVE -> new Call.CancelRedrive(in.fixed64(), in.bool());
-      case LIST_REDRIVES -> new Call.ListRedrives();
+      case LIST_REDRIVES -> new Call.ListRedrives(in.fixed64());
       case ADMIT -> new Call.Admit(in.number(), in.list(CallCodec::moved));
     };
   }

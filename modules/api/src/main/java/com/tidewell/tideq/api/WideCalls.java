@@ -270,7 +270,7 @@ public final class WideCalls {
     return new DedupKey(key.high(), key.low() + width - 1, key.attempt());
   }
 
-  private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }

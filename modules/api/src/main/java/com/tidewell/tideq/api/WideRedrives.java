@@ -1,9 +1,10 @@
 package com.tidewell.tideq.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ public final class WideRedrives {
    */
   public static CompletableFuture<List<Redrive>> start(Queues via, Queue queue, Order order) {
     if (queue.parts().size() == 1) return startParts(via, queue, order, 0, 0);
-    return WideCalls.onEveryPart(via, queue, new Call.ListRedrives())
+    return listParts(via, queue)
         .thenCompose(parts -> {
           var tasks = merged(parts);
           if (tasks.stream()
@@ -75,25 +76,44 @@ public final class WideRedrives {
 
   /** The newest first. */
   public static CompletableFuture<List<Redrive>> list(Queues via, Queue queue) {
+    return listParts(via, queue).thenApply(WideRedrives::merged);
+  }
+
+  private static CompletableFuture<List<Reply.Redrives>> listParts(Queues via, Queue queue) {
     return WideCalls.onEveryPart(via, queue, new Call.ListRedrives())
-        .thenApply(WideRedrives::merged);
+        .thenCompose(parts -> report(via, queue, parts));
   }
 
   /**
-   * Gives the task, unless it is unknown or had ended by itself. Until the first part has completed
-   * it, a start may still be on its way to the others.
+   * Tells the first part if all have its active task. It ends none before it knows, and its leader
+   * may be cut off from the others. A failure does not matter, as the next listing tells it again.
+   */
+  private static CompletableFuture<List<Reply.Redrives>> report(
+      Queues via, Queue queue, List<Reply.Redrives> parts) {
+    var awaited =
+        find(parts.getFirst().tasks(), newestIfWhole(parts))
+            .filter(task -> task.status().isActive() && task.start().leadsOthers())
+            .filter(task -> task.start().width() <= parts.size());
+    if (awaited.isEmpty()) return CompletableFuture.completedFuture(parts);
+    return via.call(queue, queue.parts().getFirst(), new Call.ListRedrives(awaited.get().id()))
+        .handle((_, _) -> parts);
+  }
+
+  /**
+   * Gives the task, unless it is unknown or had ended by itself. A part that its start has yet to
+   * reach will refuse that.
    */
   public static CompletableFuture<Optional<Redrive>> cancel(Queues via, Queue queue, long id) {
     var parts = queue.parts();
     return via.call(queue, parts.getFirst(), new Call.CancelRedrive(id))
         .thenCompose(first -> {
-          boolean barsStart =
+          int barred =
               find(first.tasks(), id)
                   .filter(task -> task.status() != Redrive.Status.COMPLETED)
-                  .isPresent();
-          return parts.size() == 1
-              ? CompletableFuture.completedFuture(List.of(first))
-              : WideCalls.onEveryPart(via, queue, new Call.CancelRedrive(id, barsStart));
+                  .map(WideRedrives::partsToReach)
+                  .orElse(0);
+          return onOthers(
+              via, queue, first, parts.size(), i -> new Call.CancelRedrive(id, i < barred));
         })
         .thenApply(all -> find(merged(all), id).filter(WideRedrives::isCancelled));
   }
@@ -109,12 +129,34 @@ public final class WideRedrives {
         .thenCompose(first -> {
           var task = find(first.tasks(), order.id).orElse(null);
           if (task == null) return CompletableFuture.completedFuture(first.tasks());
-          var others =
-              IntStream.range(1, Math.min(task.start().width(), parts.size()))
-                  .mapToObj(i -> via.call(queue, parts.get(i), task.startOn(i)))
-                  .toArray(CompletableFuture<?>[]::new);
-          return CompletableFuture.allOf(others).thenApply(_ -> first.tasks());
+          return onOthers(via, queue, first, partsToReach(task), task::startOn)
+              .thenApply(_ -> first.tasks());
         });
+  }
+
+  /**
+   * How many parts, from the first, may have yet to hear of the first's task. No other may record
+   * it: that would push a newer task out of its short list, or run a forgotten one again.
+   */
+  private static int partsToReach(Redrive task) {
+    boolean hasWaitedForAll =
+        task.start().leadsOthers()
+            && (task.status() == Redrive.Status.COMPLETED
+                || task.status() == Redrive.Status.CANCELLED);
+    return hasWaitedForAll ? 0 : task.start().width();
+  }
+
+  /** Gives the first part's reply, and those of the others below that index. */
+  private static CompletableFuture<List<Reply.Redrives>> onOthers(
+      Queues via,
+      Queue queue,
+      Reply.Redrives first,
+      int end,
+      IntFunction<Call<Reply.Redrives>> call) {
+    var replies = new ArrayList<>(List.of(CompletableFuture.completedFuture(first)));
+    for (int i = 1; i < Math.min(end, queue.parts().size()); i++)
+      replies.add(via.call(queue, queue.parts().get(i), call.apply(i)));
+    return WideCalls.all(replies).thenCompose(parts -> report(via, queue, parts));
   }
 
   private static boolean isCancelled(Redrive task) {

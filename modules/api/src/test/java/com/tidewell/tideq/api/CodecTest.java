@@ -42,7 +42,7 @@ class CodecTest {
         new Call.Receive(1, 30, 0, 7, false, Allowance.ANY, true, 3),
         new Call.StartRedrive(2, null, 0, 0),
         new Call.CancelRedrive(-2, true),
-        new Call.ListRedrives(),
+        new Call.ListRedrives(-7),
         new Call.Admit(9, List.of(new Call.Moved(8, -7, BODY))));
   }
 

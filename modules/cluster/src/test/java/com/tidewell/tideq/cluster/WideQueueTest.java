@@ -292,6 +292,54 @@ class WideQueueTest {
     assertThat(cluster.drain(1, target)).hasSize((int) cancelled.orElseThrow().moved());
   }
 
+  @Test
+  void repeatedCancellationsOfOldTasksPushNoTaskOutOfANewPart() {
+    send(0, 40);
+    for (long id = 1; id <= 9; id++) {
+      assertThat(startRedrive(id, 1)).isTrue();
+      cancelRedrive(id);
+      cluster.simulation.runFor(3_000);
+    }
+    wide = cluster.on(1, node -> node.directory().update(ACCOUNT, "wide", old -> old.withWidth(5)));
+    send(4, 3);
+    assertThat(startRedrive(10, 0)).isTrue();
+    cluster.simulation.runFor(3_000);
+    for (long id = 1; id <= 9; id++) cancelRedrive(id);
+    long moved = latestRedrive().moved();
+
+    assertThat(startRedrive(11, 0)).isTrue();
+
+    List<Redrive> tasks = cluster.on(3, node -> WideRedrives.list(node.queues(), wide));
+    assertThat(tasks.get(1)).returns(10L, Redrive::id).returns(moved, Redrive::moved);
+  }
+
+  @Test
+  void retriedStartOfAnEndedTaskBeginsNoPartThatHasForgottenItMeanwhile() {
+    for (long id = 1; id <= 10; id++) {
+      assertThat(startRedrive(id, 0)).isTrue();
+      cluster.simulation.runFor(2_000);
+    }
+    var resume = new CompletableFuture<Void>();
+    var order = new WideRedrives.Order(1, 0, target, 0);
+    var retry =
+        cluster.begin(
+            1, node -> WideRedrives.start(holdingStarts(node.queues(), 1, resume), wide, order));
+    cluster.simulation.runFor(500);
+    assertThat(startRedrive(11, 0)).isTrue();
+    cluster.simulation.runFor(2_000);
+    send(1, 3);
+
+    cluster.on(1, _ -> CompletableFuture.completedFuture(resume.complete(null)));
+    cluster.finish(retry);
+
+    cluster.simulation.runFor(2_000);
+    assertThat(cluster.drain(1, target)).isEmpty();
+  }
+
+  private void cancelRedrive(long id) {
+    cluster.<Optional<Redrive>>on(1, node -> WideRedrives.cancel(node.queues(), wide, id));
+  }
+
   private static Queues holdingStarts(Queues real, int fromPart, CompletableFuture<Void> until) {
     return new Queues() {
       @Override

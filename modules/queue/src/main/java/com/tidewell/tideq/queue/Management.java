@@ -130,7 +130,12 @@ final class Management {
                     .withRedriveChanged(call.id(), Redrive.Status.CANCELLING, 0)));
   }
 
-  void listRedrives(Exchange exchange) {
+  void listRedrives(Exchange exchange, Call.ListRedrives call) {
+    shard.redriver().allPartsHave(exchange.subject(), call.seenOnAll());
+    listRedrives(exchange);
+  }
+
+  private void listRedrives(Exchange exchange) {
     exchange.confirmState(view -> exchange.answer(new Reply.Redrives(view.profile().redrives())));
   }
 

@@ -144,7 +144,7 @@ public final class QueueEngine implements Engine {
       case Call.Drop _ -> management.drop(exchange);
       case Call.StartRedrive call -> management.startRedrive(exchange, call);
       case Call.CancelRedrive call -> management.cancelRedrive(exchange, call);
-      case Call.ListRedrives _ -> management.listRedrives(exchange);
+      case Call.ListRedrives list -> management.listRedrives(exchange, list);
     }
   }
 }

@@ -43,6 +43,9 @@ final class Redriver {
     int rereads;
     @Nullable OtherParts others;
 
+    /** The ID of a task that a gateway has seen on all its parts. */
+    long seenOnAll;
+
     /** Ends the reservations that keep unreadable messages out of the way of the others. */
     final List<Runnable> unreadable = new ArrayList<>();
 
@@ -80,6 +83,12 @@ final class Redriver {
       var task = Invariant.present(view.profile().activeRedrive(), "an active task");
       stepAfter(firstPauseMillis(task), view.subject());
     }
+  }
+
+  /** For a leader that cannot reach them to ask. */
+  void allPartsHave(long subject, long taskId) {
+    var progress = running.get(subject);
+    if (progress != null && taskId != 0) progress.seenOnAll = taskId;
   }
 
   /** A wide queue's parts take turns, or each would add its first batch to one burst. */
@@ -281,7 +290,9 @@ final class Redriver {
 
   /** A wide queue's task has not ended while some part has yet to hear of it. */
   private void end(long subject, Redrive task, Status status) {
-    if (!others(subject, task).allHave(task) && !names.isClosed(shard.part(subject))) {
+    boolean allHave =
+        running.get(subject).seenOnAll == task.id() || others(subject, task).allHave(task);
+    if (!allHave && !names.isClosed(shard.part(subject))) {
       stepAfter(WAIT_MILLIS, subject);
       return;
     }

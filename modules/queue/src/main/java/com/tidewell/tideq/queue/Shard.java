@@ -127,6 +127,10 @@ final class Shard implements Views.Observer {
     return deadLetters;
   }
 
+  Redriver redriver() {
+    return redriver;
+  }
+
   Mover mover() {
     return mover;
   }
