@@ -1,0 +1,17 @@
+# Late calls for an ended wide move task spoiled a newer one's count, or ran it again
+
+**Fixed,** but for a call that is held up while ten more tasks begin.
+
+**Found by** an independent tester of moves: once in 1,873 rounds of racing starts and cancellations, the tasks listed 84 messages as moved where 85 were. The tester guessed this cause, and a simulated cluster shows it every time. We did not repeat the race itself.
+
+**Cause.** Each part keeps its last ten tasks, and a listing adds them up. A cancellation was recorded on every part that lacked the task, also on one that was added later. Cancelling old tasks again so pushed a newer task, and its count, out of that part's list.
+
+A search for the same mistake found a worse one. A retried start of the oldest listed task went to every part too. If a new task had pushed it out there meanwhile, it ran again, unlisted, and moved newer messages.
+
+**Fix.** A start or a cancellation is recorded only on the parts that the task began with. It goes to none once the first part has completed or cancelled the task, since that waits until all have it.
+
+**Tests.** In `WideQueueTest`, `repeatedCancellationsOfOldTasksPushNoTaskOutOfANewPart` (31 listed for 34) and `retriedStartOfAnEndedTaskBeginsNoPartThatHasForgottenItMeanwhile` failed before.
+
+**What is left.** By the code, a part also forgets a task if ten more begin within the 15 s for which a call for it can be held up. And a retried start of a failed task still goes to all its parts, which may not have it yet.
+
+**Cost.** None.
