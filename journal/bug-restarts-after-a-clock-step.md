@@ -1,6 +1,6 @@
 # After one step of all clocks, every restart of a node failed calls on the others
 
-**Fixed.** One restart still does so after a step forward of over 10 s, and any within 15 s of a step.
+**Fixed.** One restart still does so, if it comes within 135 s of a step or the step was over 10 s forward.
 
 **Found by** an independent tester of the core. All wall clocks were stepped by 2 s, once. At each later restart of a node, the others closed their client connections and failed 204 to 296 sends.
 
@@ -13,12 +13,12 @@
 | Case | Why it is still a gap |
 |---|---|
 | Steps forward of over 10 s | A sleep that long fails every call anyway. The gap settles the steps, so the next restart is free. |
-| A step in the last 15 s | A clock that was fast steps by less than was slept, or backwards. No held call outlives those 15 s. |
+| A step in the last 135 s | A clock that was fast steps by less than was slept, or backwards. No call from before the sleep runs later than that. This gap settles the steps too. |
 
-**What is weaker.** A sleeper's wall clock was fast by at least its sleep less 10 s, and is set right on waking. It then meets only restarted peers, and those over 15 s later. It keeps its client connections, so a request that a client's kernel repeats that late can run.
-Before, that took a clock that was fast by the sleep's length to within 1 s. The node sees the same as after a step of all clocks, so no rule that makes those restarts free can tell them apart.
+**Wrong guess.** We first trusted a step after 15 s, which no held call outlives. But a client's kernel repeats a request for up to 120 s after a machine wakes, and only a gap closes its connection.
+The node sees the same as after a step of all clocks, so no safe rule makes that first restart free.
 
-**Tests.** In `ClusterClockTest`, `restartsAfterAStepOfAllClocksCostTheOthersNothing` and `aLongStepForwardCostsOnlyTheFirstRestartAfterIt` fail with the old rule.
+**Tests.** In `ClusterClockTest`, `restartsAfterAStepOfAllClocksCostTheOthersNothing` and `aLongOrRecentStepCostsOnlyTheFirstRestartAfterIt` fail with the old rule.
 `aWallClockThatIsSetRightOnWakingHidesNoSuspension` and `aShortSleepThatOnlyAWallClockShowedIsCountedByAllSleepers` fail if only the present times are compared.
 
 **Cost.** 16 more bytes and one reading of the wall clock for each frame (peer protocol 6). The effect on throughput was not measured.

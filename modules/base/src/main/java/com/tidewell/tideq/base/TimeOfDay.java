@@ -20,10 +20,13 @@ final class TimeOfDay {
   }
 
   /**
-   * While a call from before the last step may live. A clock that was fast and is set right after a
-   * suspension steps by less than was slept, or backwards.
+   * While a call from before the last step may still run. A clock that was fast and is set right
+   * after a suspension steps by less than was slept, or backwards.
    */
   private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /** The longest that a client's kernel waits to repeat what a sleeper never acknowledged. */
+  private static final long RESEND_MILLIS = 120_000;
 
   /** Two clocks are not read at one instant. */
   private static final long JITTER_MILLIS = CallLimits.SLACK_MILLIS / 10;
@@ -47,7 +50,7 @@ final class TimeOfDay {
   Sample sample(long ownMillis) {
     long millis = wallMillis.getAsLong();
     if (Math.abs(millis - ownMillis - leadMillis) > JITTER_MILLIS) step(millis, ownMillis);
-    boolean isRecent = ownMillis < steppedMillis + CallLimits.UNDER_WAY_MILLIS;
+    boolean isRecent = ownMillis < steppedMillis + RESEND_MILLIS + CallLimits.UNDER_WAY_MILLIS;
     return new Sample(millis, isRecent ? UNKNOWN : missedMillis);
   }
 
@@ -58,7 +61,9 @@ final class TimeOfDay {
 
   /** Nothing from before that moment of the monotonic clock will run. */
   synchronized void settleUpTo(long ownMillis) {
-    if (steppedMillis <= ownMillis) missedMillis = 0;
+    if (steppedMillis > ownMillis) return;
+    missedMillis = 0;
+    steppedMillis = Long.MIN_VALUE;
   }
 
   /** Other threads skip this once they see the lead, so that is published last. */

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
   private static final long SLEEP_MILLIS = 340_000;
+  private static final long SETTLING_MILLIS = 136_000;
 
   private final List<Machine> machines = new ArrayList<>();
   private long trueMillis = 1_800_000_000_000L;
@@ -141,13 +143,16 @@ class ClusterClockTest {
   @ValueSource(longs = {2_000, -2_000, -600_000})
   void restartsAfterAStepOfAllClocksCostTheOthersNothing(long stepMillis) {
     stepAllClocks(stepMillis);
+    talk(SETTLING_MILLIS, gateway, leader);
 
     for (int restarts = 0; restarts < 3; restarts++) assertThat(restartFailsCalls()).isFalse();
   }
 
-  @Test
-  void aLongStepForwardCostsOnlyTheFirstRestartAfterIt() {
-    stepAllClocks(SLEEP_MILLIS);
+  @ParameterizedTest
+  @CsvSource({"340000, 136000", "2000, 20000", "-2000, 20000"})
+  void aLongOrRecentStepCostsOnlyTheFirstRestartAfterIt(long stepMillis, long agoMillis) {
+    stepAllClocks(stepMillis);
+    talk(agoMillis, gateway, leader);
 
     assertThat(restartFailsCalls()).isTrue();
     assertThat(restartFailsCalls()).isFalse();
@@ -157,14 +162,18 @@ class ClusterClockTest {
   @ValueSource(longs = {0, SLEEP_MILLIS - 2_000, SLEEP_MILLIS + 2_000})
   void aWallClockThatIsSetRightOnWakingHidesNoSuspension(long wasFastMillis) {
     var sleeper = new Machine(wasFastMillis);
-    talk(5_000, sleeper, leader);
-    long arrived = sleeper.clock.nowMillis();
+    talk(5_000, sleeper, gateway, leader);
+    gateway.suspended = true;
     sleep(sleeper, leader);
+    gateway.suspended = false;
     sleeper.wallMillis = trueMillis;
+    talk(120_000, sleeper, gateway);
+    long repeated = sleeper.clock.nowMillis();
 
     talk(100, new Machine(0), sleeper);
 
-    assertThat(sleeper.doubts(arrived)).isTrue();
+    assertThat(sleeper.doubts(repeated)).as("a request that a kernel has repeated").isTrue();
+    assertThat(sleeper.clock.disagreementMillis()).isGreaterThan(repeated);
   }
 
   @ParameterizedTest
@@ -178,20 +187,20 @@ class ClusterClockTest {
     leader.suspended = false;
     gateway.suspended = false;
     gateway.wallMillis = trueMillis;
-    talk(20_000, gateway, leader);
+    talk(SETTLING_MILLIS, gateway, leader);
     var restarted = new Machine(0);
 
     restarted.clock.hear(gateway.clock.reading());
     leader.clock.hear(restarted.clock.reading());
 
-    assertThat(leader.clock.nowMillis() - arrived).isEqualTo(25_000);
+    assertThat(leader.clock.nowMillis() - arrived).isEqualTo(5_000 + SETTLING_MILLIS);
   }
 
   private void stepAllClocks(long stepMillis) {
     talk(700_000, gateway, leader);
     trueMillis += stepMillis;
     for (var machine : machines) machine.wallMillis += stepMillis;
-    talk(20_000, gateway, leader);
+    talk(100, gateway, leader);
   }
 
   private boolean restartFailsCalls() {
