@@ -72,6 +72,11 @@ public final class AttemptTag {
     return isDoubtful(tag) && number(tag) < number(stored);
   }
 
+  /** Whether both are doubtful, and are the same attempt of whichever calls they belong to. */
+  public static boolean haveOneNumber(long tag, long stored) {
+    return isDoubtful(tag) && isDoubtful(stored) && number(tag) == number(stored);
+  }
+
   /**
    * For how long after a destructive call another with its hash and this doubtful tag is refused.
    */

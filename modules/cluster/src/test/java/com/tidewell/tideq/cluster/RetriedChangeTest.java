@@ -166,6 +166,23 @@ class RetriedChangeTest {
   }
 
   @Test
+  void forksThatAllCreateOneQueueUnderOneIdNeedNotEachWriteANote() {
+    var queue = cluster.create(1, "jobs");
+    long before = cluster.create(1, "before").version();
+
+    for (int fork = 0; fork < 30; fork++) {
+      var call = doubtful(1, 0);
+      Queue found =
+          cluster.on(
+              1 + fork % 3,
+              node -> node.directory().create(ACCOUNT, "jobs", queue.settings(), _ -> {}, call));
+      assertThat(found).isEqualTo(queue);
+    }
+
+    assertThat(cluster.create(1, "after").version() - before).isLessThan(10);
+  }
+
+  @Test
   void anotherAccountsFloodOfChangesPushesOutOnlyItsOwnNotes() {
     cluster.create(1, "jobs");
     cluster.finish(delete(1, unique(1)));

@@ -1,14 +1,15 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.base.Loop;
-import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,7 +31,7 @@ final class Chore<R> {
   record Task<R>(Object key, boolean ripe, Consumer<Job<R>> step) {}
 
   private final Loop home;
-  private final Catalog catalog;
+  private final BooleanSupplier leadsCatalog;
   private final long delayMillis;
   private final Supplier<Stream<Task<R>>> tasks;
   private final Set<Object> underWay = new HashSet<>();
@@ -38,9 +39,12 @@ final class Chore<R> {
   /** Every node counts, on its own clock, so that a change of leader begins no delay again. */
   private Map<Object, Long> ripeSinceMillis = new HashMap<>();
 
-  Chore(Loop home, Catalog catalog, long delayMillis, Supplier<Stream<Task<R>>> tasks) {
+  private final Map<Object, Long> begunMillis = new HashMap<>();
+
+  Chore(
+      Loop home, BooleanSupplier leadsCatalog, long delayMillis, Supplier<Stream<Task<R>>> tasks) {
     this.home = home;
-    this.catalog = catalog;
+    this.leadsCatalog = leadsCatalog;
     this.delayMillis = delayMillis;
     this.tasks = tasks;
   }
@@ -49,14 +53,22 @@ final class Chore<R> {
     home.onNextBeat(ROUND_MILLIS, this::round);
   }
 
-  /** Tasks under way are passed over, so those on a shard that is down hold up no others. */
+  /**
+   * Tasks under way are passed over, and the others go by when they were last tried, and then the
+   * newest first. So those on a shard that is down hold up no others, however many they are.
+   */
   private void round() {
     start();
-    if (delayMillis == 0 && !catalog.isLeader()) return;
+    if (delayMillis == 0 && !leadsCatalog.getAsBoolean()) return;
     var due = due();
-    if (!catalog.isLeader()) return;
+    begunMillis.keySet().retainAll(ripeSinceMillis.keySet());
+    if (!leadsCatalog.getAsBoolean()) return;
     due.stream()
         .filter(task -> !underWay.contains(task.key))
+        .sorted(
+            Comparator.<Task<R>>comparingLong(
+                    task -> begunMillis.getOrDefault(task.key, Long.MIN_VALUE))
+                .thenComparingLong(task -> -ripeSinceMillis.getOrDefault(task.key, 0L)))
         .limit(MOST_PER_ROUND)
         .forEach(this::begin);
   }
@@ -80,6 +92,7 @@ final class Chore<R> {
   private void begin(Task<R> task) {
     Job<R> job = Job.detached(home);
     underWay.add(task.key);
+    begunMillis.put(task.key, home.nowMillis());
     job.whenOver(() -> underWay.remove(task.key));
     task.step.accept(job);
   }

@@ -39,12 +39,12 @@ final class Housekeeping {
   }
 
   void start() {
-    new Chore<>(home, catalog, TAKE_OVER_MILLIS, () -> abandonedChanges(false)).start();
-    new Chore<>(home, catalog, Job.PATIENCE_MILLIS, () -> abandonedChanges(true)).start();
-    new Chore<>(home, catalog, 0, this::misdirectedSources).start();
-    new Chore<>(home, catalog, 0, this::queuesOfRemovedTenants).start();
-    new Chore<>(home, catalog, DEDUP_WINDOW_MILLIS + 1, this::formerWidths).start();
-    new Chore<>(home, catalog, 0, new MarkerMeter(catalog)::tasks).start();
+    new Chore<>(home, catalog::isLeader, TAKE_OVER_MILLIS, () -> abandonedChanges(false)).start();
+    new Chore<>(home, catalog::isLeader, Job.PATIENCE_MILLIS, () -> abandonedChanges(true)).start();
+    new Chore<>(home, catalog::isLeader, 0, this::misdirectedSources).start();
+    new Chore<>(home, catalog::isLeader, 0, this::queuesOfRemovedTenants).start();
+    new Chore<>(home, catalog::isLeader, DEDUP_WINDOW_MILLIS + 1, this::formerWidths).start();
+    new Chore<>(home, catalog::isLeader, 0, new MarkerMeter(catalog)::tasks).start();
   }
 
   /** Those whose callers have died or given up. */

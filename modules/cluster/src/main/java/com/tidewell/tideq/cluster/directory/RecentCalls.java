@@ -146,10 +146,15 @@ public final class RecentCalls {
             && later.signedSeconds() > earlier.signedSeconds());
   }
 
-  /** Whether a note for a call with no ID would stop no attempt that an older one lets pass. */
+  /**
+   * Whether a note for a call with no sure ID would stop no attempt that an older one lets pass.
+   */
   boolean hasEqual(CallStamp call, boolean found) {
-    return AttemptTag.isAnonymous(call.attempt())
+    return AttemptTag.isDoubtful(call.attempt())
         && possible(call)
+            .filter(note ->
+                AttemptTag.isAnonymous(call.attempt())
+                    || AttemptTag.haveOneNumber(call.attempt(), note.call.attempt()))
             .anyMatch(note ->
                 (note.found || !found) && note.call.signedSeconds() == call.signedSeconds());
   }
