@@ -66,12 +66,13 @@ public final class WideRedrives {
   private static long newestIfWhole(List<Reply.Redrives> parts) {
     var tasks = parts.getFirst().tasks();
     if (tasks.isEmpty()) return 0;
-    var newest = tasks.getFirst();
-    boolean whole =
-        parts.stream()
-            .limit(newest.start().width())
-            .allMatch(part -> find(part.tasks(), newest.id()).isPresent());
-    return whole ? newest.id() : 0;
+    return isWhole(tasks.getFirst(), parts) ? tasks.getFirst().id() : 0;
+  }
+
+  private static boolean isWhole(Redrive task, List<Reply.Redrives> parts) {
+    return parts.stream()
+        .limit(task.start().width())
+        .allMatch(part -> find(part.tasks(), task.id()).isPresent());
   }
 
   /** The newest first. */
@@ -163,6 +164,10 @@ public final class WideRedrives {
     return task.status() == Redrive.Status.CANCELLING || task.status() == Redrive.Status.CANCELLED;
   }
 
+  /**
+   * Leaves out an ended task that some part has had and forgotten, as after a loss. The others
+   * cannot say how it ended.
+   */
   private static List<Redrive> merged(List<Reply.Redrives> parts) {
     return parts.getFirst().tasks().stream()
         .map(first ->
@@ -170,6 +175,7 @@ public final class WideRedrives {
                 .skip(1)
                 .flatMap(part -> find(part.tasks(), first.id()).stream())
                 .reduce(first, WideRedrives::sum))
+        .filter(task -> partsToReach(task) > 0 || isWhole(task, parts))
         .toList();
   }
 

@@ -10,6 +10,8 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.api.WideRedrives;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -390,6 +392,31 @@ class SalvageTest {
     awaitSalvage();
 
     assertThat(settleAndDrain(lost)).containsAll(sent);
+  }
+
+  @Test
+  void wideTaskWhosePartWasLostIsNotListedAsCompleted() {
+    var wide =
+        cluster.<Queue>on(
+            1, node -> node.directory().update(ACCOUNT, healthy, old -> old.withWidth(2)));
+    assertThat(wide.parts().getLast().shard()).isEqualTo(SHARD);
+    for (int i = 0; i < 100; i++)
+      cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
+    var order = new WideRedrives.Order(7, 0, cluster.create(1, "target"), 1);
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    cluster.simulation.runFor(2_000);
+    loseFirstDisk();
+
+    acceptLoss();
+    awaitSalvage();
+
+    cluster.simulation.runFor(2_000);
+    var salvaged = queue(healthy);
+    assertThat(
+            cluster.<Reply.Counts>on(2, node -> WideCalls.count(node.queues(), salvaged)).visible())
+        .isPositive();
+    assertThat(cluster.<List<Redrive>>on(2, node -> WideRedrives.list(node.queues(), salvaged)))
+        .isEmpty();
   }
 
   @Test

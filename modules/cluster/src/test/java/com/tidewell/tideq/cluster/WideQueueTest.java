@@ -336,6 +336,20 @@ class WideQueueTest {
     assertThat(cluster.drain(1, target)).isEmpty();
   }
 
+  @Test
+  void lateCancellationOfAnotherTaskLeavesAPartsRunningOneAlone() {
+    send(1, 20);
+    assertThat(startRedrive(7, 5)).isTrue();
+
+    var late = new Call.CancelRedrive(6, /* barsStart= */ true);
+    cluster.on(1, node -> node.queues().call(wide, wide.parts().get(1), late));
+
+    cluster.simulation.runFor(10_000);
+    assertThat(latestRedrive())
+        .returns(Redrive.Status.COMPLETED, Redrive::status)
+        .returns(20L, Redrive::moved);
+  }
+
   private void cancelRedrive(long id) {
     cluster.<Optional<Redrive>>on(1, node -> WideRedrives.cancel(node.queues(), wide, id));
   }
