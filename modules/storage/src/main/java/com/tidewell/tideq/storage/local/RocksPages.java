@@ -11,15 +11,11 @@ import com.tidewell.tideq.base.disk.PageDatabase;
 import com.tidewell.tideq.base.disk.PageView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -48,8 +44,6 @@ final class RocksPages implements PageDatabase {
 
   /** Left by a run that met damage, since opening might not meet it again. */
   private static final String CORRUPT_MARK = "CORRUPT";
-
-  private static final Pattern DATA_FILE = Pattern.compile("\\d+\\.sst|MANIFEST-\\d+");
 
   /** Up to this size, opening checks every block. That takes well under a second. */
   private static final long VERIFY_UP_TO_BYTES = 256 << 20;
@@ -134,10 +128,9 @@ final class RocksPages implements PageDatabase {
   /** RocksDB reports a lost manifest like a lack of permission, which is no reason to rebuild. */
   private static void checkFiles(Path directory) {
     if (Files.exists(directory.resolve(CORRUPT_MARK))) {
-      throw new CorruptPagesException("an earlier run met a bad checksum or sector", null);
+      throw new CorruptPagesException("an earlier run met a bad checksum", null);
     }
     var current = directory.resolve("CURRENT");
-    if (isUnreadable(current)) throw new CorruptPagesException(current + " cannot be read", null);
     String manifest =
         Files.notExists(current)
             ? ""
@@ -163,8 +156,7 @@ final class RocksPages implements PageDatabase {
 
   private static RuntimeException translate(Path directory, RocksDBException e) {
     var status = e.getStatus();
-    if (status != null
-        && (status.getCode() == Status.Code.Corruption || namesUnreadableFile(directory, e))) {
+    if (status != null && status.getCode() == Status.Code.Corruption) {
       return new CorruptPagesException(directory + ": " + e.getMessage(), e);
     }
     // It resumes by itself once there is room, and flushes what it had kept in memory to new files.
@@ -172,36 +164,6 @@ final class RocksPages implements PageDatabase {
       return new NoSpaceException(directory + ": " + e.getMessage(), e);
     }
     return new UncheckedIOException(new IOException(directory + ": " + e.getMessage(), e));
-  }
-
-  /** RocksDB reports a bad sector like a lack of permission, so the file is read again here. */
-  private static boolean namesUnreadableFile(Path directory, RocksDBException e) {
-    return DATA_FILE
-        .matcher(String.valueOf(e.getMessage()))
-        .results()
-        .anyMatch(name -> isUnreadable(directory.resolve(name.group())));
-  }
-
-  /** Whether the file opens, and a read of it then fails. */
-  private static boolean isUnreadable(Path file) {
-    try (var channel = FileChannel.open(file)) {
-      return !readsToItsEnd(channel);
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  private static boolean readsToItsEnd(FileChannel channel) throws IOException {
-    var buffer = ByteBuffer.allocate(64 << 10);
-    long size = channel.size();
-    try {
-      while (channel.read(buffer.clear()) > 0 && channel.position() < size) {}
-      return true;
-    } catch (ClosedChannelException e) {
-      throw e;
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   private static byte[] array(Bytes bytes) {
