@@ -66,6 +66,10 @@ final class Inspection {
               exchange,
               page.deadLetters,
               bodies -> {
+                if (!page.canNameAll(bodies)) {
+                  exchange.retry();
+                  return;
+                }
                 var departed = page.open(bodies);
                 Runnable answer = () -> exchange.answer(page.without(departed));
                 if (departed.isEmpty()) answer.run();
@@ -316,6 +320,15 @@ final class Inspection {
       if (Tag.isDeadLetter(tag)) {
         deadLetters.add(new Stores.Entry(sequence, timeMillis, tag, bodyBytes));
         deadLetterBytes += bodyBytes;
+      }
+      return true;
+    }
+
+    /** A dead letter's ID is in its body. Only one that is lost for good must do without it. */
+    boolean canNameAll(List<@Nullable Bytes> bodies) {
+      for (int i = 0; i < bodies.size(); i++) {
+        if (bodies.get(i) == null
+            && !stores.stream().isLost(view.subject(), deadLetters.get(i).sequence())) return false;
       }
       return true;
     }

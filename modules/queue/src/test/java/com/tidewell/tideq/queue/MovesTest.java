@@ -216,6 +216,14 @@ class MovesTest {
     shards.restartAll();
 
     assertThat(dead.list()).map(listed -> listed.origin() != null).containsExactly(false, true);
+
+    shards.aGoodCopyIsAway = true;
+    var replies = new ArrayList<Reply>();
+    dead.start(new Call.ListMessages(0, 10), replies::add);
+    shards.simulation.runFor(1_000);
+    assertThat(replies)
+        .as("while its ID may yet be read")
+        .noneMatch(Reply.Listing.class::isInstance);
   }
 
   @Test

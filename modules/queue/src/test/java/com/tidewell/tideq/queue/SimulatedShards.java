@@ -77,6 +77,8 @@ final class SimulatedShards {
   final Simulation simulation;
 
   /** Whether moves fail to reach their target, and whether the target's replies are lost. */
+  boolean aGoodCopyIsAway;
+
   boolean courierIsCut;
 
   boolean courierLosesReplies;
@@ -310,6 +312,8 @@ final class SimulatedShards {
     return Reflection.newProxy(
         Stream.class,
         (_, method, arguments) -> {
+          if (method.getName().equals("isLost"))
+            return !aGoodCopyIsAway && unreadable.contains((Long) arguments[1]);
           // No message has that number, so no body is found.
           if (method.getName().startsWith("read") && unreadable.contains((Long) arguments[1]))
             arguments[1] = 1L << 40;

@@ -223,6 +223,13 @@ public final class ReplicatedStream implements Stream {
   }
 
   @Override
+  public boolean isLost(long subject, long sequence) {
+    return !context.isClosed()
+        && context.bodies().gaps().has(subject, sequence)
+        && (context.otherReplicas(0).isEmpty() || mender.health().lost() > 0);
+  }
+
+  @Override
   public void read(long subject, long sequence, Consumer<@Nullable Bytes> done) {
     var ref = context.isClosed() ? null : context.index().find(subject, sequence);
     if (ref == null) {

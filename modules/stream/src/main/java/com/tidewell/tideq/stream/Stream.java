@@ -240,4 +240,7 @@ public interface Stream {
    * the body is cached. Null means "released, or not to be had just now", never "does not exist".
    */
   void read(long subject, long sequence, Consumer<@Nullable Bytes> done);
+
+  /** Whether this replica lacks the body, and every other has said that it does too. */
+  boolean isLost(long subject, long sequence);
 }
