@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -56,11 +57,25 @@ final class Donors {
         });
   }
 
-  /** Goes on once the survivor knows of the best copy that this node can find. */
-  void recommendTo(Job<?> job, int survivor, Runnable next) {
+  /**
+   * Goes on once the survivor knows of the best copy that this node can find. At least half of the
+   * copies that may be left must be in sight.
+   */
+  void recommendTo(Job<?> job, int survivor, Set<Integer> goneNodes, Runnable next) {
     control.surveyAll(
         job,
         survey -> {
+          var silent =
+              topology.members().stream()
+                  .map(Member::id)
+                  .filter(node -> !survey.isUp(node) && !goneNodes.contains(node))
+                  .toList();
+          if (silent.size() > survey.wholeCopies()) {
+            job.reject(
+                "Nodes %s do not answer, and may have a newer copy of the catalog. Start them, or name them as gone.",
+                silent);
+            return;
+          }
           var best = survey.newestCopy().orElse(null);
           var holder = best == null ? null : topology.member(best.node());
           if (best == null || holder == null) {

@@ -70,7 +70,7 @@ final class LastResort {
           }
           Runnable crown = () -> crownSurvivors(job, lost, survey);
           if (shard == Groups.CATALOG_SHARD)
-            control.donors().recommendTo(job, survivor(survey, Groups.CATALOG), crown);
+            control.donors().recommendTo(job, survivor(survey, Groups.CATALOG), goneNodes, crown);
           else closeSubjects(job, shard, crown);
         });
   }
