@@ -76,6 +76,21 @@ class CatalogBudgetTest {
   }
 
   @Test
+  void aShorterRetentionThatIsRefusedLeavesItsQueueRunning() {
+    cluster.finish(create(1, "plain", TestCluster.SETTINGS));
+    createUntilRefused(LARGEST);
+    var shorter = LARGEST.with(draft -> draft.retentionSeconds = 60);
+
+    assertThat(cluster.refusal(1, node -> node.directory().update(GREEDY, "plain", _ -> shorter)))
+        .isEqualTo(Refusal.CATALOG_FULL);
+
+    long refusedMillis = cluster.simulation.nowMillis();
+    Queue queue = cluster.on(1, node -> node.directory().queue(GREEDY, "plain"));
+    cluster.send(1, queue, "job");
+    assertThat(cluster.simulation.nowMillis() - refusedMillis).isLessThan(500);
+  }
+
+  @Test
   void partsOfWideQueuesAreChargedAndStillAfterARestart() {
     var wide = TestCluster.SETTINGS.withWidth(QueueSettings.MAX_WIDTH);
     var made = createUntilRefused(wide);

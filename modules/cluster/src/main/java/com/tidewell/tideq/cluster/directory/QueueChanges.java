@@ -5,6 +5,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Gather;
@@ -280,16 +281,29 @@ final class QueueChanges {
     Invariant.check(settings.width() >= old.settings().width(), "queue %s would lose parts", name);
     var changed = old.withSettings(settings, loop.wallMillis() / 1000);
     Runnable again = () -> update(job, name, change, attempt);
-    Runnable write =
-        () ->
+    Consumer<Job<Queue>> write =
+        step ->
             picker.extend(
-                job,
+                step,
                 old.parts(),
                 settings.width(),
-                parts -> replace(job, asOf, changed.widenedTo(parts), attempt, again));
-    if (destroys) whileHeld(job, asOf, entry, attempt, write, again);
+                parts -> replace(step, asOf, changed.widenedTo(parts), attempt, again));
+    if (destroys)
+      whileHeld(job, asOf, entry, attempt, () -> write.accept(endingHoldIfFull(job, entry)), again);
     else if (entry.phase() == QueueEntry.Phase.HELD) finish(job, entry, again);
-    else write.run();
+    else write.accept(job);
+  }
+
+  /** The rest of the job. A refusal for want of room would leave the queue stopped for seconds. */
+  private Job<Queue> endingHoldIfFull(Job<Queue> job, QueueEntry held) {
+    return job.part(
+        job::succeed,
+        failure -> {
+          if (failure instanceof RefusedException refused
+              && refused.refusal() == Refusal.CATALOG_FULL)
+            takeOver(job, held, () -> job.fail(failure));
+          else job.fail(failure);
+        });
   }
 
   /**
