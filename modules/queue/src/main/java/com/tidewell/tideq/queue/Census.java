@@ -13,7 +13,7 @@ public record Census(
   /**
    * One queue's part on this shard.
    *
-   * @param nearingRetention visible and in-flight messages in the last fifth of their retention
+   * @param nearingRetention messages in the last fifth of their retention
    */
   public record Figures(
       long subject,

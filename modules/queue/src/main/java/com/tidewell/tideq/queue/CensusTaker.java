@@ -66,6 +66,6 @@ final class CensusTaker {
     long nearMillis = view.rules().retentionSeconds() * 1000L * 4 / 5;
     if (oldestAgeMillis <= nearMillis) return 0;
     long last = stores.stream().lastBefore(view.subject(), stores.streamMillis() - nearMillis);
-    return view.undelayedThrough(last);
+    return view.undelayedThrough(last) + view.delayedThrough(last);
   }
 }

@@ -152,6 +152,11 @@ abstract class CommittedView extends MessageWindow {
     return delayed != null && delayed.contains(sequence);
   }
 
+  long delayedThrough(long last) {
+    var delayed = delayed();
+    return delayed == null ? 0 : delayed.countThrough(last);
+  }
+
   long delayedCount() {
     var delayed = delayed();
     return delayed == null ? 0 : delayed.count();

@@ -43,6 +43,18 @@ class CensusTest {
   }
 
   @Test
+  void aMessageThatWillExpireWhileItIsDelayedIsNearingItToo() {
+    var queue = shards.queueOn(0, new Rules(false, 100, 1_000, null));
+    queue.sendDelayed("never seen", 600);
+    shards.simulation.runFor(70_000);
+    queue.sendDelayed("young", 600);
+
+    shards.simulation.runFor(15_000);
+
+    assertThat(census(shards.leader(0)).queues().getFirst().nearingRetention()).isEqualTo(1);
+  }
+
+  @Test
   void messagesThatExpireAreCountedAndThoseDeletedOrPurgedAreNot() {
     var queue = shards.queueOn(0, new Rules(false, 60, 1_000, null));
     queue.send("held", "done", "waiting");
