@@ -10,6 +10,6 @@
 
 **Test.** `ConnectionTest.slowUploadsLeaveRoomForOneThatComesPromptlyInPieces` failed before. In the finder's script none of the quiet tenant's 243 sends is refused.
 
-**A worse form.** Uploads of under 16 KB were never refused, so 3,000 slow ones took all of the budget. They are now spared only while they are prompt: `slowUploadsThatAreSmallLeaveRoomToo` failed before, and that script passes too.
+**A worse form.** Uploads of under 16 KB were never refused, so 3,000 slow ones took all of the budget. Size now spares none: `slowUploadsThatAreSmallLeaveRoomToo` and `smallRequestsThatHaveOnlyJustStoppedLeaveRoomToo` failed before.
 
 **Cost.** Slow uploads have a twelfth less room. A neighbour whose own uploads are slow still competes with them.

@@ -379,6 +379,15 @@ class ConnectionTest {
   }
 
   @Test
+  void smallRequestsThatHaveOnlyJustStoppedLeaveRoomToo() {
+    String half = "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 6000\r\n\r\n" + " ".repeat(3_001);
+    for (int i = 0; i < 100; i++) node.connect().write(half);
+
+    assertThat(node.call("SendMessage", SEND.replace("hello", "x".repeat(15_000))).status())
+        .isEqualTo(200);
+  }
+
+  @Test
   void theSmallestNodeTakesTheLargestMessageHoweverItIsEscaped() {
     var smallest = new TestNode(NodeMemory.SMALLEST.bytes(NodeMemory.Share.REQUESTS));
     smallest.call("CreateQueue", "{'QueueName':'jobs'}");

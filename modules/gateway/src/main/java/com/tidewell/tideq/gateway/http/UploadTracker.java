@@ -33,7 +33,7 @@ final class UploadTracker {
     boolean grew = memory.uploads().advance(upload, readBytes, heldBytes, now);
     if (memory.isHalfSpent()) memory.uploads().shed(now);
     boolean isPrompt = now - begunMillis < PROMPT_MILLIS;
-    return !grew || (isPrompt && heldBytes < LARGE_BYTES) || !memory.isFullForUploads(isPrompt);
+    return !grew || !memory.isFullForUploads(isPrompt);
   }
 
   /** For a request that found no memory. Stalled ones make room for its retry. */
