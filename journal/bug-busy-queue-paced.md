@@ -1,6 +1,6 @@
 # A tenant's ordinary busy queue was paced for minutes
 
-**Fixed where the nodes can tell it from a flood. Open otherwise.**
+**Fixed where the nodes can tell it from a flood. Impossible otherwise, unless floods go unpaced too.**
 
 **Found by** the run on [27 nodes](the-peak-on-27-nodes.md#pacing-held-back-the-queue-that-most-needed-widening), where sends took up to 34 s.
 
@@ -14,5 +14,6 @@ None of this was run on real processes, whose rates are noisier.
 
 **Cost.** A flood that opens its connections slowly can have some 7 s unpaced, once a minute.
 
-**Open.** A tenant whose connections are all busy makes one call for each answer, whether its client holds a thousand more or no end of them. The nodes see the same until the backlog is gone, so letting one go lets the other go.
+**The rest.** A tenant whose connections are all busy makes one call for each answer, whether its client holds a thousand more or no end of them. The nodes see the same until the backlog is gone, so letting one go lets the other go.
+Any time limit shorter than the five minutes is also the time after which a flood wins. The stall ends by itself at that limit, and pacing refuses no call.
 `aNewTenantWithFewConnectionsWorksOffABurst` shows it, and is expected to fail. A queue that truly saturates its node is paced too, and the widener still judges it by its paced rate. Telling the widener of the pace was not tried.

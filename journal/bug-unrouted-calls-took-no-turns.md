@@ -1,6 +1,6 @@
 # Calls that reach no shard were not slowed
 
-**Fixed for clients that wait for their answers. Open for those that do not.**
+**Fixed for all work that has a tenant. Impossible for the cost of a connection itself.**
 
 **Found by** the authors of [credit](credit.md#open), which moved all turns into the router. Version 0.1.0 had held these calls too.
 
@@ -12,7 +12,9 @@
 
 **What went wrong on the way.** The first form kept a call for its whole hold after its client had gone, so that nothing bounded the held calls. `HttpCall.hold` now ends it at once.
 
-**Cost.** On a busy node, an honest program with over 200 such calls a second waits 0.2 to 2 s for each. Held listings keep their part of their tenant's memory for large answers.
+**Cost.** On a busy node, an honest program with over 200 such calls a second waits 0.2 to 2 s for each.
 
-**Open.** A client that hangs up and dials again is not slowed: `aFloodThatHangsUpAfterEachCallIsSlowed` is expected to fail. A new connection has no tenant, and behind a proxy no address of its own.
+**A client that hangs up** was not slowed at first, since a listing was held after its work. It is now held before, and dropped if its client goes: `aFloodThatHangsUpAfterEachCallIsSlowed` had 20,000 listings run, and now under 1,000.
+
+**What no node can do.** A flooder's new connection and an honest client's are the same until the signature has been read and checked, and behind a proxy they have one address. So that much work is done for both.
 Health checks, the console's files and a `CreateQueue` that succeeds are not counted.

@@ -81,12 +81,6 @@ final class SignedCall implements Prefetchable, Applicant, Outcome, Response {
   @Override
   public void succeed() {
     permit.end();
-    if (exchange.listsQueues() && isOfUnroutedFlood() && call.tryPark())
-      permit.answerLater(call.hold(this::respond));
-    else respond();
-  }
-
-  private void respond() {
     var kind = exchange.kind();
     long millis = loop.nowMillis() - startMillis;
     try {

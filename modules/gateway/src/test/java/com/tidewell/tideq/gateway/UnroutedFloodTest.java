@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,7 +86,6 @@ class UnroutedFloodTest {
   }
 
   @Test
-  @KnownBug("A client that opens a connection for each call and awaits no answer is not slowed")
   void aFloodThatHangsUpAfterEachCallIsSlowed() {
     node.loop.load = 1;
     String list = node.request("ListQueues", "{}");

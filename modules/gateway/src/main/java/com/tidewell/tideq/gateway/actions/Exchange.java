@@ -148,7 +148,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   /** The one action that changes nothing, and succeeds with no word from a shard. */
-  public boolean listsQueues() {
+  private boolean listsQueues() {
     return kind == Kind.OTHER && action.equals("ListQueues");
   }
 
@@ -224,7 +224,21 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     int dot = whole.indexOf('.');
     action = whole.substring(dot + 1);
     checkAge();
-    return Actions.find(whole.substring(0, Math.max(dot, 0)), action, caller().isAdmin()).run(this);
+    var found = Actions.find(whole.substring(0, Math.max(dot, 0)), action, caller().isAdmin());
+    return listsQueues() && permit.isOneTooManyUnrouted() && http.tryPark()
+        ? waitOutFlood().thenCompose(_ -> found.run(this))
+        : found.run(this);
+  }
+
+  /** Before the work and not after it, or a client that hangs up would not be slowed. */
+  private CompletableFuture<Void> waitOutFlood() {
+    var over = new CompletableFuture<Void>();
+    permit.answerLater(
+        http.hold(() -> {
+          if (http.isAbandoned()) over.cancel(false);
+          else over.complete(null);
+        }));
+    return over;
   }
 
   void succeed(Result answer) {
