@@ -127,6 +127,26 @@ class FailoverTest {
   }
 
   @Test
+  void shardWhoseReplicasAreAllOutOfReachIsCalledThroughAnotherNode() {
+    var wider = new TestCluster(3, 6, 1);
+    var jobs = wider.create(GATEWAY, "jobs");
+    wider.send(GATEWAY, jobs, "before");
+    for (int replica : wider.hosts(0)) {
+      wider.network.cut(replica, GATEWAY);
+      wider.network.cut(GATEWAY, replica);
+    }
+
+    wider.send(GATEWAY, jobs, "cut off");
+    wider.kill(wider.leader(0));
+    wider.send(GATEWAY, jobs, "failed over");
+    wider.kill(5);
+    wider.send(GATEWAY, jobs, "by the last");
+
+    assertThat(wider.drain(GATEWAY, jobs))
+        .containsExactlyInAnyOrder("before", "cut off", "failed over", "by the last");
+  }
+
+  @Test
   void leaderOutOfReachIsCalledThroughAFollower() {
     cluster.network.cut(leader, GATEWAY);
     cluster.network.cut(GATEWAY, leader);

@@ -18,7 +18,7 @@ final class LeaderCache {
   /** 0 while unknown. */
   int node;
 
-  /** 0, or a follower that passes messages on because the leader cannot be reached from here. */
+  /** 0, or a node that passes messages on because the leader cannot be reached from here. */
   int via;
 
   long term;
@@ -40,6 +40,9 @@ final class LeaderCache {
 
   /** The most that the leader has reported. See {@link Beacon#dismissals}. */
   private int dismissals;
+
+  /** When a replica was last heard with no relay. */
+  private long directMillis = NEVER;
 
   /** When the first probe was sent that no leader has answered. */
   private long unansweredMillis = NEVER;
@@ -66,17 +69,26 @@ final class LeaderCache {
     return unansweredMillis == NEVER ? 0 : nowMillis - unansweredMillis;
   }
 
+  /** Whether no replica answers probes, so that none could be the relay. */
+  boolean isCutFromAll(long nowMillis) {
+    return Math.min(ignoredMillis(nowMillis), nowMillis - directMillis) > RELAY_AFTER_MILLIS;
+  }
+
   /** Takes a node's word that it leads, unless a later term is known. */
   void claimed(Beacon beacon, long nowMillis) {
     if (beacon.term < term && nowMillis - heardMillis < CLAIM_MILLIS) return;
-    if (beacon.term != term || beacon.sender != node) {
+    boolean isNewWay = beacon.via != 0 && beacon.via != via && isCutFromAll(nowMillis);
+    if (beacon.term != term || beacon.sender != node || isNewWay) {
       redirect(beacon.sender, beacon.via);
       dismissals = beacon.dismissals;
     } else if (beacon.dismissals > dismissals) {
       dismissals = beacon.dismissals;
       epoch++;
     }
-    if (beacon.via == 0) via = 0;
+    if (beacon.via == 0) {
+      via = 0;
+      directMillis = nowMillis;
+    }
     term = beacon.term;
     streamMillis = beacon.streamMillis;
     stateMillis = beacon.stateMillis;
@@ -88,9 +100,11 @@ final class LeaderCache {
 
   /** Takes the word of a node that does not lead. */
   void disclaimed(Beacon beacon, long nowMillis, int self) {
+    if (beacon.via == 0) directMillis = nowMillis;
     if (beacon.term < term) return;
     boolean canRelay =
-        beacon.leader != 0
+        beacon.via == 0
+            && beacon.leader != 0
             && beacon.leader != self
             && beacon.sender != self
             && beacon.sender != via;

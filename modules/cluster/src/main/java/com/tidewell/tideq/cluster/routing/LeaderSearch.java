@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.routing;
 
 import com.tidewell.tideq.cluster.catalog.Topology;
+import java.util.Collection;
 
 /**
  * When one route probes its shard's replicas.
@@ -25,6 +26,8 @@ final class LeaderSearch {
 
   /** The node last probed on its own. Asking it once a tick keeps stale hints from looping. */
   private int guess;
+
+  private int relayIndex;
 
   LeaderSearch(int shard, ShardTransport transport, Topology topology, LeaderCache lead) {
     this.shard = shard;
@@ -75,5 +78,18 @@ final class LeaderSearch {
     for (int node : hosts) transport.probe(node, 0, shard);
     if (lead.node != 0 && (lead.via != 0 || !hosts.contains(lead.node)))
       transport.probe(lead.node, lead.via, shard);
+    if (lead.isCutFromAll(now)) probeThroughOthers(hosts);
+  }
+
+  /** Each time through the next node, as some may be down or cut off too. */
+  private void probeThroughOthers(Collection<Integer> hosts) {
+    var members = topology.members();
+    for (int left = members.size(); left > 0; left--) {
+      relayIndex = (relayIndex + 1) % members.size();
+      int relay = members.get(relayIndex).id();
+      if (relay == transport.peers().self() || hosts.contains(relay)) continue;
+      for (int node : hosts) transport.probe(node, relay, shard);
+      return;
+    }
   }
 }

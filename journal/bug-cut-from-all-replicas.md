@@ -1,0 +1,15 @@
+# A node cut from a shard's three replicas refused its calls
+
+**Fixed.**
+
+**Found by** reading, as one of the [leads](leads.md), and then shown on simulated nodes. It was not run on real processes.
+
+**How it showed.** The node was ready and the shard had its majority, yet every call for it through that node got 503 until the cut was mended.
+
+**Cause.** A router relayed only through a follower that answered it.
+
+**Fix.** When no replica has answered for 0.7 s, it also probes them through one other node at a time, and takes the way by which a leader answers.
+
+**Test.** `FailoverTest.shardWhoseReplicasAreAllOutOfReachIsCalledThroughAnotherNode` failed before. It also loses the leader and then a relay.
+
+**Cost.** A router with calls for a dead shard sends twice the probes. A node that is cut from the catalog's replicas still has no relay to them.
