@@ -96,6 +96,21 @@ class SlowShardTest {
   }
 
   @Test
+  void aReceiveGetsWhatItClaimedThoughEachCommitTakesSeconds() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    cluster.simulation.runFor(5_000);
+    cluster.send(4, queue, "job");
+    int dead = cluster.leader(0) % 3 + 1;
+    cluster.kill(dead);
+    cluster.disk(dead % 3 + 1).setLatency(3_200_000, 3_300_000);
+
+    var received = cluster.finish(cluster.poll(4, queue, 0));
+
+    assertThat(TestCluster.bodies(received)).containsExactly("job");
+  }
+
+  @Test
   void callsThatAreOnlyLateAreNotAllSentAgain() {
     var cluster = new TestCluster(3, 4, 1);
     var queue = cluster.create(4, "jobs");

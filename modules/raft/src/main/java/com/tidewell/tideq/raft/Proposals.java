@@ -20,6 +20,12 @@ final class Proposals<W extends Waiter> {
   /** Leaves room for the framing of a message. */
   private static final long MAX_BYTES = Peers.MAX_MESSAGE_BYTES - (1 << 20);
 
+  /**
+   * What a leader has taken is not lost while it leads. A waiter that gave up would only propose
+   * again, and on a slow disk never hear an outcome. This brings it to a client's patience.
+   */
+  private static final long LEADERS_EXTRA_MILLIS = 7_000;
+
   /** Commands with consecutive tickets and one waiter. */
   static final class Pending {
     private long term;
@@ -112,7 +118,9 @@ final class Proposals<W extends Waiter> {
   }
 
   void tick() {
-    if (!waiting.isEmpty()) failExpired(group.loop.nowMillis());
+    if (waiting.isEmpty()) return;
+    boolean isInOwnLog = core.leadership() != null && waiting.element().term == core.term();
+    failExpired(group.loop.nowMillis() - (isInOwnLog ? LEADERS_EXTRA_MILLIS : 0));
   }
 
   void abandonAll() {
