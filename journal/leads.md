@@ -9,15 +9,14 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 ## Stalls and refusals
 
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](separate-machines.md).
-- `GetMessage` for an absent ID scans a whole dead-letter queue. A floor that is raised walks every lease in one turn.
+- `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bug-long-walks.md), so past some 45 million it should get 503.
+- If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.
 - In a tester's recorded run, a FIFO receive's third attempt got messages of its first two, and seven stayed hidden. Two ways for both to claim are fixed since: [a named receive](bug-named-receive-has-no-order.md), and [a failover](bug-retries-forgotten-at-a-failover.md). A live retry of a receive also got 503 once.
 - One source whose shard is down holds up a move task that returns messages to several.
-- A node that is cut from a shard's three replicas answers 503, though its peers reach them. One just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
+- A node just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
 - `CreateQueue` got 503 in 6 of 7 calls just after two nodes paused (by reading, a shard that answered within the last half second is taken on trust), and in a fifth of 600 calls that shared a doubtful ID.
-- With one node out and commits near 3 s, receives get 503, some after claiming. With a cut link and a slow third disk, a shard's two leads stayed apart for 90 s.
 - A restart just after all nodes woke made the others answer 503 for half a second.
 - `dev` exits once its first tenant's key is revoked. `bench` once ended on a 503.
-- Delayed messages can expire without counting in `tideq_nearing_retention_messages`.
 
 ## Tests
 
