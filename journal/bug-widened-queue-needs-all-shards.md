@@ -17,4 +17,7 @@ Widening nothing unasked would avoid the case. We kept it: a send's chance to me
 
 **Wrong guess.** At first a shard was silent only once a call had stalled there. Each loop then lost a worker for 10 s to each dead shard, and the workers got 13 messages.
 
-**Cost.** A receive on a wide queue that has been idle for 8 s sends one more small call to each part.
+**A regression.** We then took a shard that had not been heard for 8 s for silent. An independent tester of the fix found that a worker with jobs of 10 s so stuck to the part of its last delete, and starved the rest.
+Now only an unknown leader or a stall counts, which the router's test holds too.
+
+**Cost.** One small call to each silent part. A shard that falls silent with its links open still holds up the first receives that meet it.

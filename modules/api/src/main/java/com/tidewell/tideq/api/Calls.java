@@ -27,7 +27,7 @@ public interface Calls {
     return false;
   }
 
-  /** Whether the part's shard has not been heard lately, or leaves this loop's calls waiting. */
+  /** Whether the part's shard has no known leader, or leaves this loop's calls waiting. */
   default boolean isSilent(Part part) {
     return false;
   }

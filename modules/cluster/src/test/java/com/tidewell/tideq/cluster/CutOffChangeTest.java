@@ -14,6 +14,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.CallLimits;
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
@@ -140,6 +141,7 @@ class CutOffChangeTest {
       cluster.network.cut(leader, host);
       cluster.network.cut(host, leader);
     }
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.RELAY));
     var _ = cluster.begin(leader, node -> node.directory().delete(ACCOUNT, scene.queue.name()));
     cluster.simulation.runFor(1_000);
 

@@ -9,6 +9,7 @@ import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Ports;
 import java.util.ArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,7 +88,8 @@ class PurgeAndMovesTest {
     createQueues(seed);
     int target = cluster.leader(shardOf(dead));
     beginAMove("in time");
-    // Any other replica would pass the call on.
+    // Any other node would pass the call on.
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.RELAY));
     for (int host : cluster.hosts(shardOf(dead))) {
       if (host != via) cluster.network.delay(via, host, 7_000);
     }

@@ -69,7 +69,8 @@ class SlowShardTest {
     BooleanSupplier isSilent =
         () -> cluster.on(4, _ -> completedFuture(calls.isSilent(queue.parts().getFirst())));
     send(cluster, cluster.node(4).backend(0), queue, 1).forEach(cluster::finish);
-    assertThat(isSilent.getAsBoolean()).isFalse();
+    cluster.simulation.runFor(30_000);
+    assertThat(isSilent.getAsBoolean()).as("a shard that was only left alone").isFalse();
     cluster.kill(1, 2);
     cluster.simulation.runFor(30_000);
     assertThat(isSilent.getAsBoolean()).isTrue();

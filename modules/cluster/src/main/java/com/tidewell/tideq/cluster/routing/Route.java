@@ -124,9 +124,11 @@ final class Route {
     return prompt == 0 ? 0 : now - Math.max(servedMillis, promptSinceMillis);
   }
 
-  /** Whether no leader has been heard lately, or it has stalled and answered nothing since. */
-  boolean isSilent(long now) {
-    return !lead.isUsable(now) || stalledMillis > servedMillis;
+  /**
+   * Whether no leader is known, or it has stalled and answered nothing since. Idle is not silent.
+   */
+  boolean isSilent() {
+    return lead.node == 0 || stalledMillis > servedMillis;
   }
 
   boolean awaitsAnAnswer() {

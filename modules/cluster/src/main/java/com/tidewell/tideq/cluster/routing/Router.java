@@ -159,7 +159,7 @@ public final class Router implements Calls {
   @Override
   public boolean isSilent(Part part) {
     var route = route(part.shard());
-    boolean isSilent = route.isSilent(clock.nowMillis());
+    boolean isSilent = route.isSilent();
     if (isSilent && !route.awaitsAnAnswer())
       call(part, Engine.ANY_VERSION, new Call.Count(), Job.PATIENCE_MILLIS, _ -> {});
     return isSilent;
