@@ -175,6 +175,23 @@ class ShutOutTest {
   }
 
   @Test
+  @KnownBug("A suspended tenant's partner is served by a node that has missed the suspension")
+  void shardRefusesAPartnersCallOnTheQueueOfASuspendedTenant() {
+    var partner = new TenantKey("partner", Bytes.utf8("sealed"), 9, Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(new Tenant("partner", 9), partner));
+    cluster.simulation.runFor(1_000);
+    int gateway = cluster.leader(1) == 6 ? 5 : 6;
+    cluster.starvePort(gateway, Ports.CATALOG);
+    cluster.on(1, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED)));
+    cluster.simulation.runFor(500);
+
+    var send = signed(gateway, "partner", cluster.sendOf("forged"));
+
+    cluster.simulation.runUntil(send::isDone);
+    assertThat(send).isCompletedExceptionally();
+  }
+
+  @Test
   void shardEndsTheWaitingPollOfASuspendedTenantBeforeItClaims() {
     var poll = signed(1, LEAKED, new Call.Receive(1, 43_200, 20_000, 1, false));
     cluster.simulation.runFor(500);
