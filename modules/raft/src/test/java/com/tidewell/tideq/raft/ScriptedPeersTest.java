@@ -49,6 +49,16 @@ class ScriptedPeersTest {
   }
 
   @Story
+  void reportOfFullDisksThatANewerOneHasOvertakenIsIgnored(long seed) {
+    var puppets = new Puppets(seed);
+    puppets.say(2, new Heartbeat(1, 2, 0, 0, 0, 1 << 20, Trouble.NONE, List.of()));
+
+    puppets.say(2, new Heartbeat(1, 1, 0, 0, 0, 0, Trouble.NONE, List.of()));
+
+    assertThat(puppets.ledger.replica.roomBytes()).isEqualTo(1 << 20);
+  }
+
+  @Story
   void followerGathersCommittedEntriesUntilAHeartbeatOrAFullRun(long seed) {
     var puppets = new Puppets(seed);
     puppets.say(2, append(1, 0, 0, 0, 1));

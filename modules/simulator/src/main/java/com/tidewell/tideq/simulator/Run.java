@@ -96,7 +96,7 @@ final class Run {
     boolean survivorsHaveAll = !dice.oneIn(3);
     if (!survivorsHaveAll) accounts.forEach(Redrives::expectUndoing);
     var loss = new MajorityLoss(world);
-    loss.strike(survivorsHaveAll);
+    loss.strike(survivorsHaveAll, () -> accounts.forEach(Redrives::stir));
     if (!survivorsHaveAll) raftWatch.forgetThePast();
     accounts.forEach(Redrives::disksAreLost);
     loss.accept();

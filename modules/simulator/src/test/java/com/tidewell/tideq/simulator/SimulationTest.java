@@ -41,6 +41,7 @@ class SimulationTest {
             "long suspensions",
             "Purge OK",
             "sends under a shared ID",
+            "sends refused as overtaken",
             "purges repeated with no ID",
             "deletions retried late",
             "redriven deliveries",

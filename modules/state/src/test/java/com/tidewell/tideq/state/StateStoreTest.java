@@ -69,6 +69,23 @@ class StateStoreTest {
   }
 
   @Test
+  void aBurstOfWritesInOneTurnIsSplitIntoEntriesOf16Kb() {
+    var store = leader();
+    create(1, false);
+    long before = store.replica().appliedIndex();
+    var outcomes = new ArrayList<WriteOutcome>();
+
+    for (int key = 2; key < 602; key++) {
+      var write = new Write.Create(SPACE, key, Bytes.utf8("x".repeat(100)), false);
+      Write.to(store, write, 0, Replica.NO_DEADLINE, outcomes::add);
+    }
+    nodes.simulation().runUntil(() -> outcomes.size() == 600);
+
+    assertThat(outcomes).hasOnlyElementsOfType(Written.class);
+    assertThat(store.replica().appliedIndex() - before).isGreaterThanOrEqualTo(4);
+  }
+
+  @Test
   void anUnloadedSpaceComesBackAsItWasAndLosesNoLaterWrite() {
     long revision = create(1, false);
     write(new Write.Retire(SPACE, 2, create(2, false)));

@@ -59,9 +59,8 @@ final class RetryStories {
     stories.put("deletion", RetryStories::deletion);
     stories.put("setting", RetryStories::setting);
     stories.put("tag", RetryStories::tag);
-    if (sdk != Sdk.NO_ID) {
-      stories.put("heartbeat", RetryStories::heartbeat);
-    }
+    stories.put("heartbeat", RetryStories::heartbeat);
+    stories.put("named-receive", RetryStories::namedReceive);
     if (sdk == Sdk.DOUBTFUL_ID) {
       stories.put("forked-senders", RetryStories::forkedSenders);
     }
@@ -190,19 +189,31 @@ final class RetryStories {
         true);
   }
 
-  /** The retry has the older messages, and nobody waits for the newer ones. */
   private Story receive() {
     create(name, Map.of());
-    fill(name, 1);
+    return receive(name, Map.of());
+  }
+
+  private Story namedReceive() {
+    String queue = name + ".fifo";
+    create(queue, Map.of("FifoQueue", "true"));
+    return receive(queue, Map.of("ReceiveRequestAttemptId", "poll-1"));
+  }
+
+  /** The retry has the older messages, and nobody waits for the newer ones. */
+  private Story receive(String queue, Map<String, ?> naming) {
+    fill(queue, 1);
+    Map<String, Object> request = new HashMap<>(naming);
+    request.putAll(Map.of("MaxNumberOfMessages", 10, "VisibilityTimeout", HOUR_SECONDS));
     int[] received = new int[1];
     return new Story(
         "ReceiveMessage",
-        on(name, Map.of("MaxNumberOfMessages", 10, "VisibilityTimeout", HOUR_SECONDS)),
+        on(queue, request),
         answer -> {
           received[0] = answer.path("Messages").size();
-          fill(name, NEWER);
+          fill(queue, NEWER);
         },
-        () -> count(name, "NotVisible") - received[0],
+        () -> count(queue, "NotVisible") - received[0],
         0);
   }
 
@@ -248,7 +259,10 @@ final class RetryStories {
     for (int i = 0; i < messages; i++) {
       String body = UUID.randomUUID().toString();
       caller.call(
-          "SendMessage", on(queue, Map.of("MessageBody", body, "MessageDeduplicationId", body)));
+          "SendMessage",
+          on(
+              queue,
+              Map.of("MessageBody", body, "MessageDeduplicationId", body, "MessageGroupId", body)));
     }
   }
 

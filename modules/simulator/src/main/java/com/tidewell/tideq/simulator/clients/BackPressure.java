@@ -1,7 +1,11 @@
 package com.tidewell.tideq.simulator.clients;
 
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Judges {@code OVERLOADED} in a cluster that must serve. With buffers this small, one large
@@ -9,7 +13,9 @@ import com.tidewell.tideq.simulator.world.World;
  */
 final class BackPressure {
   private final World world;
-  private long backedUpNanos = -1;
+
+  /** By shard, when a node with a replica of it was last seen backed up. */
+  private final Map<Integer, Long> backedUpNanos = new HashMap<>();
 
   /** Whether every call must succeed. Only then are the logs looked at, after every event. */
   boolean watching;
@@ -17,14 +23,22 @@ final class BackPressure {
   BackPressure(World world) {
     this.world = world;
     world.simulation.checkAlways(() -> {
-      if (watching && world.machines().stream().anyMatch(this::isBackedUp))
-        backedUpNanos = world.nowNanos();
+      if (watching) world.machines().stream().filter(this::isBackedUp).forEach(this::note);
     });
   }
 
-  /** Whether a calm client should try again a call that it began then. */
-  boolean excuses(boolean sends, long startNanos) {
-    return !watching || (sends && backedUpNanos >= startNanos);
+  /** Whether a calm client should try again a call that it began then on those parts. */
+  boolean excuses(boolean sends, List<Part> parts, long startNanos) {
+    return !watching
+        || (sends
+            && parts.stream()
+                .anyMatch(part -> backedUpNanos.getOrDefault(part.shard(), -1L) >= startNanos));
+  }
+
+  private void note(Machine machine) {
+    if (!machine.boot().isListening()) return;
+    for (var local : machine.boot().node().shards())
+      backedUpNanos.put(local.shard(), world.nowNanos());
   }
 
   private boolean isBackedUp(Machine machine) {

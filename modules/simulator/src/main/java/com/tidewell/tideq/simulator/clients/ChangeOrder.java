@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,6 +17,10 @@ final class ChangeOrder {
   /** How much the nodes' clocks may differ by. */
   private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(CallLimits.SLACK_MILLIS);
 
+  /** An attempt with one of these is no other call's rival. A lapsed one is written, and so is. */
+  private static final Set<Verdict> LEAVE_NO_MARK =
+      Set.of(Verdict.STALE_RECEIPT, Verdict.ALREADY_DELETED, Verdict.FORGOTTEN);
+
   /** One attempt. Until it has a verdict, it may act at any time. */
   static final class Attempt {
     private final Job job;
@@ -24,6 +29,7 @@ final class ChangeOrder {
     private final long startNanos;
     private long endNanos = Long.MAX_VALUE;
     private boolean succeeded;
+    private boolean leftNoMark;
 
     private Attempt(Job job, int seconds, long stamp, long startNanos) {
       this.seconds = seconds;
@@ -64,10 +70,12 @@ final class ChangeOrder {
   void end(Attempt attempt, Verdict verdict, long datedNanos, long nowNanos) {
     var others = new ArrayList<>(attempts.getOrDefault(attempt.job.key(), List.of()));
     others.remove(attempt);
+    others.removeIf(other -> other.leftNoMark && !other.isOfOneCallWith(attempt));
     if (verdict == Verdict.OVERTAKEN && !mayBeOvertaken(attempt, datedNanos, others))
       throw new AssertionError("order of changes: nothing overtook a change of " + attempt.job);
     if (verdict == Verdict.OK && wasOvertaken(attempt, others))
       throw new AssertionError("order of changes: an overtaken one was made on " + attempt.job);
+    attempt.leftNoMark = LEAVE_NO_MARK.contains(verdict);
     attempt.endNanos = nowNanos;
     attempt.succeeded = verdict == Verdict.OK;
   }

@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.simulator.world.Dice;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends messages round between a queue and its dead-letter queue. A redrive gives a message a new
@@ -41,6 +43,7 @@ public final class Redrives {
   private final Set<Long> perhapsRepeated = new TreeSet<>();
 
   private final Set<Long> unanswered = new TreeSet<>();
+  private boolean namesDestinations;
   private boolean undoing;
   private long lastKey;
 
@@ -52,6 +55,17 @@ public final class Redrives {
     dead = "dead-" + name;
     var target = tenant.create(dead, Tenant.rules(fifo, null));
     tenant.create(source, Tenant.rules(fifo, new Rules.DeadLetter(target, 1)));
+  }
+
+  /** Otherwise each message goes back to where it came from. */
+  void nameDestinations() {
+    namesDestinations = true;
+  }
+
+  /** Has moves begin in both directions within the next milliseconds. */
+  public void stir() {
+    redrive();
+    for (int i = 0; i < 3; i++) receive(source, 4);
   }
 
   /** The coming loss may undo sends, deletes and moves. */
@@ -89,6 +103,19 @@ public final class Redrives {
           owed.removeAll(perhapsDeleted);
           return deleted.keySet().containsAll(owed) && isEmpty(source) && isEmpty(dead);
         });
+    if (namesDestinations) demandNoFailedTask();
+  }
+
+  private void demandNoFailedTask() {
+    Answer<Reply.Redrives> listed =
+        client
+            .world()
+            .simulation
+            .await(done -> client.wire().call(dead, new Call.ListRedrives(), done));
+    for (var task : listed.get().tasks()) {
+      if (task.status() == Redrive.Status.FAILED_DESTINATION_GONE)
+        throw new AssertionError("redrives: a task lost a destination that exists: " + task);
+    }
   }
 
   private boolean isEmpty(String queue) {
@@ -114,12 +141,26 @@ public final class Redrives {
   }
 
   private void redrive() {
+    if (!namesDestinations) {
+      redrive(null);
+      return;
+    }
+    client
+        .wire()
+        .ask(
+            backend -> backend.directory().queue(Wire.ACCOUNT, source),
+            found -> {
+              if (found.ok()) redrive(found.get().parts().getFirst());
+            });
+  }
+
+  private void redrive(@Nullable Part destination) {
     long id = dice.random().nextLong();
     client
         .wire()
         .call(
             dead,
-            new Call.StartRedrive(id, null, dice.anyScale(100), 0),
+            new Call.StartRedrive(id, destination, dice.anyScale(100), 0),
             _ -> {
               if (dice.oneIn(3))
                 client.within(

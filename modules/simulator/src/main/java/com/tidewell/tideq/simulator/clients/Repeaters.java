@@ -2,6 +2,7 @@ package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.WideCalls;
@@ -38,8 +39,8 @@ final class Repeaters {
   void act() {
     if (dice.oneIn(3)) purgeAndRepeat();
     else if (dice.oneIn(2)) sendFromForks();
-    else if (dice.oneIn(2)) sendAndRepeat();
-    else sendOutOfOrder();
+    else sendAndRepeat();
+    if (dice.oneIn(6)) sendOutOfOrder();
   }
 
   /** A retry that follows two stored sends cannot be matched with either. */
@@ -79,7 +80,20 @@ final class Repeaters {
     send(
         FORKS,
         attempt(id, 2),
-        _ -> send(FORKS, attempt(id, 1), _ -> require(false, "an overtaken attempt is refused")));
+        stored ->
+            attemptSend(
+                FORKS,
+                attempt(id, 1),
+                late -> {
+                  require(!late.ok(), "an overtaken attempt is refused");
+                  if (late.refusal() == Refusal.OVERTAKEN)
+                    client.world().trace.count("sends refused as overtaken", 1);
+                  // Had it been stored for all that, this one would have two to choose from.
+                  send(
+                      FORKS,
+                      attempt(id, 3),
+                      again -> require(again == stored, "an overtaken attempt stores nothing"));
+                }));
   }
 
   private void purgeAndRepeat() {
@@ -111,15 +125,17 @@ final class Repeaters {
   }
 
   private void send(String queue, DedupKey key, LongConsumer ifStored) {
+    attemptSend(
+        queue,
+        key,
+        sent -> {
+          if (sent.ok()) ifStored.accept(sent.get().sequence(0));
+        });
+  }
+
+  private void attemptSend(String queue, DedupKey key, Consumer<Answer<Reply.Sent>> done) {
     var message = new Call.Outgoing(key, 0, 0, Bytes.utf8("the same body"));
-    client
-        .wire()
-        .call(
-            queue,
-            new Call.Send(List.of(message)),
-            sent -> {
-              if (sent.ok()) ifStored.accept(sent.get().sequence(0));
-            });
+    client.wire().call(queue, new Call.Send(List.of(message)), done);
   }
 
   private DedupKey attempt(DedupKey call, int number) {

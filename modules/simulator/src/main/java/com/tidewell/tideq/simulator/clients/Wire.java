@@ -2,6 +2,7 @@ package com.tidewell.tideq.simulator.clients;
 
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Queues;
@@ -13,6 +14,7 @@ import com.tidewell.tideq.simulator.world.Boot;
 import com.tidewell.tideq.simulator.world.Dice;
 import com.tidewell.tideq.simulator.world.Machine;
 import com.tidewell.tideq.simulator.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -116,14 +118,20 @@ final class Wire {
       boolean sends,
       int tries) {
     long startNanos = world.nowNanos();
+    var parts = new ArrayList<Part>();
     return backend
         .directory()
         .queue(ACCOUNT, name)
-        .thenCompose(queue -> step.apply(backend.queues(), queue))
+        .thenCompose(queue -> {
+          parts.addAll(queue.parts());
+          return step.apply(backend.queues(), queue);
+        })
         .exceptionallyCompose(failure -> {
           var refusal = refusalIn(failure);
           boolean waits =
-              refusal == Refusal.OVERLOADED && !flaky && backPressure.excuses(sends, startNanos);
+              refusal == Refusal.OVERLOADED
+                  && !flaky
+                  && backPressure.excuses(sends, parts, startNanos);
           if (tries == 1 || !(waits || refusal == Refusal.STALE_ROUTE))
             return CompletableFuture.failedFuture(failure);
           var waited = new CompletableFuture<Boolean>();

@@ -104,6 +104,7 @@ public final class Workload {
         List.of(
             new Redrives(client, tenant, "refunds", false),
             new Redrives(client, tenant, "payouts", dice.oneIn(2)));
+    dice.anyOf(pairs).nameDestinations();
     actions.clear();
     pairs.forEach(pair -> actions.add(pair::act));
     return pairs;

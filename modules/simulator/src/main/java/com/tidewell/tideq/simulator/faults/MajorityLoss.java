@@ -34,8 +34,9 @@ public final class MajorityLoss {
    *
    * @param survivorsHaveAll whether one stops well before the other, so that no commit rests on
    *     those two alone. Otherwise a third node is cut off while they go on.
+   * @param lastCalls made just before the disks go
    */
-  public void strike(boolean survivorsHaveAll) {
+  public void strike(boolean survivorsHaveAll, Runnable lastCalls) {
     int group = dice.anyOf(world.groups());
     var hosts = new ArrayList<>(world.machines());
     hosts.removeIf(machine -> !machine.boot().replicas().containsKey(group));
@@ -48,6 +49,8 @@ public final class MajorityLoss {
       world.network.isolate(takeAny(hosts).id());
       world.simulation.runFor(dice.anyScale(3_000));
     }
+    lastCalls.run();
+    world.simulation.runFor(dice.between(1, 8));
     victims.forEach(victim -> victim.tamper().wipe());
     world.network.heal();
     for (var victim : victims) {
