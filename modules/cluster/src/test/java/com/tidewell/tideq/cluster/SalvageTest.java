@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of moves, tasks and delays when shard 1, on nodes 1, 4 and 5, loses two disks. */
 class SalvageTest {
@@ -269,6 +271,23 @@ class SalvageTest {
     cluster.simulation.runFor(180_000);
 
     awaitSalvage();
+  }
+
+  @Test
+  void secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver() {
+    send(lost, 2);
+    var last = call(lost, new Call.Receive(2, 600, 0, 7, false)).messages().getLast();
+    call(lost, new Call.Delete(List.of(new Receipt(last.sequence(), last.claim()))));
+    long old = queue(lost).parts().getFirst().subject();
+    cluster.simulation.runFor(100);
+    acceptLoss();
+    var directory = cluster.node(1).backend(0).directory();
+    cluster.simulation.runUntil(() -> directory.queueOf(old) == null);
+
+    acceptLoss();
+    awaitSalvage();
+
+    assertThat(cluster.drain(2, queue(lost))).containsExactly(lost + " 0");
   }
 
   @Test

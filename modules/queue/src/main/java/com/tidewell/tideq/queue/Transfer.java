@@ -197,14 +197,10 @@ public final class Transfer {
                   stored.accept(outcomes.stream().allMatch(StreamOutcome.Done.class::isInstance)));
     }
 
-    /** A copy in doubt ignores the floor, so what it has passed over must leave the stream. */
+    /** After a second loss the floor is ignored, so what was passed over must leave the stream. */
     private void close() {
       Runnable raiseFloor =
           () -> stores.raiseFloor(from, through, ifSure(() -> done.accept(Outcome.ADVANCED), done));
-      if (shard.lastSurelyCopied(from) >= through) {
-        raiseFloor.run();
-        return;
-      }
       var released = ifSure(raiseFloor, done);
       stores.release(
           List.of(new Stream.Range(from, first, through)),

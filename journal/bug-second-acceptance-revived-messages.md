@@ -1,0 +1,16 @@
+# A loss that was accepted twice brought back a message that had moved
+
+**Fixed.**
+
+**Found by** the simulator's new stories of accepted losses, in seed 3000094 of that day. It was not tried on real processes.
+
+**How it showed.** The operator asked several nodes to accept one shard's loss while the catalog was being restored. One dead letter was then deleted twice, though the survivor had every entry.
+
+**Cause.** Two acceptances were under way at once, so the second closed the fresh subject as a [second loss](bug-second-loss-undid-the-copy.md) would. A copy then ignores the old subject's floor.
+The first copy had passed over a finished message and raised the floor, but had not released the body, so it was taken for live.
+
+**Fix.** A copy always releases what it has passed over before it raises the floor. That also serves a real second loss.
+
+**Test.** `SalvageTest.secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver` failed before.
+
+**Cost.** One more write for each page of the copy.
