@@ -68,14 +68,17 @@ public sealed interface Reply extends Encodable {
     /** The receipt is of no use now, but an earlier attempt at this call may have used it. */
     UNKNOWN,
     /** The change may be older than one that was made. It has done nothing. */
-    OVERTAKEN;
+    OVERTAKEN,
+    /** Likewise, but an earlier attempt at this call may have been made. No shard says this. */
+    OVERTAKEN_IN_DOUBT;
 
     /**
      * What the verdict proves if an earlier attempt went unanswered. The record shows whether a
      * delete won, but a change of visibility leaves no trace of who made it.
      */
     public Verdict afterUnansweredAttempt(boolean deletes) {
-      return this == OK || this == OVERTAKEN || (deletes && this != FORGOTTEN) ? this : UNKNOWN;
+      if (this == OVERTAKEN || this == OVERTAKEN_IN_DOUBT) return OVERTAKEN_IN_DOUBT;
+      return this == OK || (deletes && this != FORGOTTEN) ? this : UNKNOWN;
     }
   }
 

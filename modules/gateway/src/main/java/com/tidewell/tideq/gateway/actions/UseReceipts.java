@@ -128,7 +128,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
   private SqsException explain(Reply.Verdict verdict) {
     return switch (verdict) {
       case OK -> throw Invariant.broken("a success needs no explaining");
-      case OVERTAKEN -> Refusals.explain(Refusal.OVERTAKEN);
+      case OVERTAKEN, OVERTAKEN_IN_DOUBT -> Refusals.explain(Refusal.OVERTAKEN);
       case UNKNOWN ->
           SqsError.INVALID_RECEIPT
               .because("The receipt handle is no longer valid.")

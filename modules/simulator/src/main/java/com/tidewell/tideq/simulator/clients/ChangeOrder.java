@@ -71,7 +71,8 @@ final class ChangeOrder {
     var others = new ArrayList<>(attempts.getOrDefault(attempt.job.key(), List.of()));
     others.remove(attempt);
     others.removeIf(other -> other.leftNoMark && !other.isOfOneCallWith(attempt));
-    if (verdict == Verdict.OVERTAKEN && !mayBeOvertaken(attempt, datedNanos, others))
+    boolean refused = verdict == Verdict.OVERTAKEN || verdict == Verdict.OVERTAKEN_IN_DOUBT;
+    if (refused && !mayBeOvertaken(attempt, datedNanos, others))
       throw new AssertionError("order of changes: nothing overtook a change of " + attempt.job);
     if (verdict == Verdict.OK && wasOvertaken(attempt, others))
       throw new AssertionError("order of changes: an overtaken one was made on " + attempt.job);

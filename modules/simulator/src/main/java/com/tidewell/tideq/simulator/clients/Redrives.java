@@ -134,6 +134,7 @@ public final class Redrives {
             source,
             letter.alone(),
             answer -> {
+              say("send", key, source, answer);
               if (!answer.ok()) return;
               owed.add(key);
               unanswered.remove(key);
@@ -183,6 +184,12 @@ public final class Redrives {
             answer -> {
               if (!answer.ok()) return;
               for (var message : answer.get().messages()) {
+                say(
+                    "delivery",
+                    Letter.keyIn(message.payload()),
+                    queue,
+                    List.of(
+                        answer.get().part(), message.sequence(), String.valueOf(message.origin())));
                 if (message.redrivenWallMillis() != 0)
                   client.world().trace.count("redriven deliveries", 1);
                 if (dice.oneIn(deleteOneIn)) delete(queue, answer.get().part(), message);
@@ -212,7 +219,12 @@ public final class Redrives {
             });
   }
 
+  private void say(String what, long key, String queue, Object details) {
+    client.world().trace.say("client", "%s of key=%d, in %s: %s", what, key, queue, details);
+  }
+
   private void noteDeleted(long key, Place place) {
+    say("delete", key, source, place);
     var first = deleted.computeIfAbsent(key, _ -> place);
     if (!first.equals(place) && !perhapsRepeated.contains(key))
       throw new AssertionError(
