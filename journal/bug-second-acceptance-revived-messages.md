@@ -10,7 +10,10 @@
 The first copy had passed over a finished message and raised the floor, but had not released the body, so it was taken for live.
 
 **Fix.** A copy always releases what it has passed over before it raises the floor. That also serves a real second loss.
+An acceptance is refused with 503 if another has closed the shard's subjects since its survey began.
 
-**Test.** `SalvageTest.secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver` failed before.
+**What is left.** One that begins between another's closing and its reopening of the shard, and is then delayed, still closes them again. The queues are then copied twice, with new IDs and receipts.
+
+**Tests.** `SalvageTest.ofTwoAcceptancesOfOneLossTheSlowerClosesNothing` and `SalvageTest.secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver` failed before.
 
 **Cost.** One more write for each page of the copy.

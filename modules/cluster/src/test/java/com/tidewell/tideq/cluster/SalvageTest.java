@@ -290,6 +290,28 @@ class SalvageTest {
     assertThat(cluster.drain(2, queue(lost))).containsExactly(lost + " 0");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1_400, 1_800})
+  void ofTwoAcceptancesOfOneLossTheSlowerClosesNothing(int pausedAfterMicros) {
+    send(lost, 1);
+    List.of(4, 5).forEach(cluster::wipe);
+    cluster.start(4, 5);
+    cluster.simulation.runFor(5_000);
+    var slower = cluster.begin(3, node -> node.admin().acceptLoss(SHARD, Set.of()));
+    cluster.simulation.afterMicros(pausedAfterMicros, cluster.process(3)::pause);
+    cluster.simulation.runFor(1_000);
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+    awaitSalvage();
+    var salvaged = queue(lost).parts();
+
+    cluster.process(3).resume();
+    cluster.simulation.runUntil(slower::isDone);
+    cluster.simulation.runFor(20_000);
+
+    awaitSalvage();
+    assertThat(queue(lost).parts()).isEqualTo(salvaged);
+  }
+
   @Test
   void secondLossDuringTheCopyLosesNothingThatTheSurvivorHolds() {
     var jobs = send(lost, 1_600, 0, "x".repeat(20_000));

@@ -189,11 +189,14 @@ public final class LaneAdmin implements Admin {
   @Override
   public CompletableFuture<List<Integer>> acceptLoss(
       int shard, Set<Integer> goneNodes, Set<String> keep) {
+    var knownLoss = catalog.tables().losses.get(shard);
     return Job.start(
         loop,
         job ->
             surveyShard(
-                job, shard, survey -> lastResort.accept(job, shard, goneNodes, keep, survey)));
+                job,
+                shard,
+                survey -> lastResort.accept(job, shard, goneNodes, keep, knownLoss, survey)));
   }
 
   @Override

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reopens a shard, or the catalog, whose majority has lost its data, from the best that is left.
@@ -52,8 +54,14 @@ final class LastResort {
     return remnants;
   }
 
+  /** Takes the shard's latest loss as it was known before the survey, or null. */
   void accept(
-      Job<List<Integer>> job, int shard, Set<Integer> goneNodes, Set<String> keep, Survey survey) {
+      Job<List<Integer>> job,
+      int shard,
+      Set<Integer> goneNodes,
+      Set<String> keep,
+      @Nullable Long knownLoss,
+      Survey survey) {
     withLostGroups(
         job,
         shard,
@@ -71,7 +79,7 @@ final class LastResort {
           Runnable crown = () -> crownSurvivors(job, lost, survey);
           if (shard == Groups.CATALOG_SHARD)
             control.donors().recommendTo(job, survivor(survey, Groups.CATALOG), goneNodes, crown);
-          else closeSubjects(job, shard, crown);
+          else closeSubjects(job, shard, knownLoss, crown);
         });
   }
 
@@ -167,14 +175,20 @@ final class LastResort {
     return sound.stream().anyMatch(seen -> seen.status().hasMajority(nodes::contains));
   }
 
-  private void closeSubjects(Job<?> job, int shard, Runnable next) {
+  private void closeSubjects(Job<?> job, int shard, @Nullable Long knownLoss, Runnable next) {
+    long asOf = catalog.revision();
+    if (!Objects.equals(catalog.tables().losses.get(shard), knownLoss)) {
+      // Another call may have reopened the shard since the survey.
+      job.refuse(Refusal.UNAVAILABLE);
+      return;
+    }
     catalog.write(
         job,
-        catalog.revision(),
+        asOf,
         List.of(catalog.tables().losses.put(shard, QueueEntry.THIS_REVISION)),
         revision -> {
           if (revision == 0) {
-            closeSubjects(job, shard, next);
+            closeSubjects(job, shard, knownLoss, next);
           } else {
             next.run();
           }
