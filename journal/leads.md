@@ -20,5 +20,4 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Tests
 
-- The fault harness has only a trusted client: none that gives up early, has a doubtful ID or none, or loses a close. `bin/simulate` accepts no loss.
 - `hostile-clients` once failed 1 run of 72, untraced.

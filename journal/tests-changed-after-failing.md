@@ -213,5 +213,30 @@ An independent tester read every change to an existing test, rule or planted bug
 | `old-catalog-job-writes`, `revocation-retry-rejected` and `change-retry-undoes-newer` remove more | Easier to catch. `dropped-replica-reads-profile` no longer covers the guard in `Stores.updateProfile`. |
 | `ConnectionTest.halfReadHeads...` no longer said which heads are kept | [Put back](bug-half-sent-bodies.md) as it was. |
 
-`SharedKeyTest`, `StreamWritesTest`, `StandardQueueTest`, `SuspensionTest`, `RetriesTest` and `RepeatedCallTest` changed too, and are as strict or stricter. Changes after `af4c293d` have not been reviewed:
-among them `ChangeOrder`, the longer wait of a new `SalvageTest`, and `DirectoryTest.deletionThatTimedOut...` and `LateCatalogWriteTest`, which follow [the hold before a deletion](bug-cut-off-deletion.md).
+`SharedKeyTest`, `StreamWritesTest`, `StandardQueueTest`, `SuspensionTest`, `RetriesTest` and `RepeatedCallTest` changed too, and are as strict or stricter.
+
+## The changes after `af4c293d`
+
+Someone who wrote none of them read every changed line of an existing test up to `af301ed1`, and those of 17 test files that changed in the hour after it.
+
+| Change | Verdict |
+|---|---|
+| `ChangeOrder` | **Weaker than needed in one place, and wrong in another.** A change that was refused for a void receipt counted as a rival, and no longer does. And an overtaken change was taken to have done nothing, though the router's earlier attempt may have been made (seed 948). That case now has a verdict of its own, which clients see as the same 503. It still needs a rival. |
+| `ChangeOrder` later took a request's age from its node | Follows the manual. **It rests on the product's own clock,** so a node that dated requests too early would excuse itself. Kept. |
+| `DirectoryTest.deletionThatTimedOut...` | As strict. A deletion that has begun is still finished, and one that never reached its shard has a new test. |
+| `LateCatalogWriteTest` tags a queue, where it shortened retention | **Lost the one change that destroys messages.** It is back, with either of its two writes late, and passes. |
+| `SalvageTest` waits 180 s more on disks under their reserve | The test is new, and the older one keeps its limit. No promise bounds the copy's time, and a hang still fails. |
+| `WideQueueTest` counts only the purges that may begin | Follows the product. The count is still exact. |
+| `SharedKeyTest`'s known bug is now that of a doubtful ID | The old case passes as a test of its own. |
+| The rest | Followed a renamed type or a new field, lost a mark as a known bug, or gained assertions. |
+
+What the review of 0.2.0 called weaker:
+
+| Change | Now |
+|---|---|
+| `Repeaters` | `sendAndRepeat` has its old share. After an overtaken attempt a third must get the stored message's ID, and the sweep must meet the refusal. |
+| `revocation-retry-rejected`, `change-retry-undoes-newer` | Narrower bugs stand beside them: `revocation-noted-apart` and `change-noted-apart`. **The first survived** the tests of retried changes. `NotedWithItsChangeTest` catches both. |
+| `dropped-replica-reads-profile` | The old patch is back as `dropped-replica-updates-profile`. **It survived** `MovesTest`, which now has a case for it. |
+| `old-catalog-job-writes` | Rightly wider. The old patch survives, since the write now carries a deadline, which `catalog-write-without-deadline` guards. |
+
+[Other eased checks](bug-eased-checks.md) have a page of their own.
