@@ -21,6 +21,11 @@ public final class AttemptStamp {
     return call(requestHash);
   }
 
+  /** The same attempt, of a call that is told from those with another scope. */
+  public static long within(long scope, long stamp) {
+    return stamp == NONE ? NONE : stamp ^ call(scope * 0x9E3779B97F4A7C15L);
+  }
+
   public static boolean hasId(long stamp) {
     return number(stamp) > 0;
   }

@@ -251,6 +251,17 @@ class LateChangeTest {
   }
 
   @Test
+  void forkThatDrawsADeadWorkersIdsExtendsItsOwnLease() {
+    var receipt = receiveOne();
+    var _ = change(receipt, 5, AttemptStamp.of(1 << 10, 1));
+    var _ = change(receipt, 0, AttemptStamp.of(2 << 10, 1));
+    var next = cluster.finish(cluster.poll(leader, queue, 0)).messages().getFirst();
+
+    assertThat(change(new Receipt(next.sequence(), next.claim()), 600, AttemptStamp.of(1 << 10, 1)))
+        .isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
   void batchDoesNotTakeItsOwnStampForAnEarlierAttempts() {
     var old = receiveOne();
     cluster.finish(change(gateway, old, 0));

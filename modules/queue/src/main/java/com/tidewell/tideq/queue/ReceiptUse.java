@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Reply.Verdict;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.raft.Proposal;
@@ -40,13 +41,7 @@ final class ReceiptUse implements WriteListener {
   Verdict judge(QueueView view, MessageRecord record, long nowMillis) {
     var verdict = judgeAttempt(view, record, nowMillis);
     if (verdict != Verdict.STALE_RECEIPT || visibilitySeconds == DELETE) return verdict;
-    boolean mayHaveActed = record.changes().include(call().stamp()) && !call().hasSuccessorOf(this);
-    return mayHaveActed ? Verdict.UNKNOWN : verdict;
-  }
-
-  /** Whether this is from a later receive of the same message. */
-  boolean succeeds(ReceiptUse other) {
-    return sequence == other.sequence && claim > other.claim;
+    return record.changes().include(stamp()) ? Verdict.UNKNOWN : verdict;
   }
 
   /** Whether the verdict holds only once a swap has committed. */
@@ -73,7 +68,7 @@ final class ReceiptUse implements WriteListener {
    */
   private boolean mayBeOvertaken(MessageRecord lease, long nowMillis) {
     var changes = lease.changes();
-    long stamp = call().stamp();
+    long stamp = stamp();
     if (changes.overtake(stamp)) return true;
     if (!changes.wouldBeUndoneBy(stamp, visibilitySeconds)) return false;
     boolean mayRepeat = changes.mayHaveMade(stamp, visibilitySeconds, nowMillis);
@@ -88,7 +83,7 @@ final class ReceiptUse implements WriteListener {
    * yet, and must not win after all.
    */
   void applyTo(MessageRecord lease, long nowMillis) {
-    if (visibilitySeconds != DELETE) lease.changes().add(call().stamp(), nowMillis);
+    if (visibilitySeconds != DELETE) lease.changes().add(stamp(), nowMillis);
     if (verdict != Verdict.OK) lease.renew(lease.untilMillis(), 0);
     else if (visibilitySeconds == DELETE) lease.finish(nowMillis);
     else
@@ -121,6 +116,11 @@ final class ReceiptUse implements WriteListener {
   void clear() {
     call = null;
     next = null;
+  }
+
+  /** All attempts at a call name one receipt. Another worker may draw the same ID for its own. */
+  private long stamp() {
+    return AttemptStamp.within(claim, call().stamp());
   }
 
   private Receipts call() {

@@ -82,14 +82,6 @@ final class Receipts extends Operation implements Encodable {
     return clock.shared(clock.nowMillis());
   }
 
-  /**
-   * If so, the receipt was void before the call was first made, and no attempt can have used it.
-   */
-  boolean hasSuccessorOf(ReceiptUse receipt) {
-    for (var use = first; use != null; use = use.next) if (use.succeeds(receipt)) return true;
-    return false;
-  }
-
   void swapWritten(ReceiptUse use) {
     tookEffect = true;
     settle(use);
