@@ -15,4 +15,6 @@ If the queue was switched already, the rest goes to the newest subject, behind w
 
 **Test.** `SalvageTest.secondLossLosesNothingThatASurvivorWhichMissedTheCopyHolds`. Three of its four cases failed before. The older test of a second loss had a survivor with every entry.
 
+**The first fix looked only one subject back.** An independent tester lost over half of a queue in a third loss. The salvage now goes through every earlier subject. `RepeatedLossTest` failed before.
+
 **Cost.** After such a loss, messages that were purged or deleted, and that the survivor's stream has not released, return.

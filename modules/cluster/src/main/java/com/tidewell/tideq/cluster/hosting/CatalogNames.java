@@ -6,6 +6,7 @@ import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
 import com.tidewell.tideq.queue.Engine;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +47,18 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
 
   @Override
   public List<Long> doubtedCopiesOf(Part part) {
-    var first = isClosed(part) ? tables.heirs.get(part.subject()) : null;
-    if (first == null || !isClosed(first.fresh())) return List.of();
-    long heir = first.fresh().subject();
-    if (index.withSubject(part.subject()) == null && index.withSubject(heir) == null)
-      return List.of();
-    var second = tables.heirs.get(heir);
-    return second == null ? List.of(heir) : List.of(heir, second.fresh().subject());
+    if (!isClosed(part)) return List.of();
+    var copies = new ArrayList<Long>();
+    boolean isUnfinished = index.withSubject(part.subject()) != null;
+    boolean isDoubted = false;
+    for (var next = tables.heirs.get(part.subject());
+        next != null;
+        next = tables.heirs.get(next.fresh().subject())) {
+      copies.add(next.fresh().subject());
+      if (!isClosed(next.fresh())) break;
+      isDoubted = true;
+      isUnfinished |= index.withSubject(next.fresh().subject()) != null;
+    }
+    return isDoubted && isUnfinished ? copies : List.of();
   }
 }

@@ -146,20 +146,25 @@ final class Salvager {
           subject,
           fresh,
           done,
-          () -> {
-            long ancestor = ancestorOf(old);
-            if (ancestor == 0 || !survivors.holdsMessages(ancestor)) finish.run();
-            else
-              copy(
-                  job,
-                  queue,
-                  subject,
-                  ancestor,
-                  fresh,
-                  done,
-                  () -> survivors.drop(job, ancestor, finish));
-          });
+          () -> copyAncestors(job, queue, subject, subject, fresh, done, finish));
     }
+  }
+
+  /** Goes back through the subjects before that heir. Each holds what the copies of it lack. */
+  private void copyAncestors(
+      Job<?> job,
+      Queue queue,
+      long subject,
+      long heir,
+      Part fresh,
+      Runnable later,
+      Runnable complete) {
+    long ancestor = ancestorOf(new Part(local.shard(), heir));
+    Runnable older = () -> copyAncestors(job, queue, subject, ancestor, fresh, later, complete);
+    if (ancestor == 0) complete.run();
+    else if (!survivors.holdsMessages(ancestor)) older.run();
+    else
+      copy(job, queue, subject, ancestor, fresh, later, () -> survivors.drop(job, ancestor, older));
   }
 
   /** Takes a turn at one source of that subject's salvage. */

@@ -1,0 +1,62 @@
+package com.tidewell.tideq.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Queue;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 survives loss after loss of shard 1, and is down while nodes 4 and 5 salvage it. */
+class RepeatedLossTest {
+  private static final int SHARD = 1;
+
+  private final TestCluster cluster = new TestCluster(71, 5, 2);
+
+  @Test
+  void thirdLossLosesNothingThatASurvivorWhichMissedTwoCopiesHolds() {
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    var jobs = IntStream.range(0, 50).mapToObj(i -> "job " + i).toList();
+    for (var job : jobs) cluster.send(2, queue, job);
+    cluster.simulation.runFor(500);
+    for (int missed = 0; missed < 2; missed++) {
+      acceptLoss();
+      // Without the catalog the salvage waits.
+      cluster.kill(2, 3);
+      cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
+      cluster.kill(1);
+      cluster.start(2, 3);
+      queue = awaitSalvage(queue);
+      cluster.kill(4, 5);
+      cluster.start(1);
+    }
+
+    acceptLoss();
+
+    assertThat(cluster.drain(2, awaitSalvage(queue))).isEqualTo(jobs);
+  }
+
+  private void acceptLoss() {
+    cluster.wipe(4);
+    cluster.wipe(5);
+    cluster.start(4, 5);
+    cluster.simulation.runFor(5_000);
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+  }
+
+  private Queue awaitSalvage(Queue old) {
+    var directory = cluster.node(2).backend(0).directory();
+    cluster.simulation.runFor(10_000);
+    cluster.eventually(60_000, () -> directory.queueOf(old.parts().getFirst().subject()) == null);
+    return cluster.lookUp(2, old.name());
+  }
+
+  private boolean isRebuilt(int node) {
+    var shard = cluster.node(node).shards().getLast();
+    return Stream.of(shard.stream().replica().status(), shard.state().replica().status())
+        .allMatch(status ->
+            !status.suspect()
+                && status.members().stream().filter(member -> member.voter()).count() == 3);
+  }
+}
