@@ -14,8 +14,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - In a tester's recorded run, a FIFO receive's third attempt got messages of its first two, and seven stayed hidden. Two ways for both to claim are fixed since: [a named receive](bug-named-receive-has-no-order.md), and [a failover](bug-retries-forgotten-at-a-failover.md). A live retry of a receive also got 503 once.
 - One source whose shard is down holds up a move task that returns messages to several.
 - A node just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
-- `CreateQueue` got 503 in 6 of 7 calls just after two nodes paused (by reading, a shard that answered within the last half second is taken on trust), and in a fifth of 600 calls that shared a doubtful ID.
-- A restart just after all nodes woke made the others answer 503 for half a second.
+- `CreateQueue` got 503 in 6 of 7 calls just after two nodes paused (by reading, a shard that answered within the last half second is taken on trust).
 - `dev` exits once its first tenant's key is revoked. `bench` once ended on a 503.
 
 ## Tests
