@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -233,9 +234,19 @@ public final class RecentCalls {
     return out.toBytes();
   }
 
-  private static void dropOne(List<Note> row) {
+  /**
+   * The newest note is the last. Fresh notes of deleted names keep late purges from the next queue,
+   * so their account's other notes go first, unless they fill half of the row.
+   */
+  static void dropOne(List<Note> row) {
     var held = HashMultiset.create(Lists.transform(row, Note::account));
-    row.remove(Collections.max(row, Comparator.comparingInt(note -> held.count(note.account))));
+    long freshSeconds = row.getLast().notedSeconds - AttemptTag.LOCK_OUT_SECONDS;
+    Predicate<Note> guards = note -> note.deleted != null && note.notedSeconds >= freshSeconds;
+    boolean spares = row.stream().filter(guards).count() <= row.size() / 2;
+    var order =
+        Comparator.<Note>comparingInt(note -> held.count(note.account))
+            .thenComparing(note -> spares && !guards.test(note));
+    row.remove(Collections.max(row.subList(0, row.size() - 1), order));
   }
 
   /** Clones share even a trusted ID, but one call makes no first attempts in two seconds. */
