@@ -7,8 +7,12 @@ import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Scope;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.Bytes;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +68,24 @@ class LatePurgeTest {
     cluster.kill(1, 2, 3);
     cluster.start(1, 2, 3);
     cluster.awaitReady();
+
+    assertThat(mayHavePurgedFormer(10)).isTrue();
+    assertThat(mayHavePurgedFormer(20)).isFalse();
+  }
+
+  @Test
+  void aQueueThatWentWithItsTenantTellsWhichPurgesItHad() {
+    var tenant = new Tenant("acme", TestCluster.ACCOUNT);
+    var key =
+        new TenantKey("key", Bytes.utf8("sealed"), tenant.account(), Scope.ALL, 0, TenantKey.NEVER);
+    cluster.on(1, node -> node.tenants().create(tenant, key));
+    var queue = create(1);
+    cluster.finish(purge(queue, new DedupKey(queue.parts().getFirst().subject(), 10, 0)));
+
+    cluster.on(1, node -> node.tenants().remove("acme"));
+    cluster.simulation.runFor(10_000);
+    cluster.on(1, node -> node.tenants().create(tenant, key));
+    cluster.create(3, "jobs");
 
     assertThat(mayHavePurgedFormer(10)).isTrue();
     assertThat(mayHavePurgedFormer(20)).isFalse();

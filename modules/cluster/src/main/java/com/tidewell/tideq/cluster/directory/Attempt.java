@@ -68,7 +68,7 @@ public final class Attempt {
       return;
     }
     var all = new ArrayList<>(edits);
-    if (call != null) all.addAll(recent.note(account, call, true, deleted));
+    all.addAll(recent.note(account, call, true, deleted));
     catalog.write(
         job,
         asOf,

@@ -207,16 +207,22 @@ public final class RecentCalls {
         .toList();
   }
 
-  /** The edits that note the call, and that it deletes that queue, if it does. */
-  List<Edit> note(long account, CallStamp call, boolean found, @Nullable Queue deleted) {
+  /**
+   * The edits that note the call, if there is one, and the deletion of a queue, if there is one.
+   */
+  List<Edit> note(long account, @Nullable CallStamp call, boolean found, @Nullable Queue deleted) {
     long nowSeconds = loop.wallMillis() / 1000;
-    var note = new Note(account, call, found, nowSeconds, null);
-    if (deleted == null) return add(note);
-    var byName = new CallStamp(hashOf(QueueName.of(deleted)), AttemptTag.ANY, call.signedSeconds());
-    return add(note, new Note(account, byName, true, nowSeconds, FormerQueue.of(deleted)));
+    var notes = new ArrayList<Note>();
+    if (call != null) notes.add(new Note(account, call, found, nowSeconds, null));
+    if (deleted != null) {
+      long signedSeconds = call == null ? nowSeconds : call.signedSeconds();
+      var byName = new CallStamp(hashOf(QueueName.of(deleted)), AttemptTag.ANY, signedSeconds);
+      notes.add(new Note(deleted.account(), byName, true, nowSeconds, FormerQueue.of(deleted)));
+    }
+    return add(notes);
   }
 
-  private List<Edit> add(Note... notes) {
+  private List<Edit> add(List<Note> notes) {
     long oldestSeconds = loop.wallMillis() / 1000 - KEPT_SECONDS;
     var changed = new TreeMap<Integer, List<Note>>();
     for (var note : notes) {
