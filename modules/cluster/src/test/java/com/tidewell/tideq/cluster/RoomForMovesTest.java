@@ -34,6 +34,32 @@ class RoomForMovesTest {
   }
 
   @Test
+  void replacementWithAnEqualDiskGetsAShardThatFillsHalfOfIt() {
+    var cluster = new TestCluster(1, 3, 1);
+    cluster.kill(1, 2, 3);
+    for (int node = 1; node <= 3; node++) cluster.disk(node).setCapacity(8 << 20);
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
+    Queue queue = cluster.create(1, "orders");
+    for (int i = 0; i < 500; i++) {
+      cluster.send(1, queue, LARGE);
+      cluster.simulation.runFor(20);
+    }
+
+    cluster.kill(3);
+    cluster.join(1, 4, "");
+    cluster.kill(4);
+    cluster.disk(4).setCapacity(8 << 20);
+    cluster.start(4);
+    cluster.simulation.runFor(3_000);
+    cluster.on(1, node -> node.admin().setDraining(3, true));
+
+    cluster.eventually(120_000, () -> cluster.hosts(0).equals(List.of(1, 2, 4)));
+    cluster.send(4, queue, LARGE);
+    assertThat(cluster.drain(4, queue)).hasSize(501);
+  }
+
+  @Test
   void moveToANodeThatFillsUpGoesToAnother() {
     var cluster = new TestCluster(1, 3, 1);
     Queue queue = cluster.create(1, "orders");

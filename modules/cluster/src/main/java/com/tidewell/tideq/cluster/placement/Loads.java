@@ -20,9 +20,11 @@ public record Loads(
     return weights.getOrDefault(shard, Weight.AVERAGE);
   }
 
-  /** Leaves room for the other replicas that may be on their way to the node. */
-  boolean hasRoom(int node, int shard) {
-    return roomBytes.getOrDefault(node, Long.MAX_VALUE)
-        >= Planner.MOVES_PER_NODE * heldBytes.getOrDefault(shard, 0L);
+  long heldBytes(int shard) {
+    return heldBytes.getOrDefault(shard, 0L);
+  }
+
+  long roomBytes(int node) {
+    return roomBytes.getOrDefault(node, Long.MAX_VALUE);
   }
 }

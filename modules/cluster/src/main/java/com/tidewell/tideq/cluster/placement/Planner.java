@@ -7,8 +7,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Invariant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -41,6 +43,9 @@ public final class Planner {
   private final Multiset<Integer> leadTraffic = HashMultiset.create();
   private final Multiset<Integer> moves = HashMultiset.create();
   private final Multiset<List<Integer>> replicaSets = HashMultiset.create();
+
+  /** By node, what this plan sends to it. The loads count only the moves of earlier plans. */
+  private final Map<Integer, Long> plannedBytes = new HashMap<>();
 
   /** The nodes that can take a replica now, the emptiest first. */
   private List<Member> targets = List.of();
@@ -296,9 +301,24 @@ public final class Planner {
     var target = members.get(to);
     return target != null
         && isServing(to)
-        && loads.hasRoom(to, shard)
+        && hasRoom(shard, from, to)
         && to != from
         && isAloneInDomain(shard, from, target);
+  }
+
+  /**
+   * The node keeps room for the shard to double. For a repair, half of what the fullest replica
+   * that stays has left will do, or a host could not be replaced by its equal.
+   */
+  private boolean hasRoom(int shard, int from, int to) {
+    long slackBytes = loads.heldBytes(shard);
+    if (from == 0 || mustGo(from)) {
+      for (int node : placement(shard).replicas()) {
+        if (node != from) slackBytes = Math.min(slackBytes, loads.roomBytes(node) / 2);
+      }
+    }
+    return loads.roomBytes(to) - plannedBytes.getOrDefault(to, 0L)
+        >= loads.heldBytes(shard) + slackBytes;
   }
 
   private boolean isAloneInDomain(int shard, int from, Member target) {
@@ -322,6 +342,7 @@ public final class Planner {
     count(shard, placement(shard), -1);
     count(shard, next, 1);
     changes.put(shard, next);
+    if (next.joining() != 0) plannedBytes.merge(next.joining(), loads.heldBytes(shard), Long::sum);
     rankTargets();
   }
 
