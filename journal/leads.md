@@ -4,7 +4,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- `tideq send` exits with 0 and sends nothing if its body is `--version` or `-h=true`, with no `--` before it.
+- The repair of an unreadable end of the log may take read errors that pass for damage, as [an undone fix](bug-failed-reads-and-syncs.md) did for the pages.
 
 ## Stalls and refusals
 
@@ -15,8 +15,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - One source whose shard is down holds up a move task that returns messages to several.
 - A node just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
 - `CreateQueue` got 503 in 6 of 7 calls just after two nodes paused (by reading, a shard that answered within the last half second is taken on trust).
-- `dev` exits once its first tenant's key is revoked. `bench` once ended on a 503.
-
-## Tests
-
-- `hostile-clients` once failed 1 run of 72, untraced.
+- `join --replaces` cannot reuse the dead node's address in a cluster of three. `status` does not say that a shard fits on no node.
+- With syncs of 1.5 s on all disks, a heartbeat once took over 10 s.
+- `bench` once ended on a 503.
