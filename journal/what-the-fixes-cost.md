@@ -4,10 +4,12 @@
 
 `benchmarks/headline.sh --warmup 25s --duration 10s`, alternately, on an otherwise idle 32-core AMD EPYC virtual machine. Every check passed, and no attempt failed.
 
-| Build | Messages/s, in order | Server CPU a message, µs | Send p99, ms |
-|---|---|---|---|
-| `b58331c9` | 48,687; 57,730; 73,976 | 270; 259; 230 | 45; 36; 31 |
-| `3dc069ce` | 54,384; 62,228; 83,513 | 266; 254; 216 | 39; 33; 30 |
+| Series | Build | Messages/s, in order | Server CPU a message, µs | Send p99, ms |
+|---|---|---|---|---|
+| First | `b58331c9` | 48,687; 57,730; 73,976 | 270; 259; 230 | 45; 36; 31 |
+| | `3dc069ce` | 54,384; 62,228; 83,513 | 266; 254; 216 | 39; 33; 30 |
+| Second | `b58331c9` | 98,336; 94,989; 99,778 | 197; 201; 192 | 23; 24; 23 |
+| | `edd25d3b` | 98,634; 95,433; 98,491 | 197; 202; 196 | 24; 24; 24 |
 
-The host was shared, and grew quicker with every run. The newer build always ran second, so its lead is no gain, and a loss of a few percent would not show.
-Runs so short retire no records, so the sweeper's [extra reads](bug-retired-late.md) are not measured. Nor are the fixes after `3dc069ce`.
+The host was shared. In the first series it grew quicker with every run, and the newer build always ran second, so its lead is no gain. In the second it was steady, and the medians differ by 0.2%.
+Runs so short retire no records, so the sweeper's [extra reads](bug-retired-late.md) are not measured. The job changes no visibility and retries nothing, so neither are those paths.
