@@ -240,3 +240,25 @@ What the review of 0.2.0 called weaker:
 | `old-catalog-job-writes` | Rightly wider. The old patch survives, since the write now carries a deadline, which `catalog-write-without-deadline` guards. |
 
 [Other eased checks](bug-eased-checks.md) have a page of their own.
+
+## The changes after `af301ed1`
+
+An independent reviewer, who wrote none of them, read every changed or removed line of an existing test or check up to `edd25d3b`.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| `ChangeOrder` allows the refusal of a change with no ID that looks like a repeat | Yes: the manual now demands it. | **Weaker than needed.** Any longer timeout that was ever asked for excused it. Now that one must possibly be the lease's last, and an overtaken change is nobody's rival. The rule's end after 315 s is left to `LateChangeTest`. |
+| `ChangeOrder` takes a request's age from its node | Yes, for a suspended node. | **Weaker than needed:** any node could excuse itself. Now only one that was suspended can. The slack of 1 s, down from 3 s, is stricter. |
+| `History` keeps `OVERTAKEN_IN_DOUBT` as an open call | Yes: it left out a change that was made. | Rightly looser. It takes an unanswered attempt and a rival. |
+| The gateway's `WideQueueTest` counts only purges that may begin | Outdated by the note. | **Weaker than needed:** other purges went uncounted. It names all four calls now. |
+| `LateChangeTest` no longer demands the refusal of a held-up heartbeat with no ID | Yes: it refused a new call for nothing. | As strict. The refusal that matters, after a release, has its own test, and three known bugs pass. |
+| `DeadLettersWithoutCatalogTest` demands 503 for the listing | Yes: [a copy's list could be wrong](bug-move-task-needed-the-catalog.md). | The opposite demand, and as exact. Nothing was fixed for the listing. |
+| `RetriesTest` tells its fake catalog of the deleted queue's purge | Its fake lacked what the fix asks for. | Same assertion. `LatePurgeTest` holds the real catalog to that answer. |
+| `SharedKeyTest`'s known bug is that of a doubtful ID | No. | The old case passes over 30 minutes and a power cut, with the tag that `DedupKeyTest` demands of the gateway. |
+| `CutOffChangeTest` and `PurgeAndMovesTest` cut the relay too | The relay undid their premise. | Same assertions. Neither has a relayed call that is held back. |
+| `CopiedClusterTest` writes `movedNodes` as a list | The setting changed before its release. | Stricter. |
+| `Redrives` excuses some losses and repeats | No. | Only after an accepted loss, which the older seeds never have. |
+| `BackPressure`, `Machine`, `Repeaters`, `SimulationTest`, `SurveyTest`, `NamedReceiveTest` | They were loose. | Stricter. |
+| Nine planted bugs, the harness and the rest | No. | Plant the same bugs, follow a signature, or lost a mark as a known bug. |
+
+The reviewer changed one check, which awaits a review of its own: `StallBound` [sets clocks right first](what-the-simulator-found.md#two-failures-of-the-checks-on-26f6c2a6).

@@ -157,3 +157,15 @@ fell on either side of a restore. Logging each rise of the queue's floor showed 
 
 A restore undoes what happened since the copy, and log time with it. In each seed the message then expired again. The check now excuses only an expiry that was seen
 between a backup and its restore. One seen before the backup, or since the last restore, must hold as before. Stopping the client before the restores would have lost both cases.
+
+## Two failures of the checks, on `26f6c2a6`
+
+Both were traced on that commit. On later code the same numbers tell other stories.
+
+**Seed 7882: calls failed when a killed node came back.** The storm had suspended all three founders at overlapping times, so no clock had counted 3.4 s of them.
+The returning node had the right time. Its peers [cannot tell that from a sleep of their own](bug-sleeper-met-a-restarted-node.md), and failed their calls, as the manual says.
+The check was wrong to call such a cluster sound. `StallBound` now first restarts each node that was suspended and is still over 0.9 s behind. The bounds are the same,
+and a node that has leapt as it should is left alone. Stepping the wall clocks would not do: a recent step makes a gap too.
+
+**Seed 3001750: a valid receipt seemed to be refused.** A release was made, its answer was lost, and the router's repeat was told that it had been overtaken.
+The history left the release out, so the lapsed FIFO receipt looked valid. That is [seed 948's cause](tests-changed-after-failing.md), and the seed passes with that fix alone.

@@ -49,7 +49,10 @@ class WideQueueTest {
     node.call("PurgeQueue", "{'QueueUrl':'wide'}");
 
     assertThat(counted.text("/Attributes/ApproximateNumberOfMessages")).isEqualTo("" + MESSAGES);
-    assertThat(node.shards.callsOf(Call.Purge.class)).filteredOn(Call.Purge::mayBegin).hasSize(3);
+    // The last one only notes that the purge is whole.
+    assertThat(node.shards.callsOf(Call.Purge.class))
+        .extracting(Call.Purge::mayBegin)
+        .containsExactly(true, true, true, false);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.List;
 
 /** One run of a node's program: loops that are paused together, and die together. */
 public final class SimProcess {
+  private static final long START_WALL_MILLIS = 1_800_000_000_000L;
   private static final long AWAKE = -1;
 
   private final Simulation simulation;
@@ -25,7 +26,7 @@ public final class SimProcess {
   private long missedMillis;
 
   private long suspendedAtMillis = AWAKE;
-  private long wallOffsetMillis = 1_800_000_000_000L;
+  private long wallOffsetMillis = START_WALL_MILLIS;
   private boolean alive = true;
   private boolean paused;
   private double load;
@@ -108,8 +109,18 @@ public final class SimProcess {
     wallOffsetMillis += millis;
   }
 
+  public boolean hasBeenSuspended() {
+    return missedMillis > 0;
+  }
+
   public boolean isAlive() {
     return alive;
+  }
+
+  /** For how long it was suspended while no peer was there to count the time. */
+  public long uncountedMillis() {
+    return Math.min(
+        missedMillis, START_WALL_MILLIS + simulation.nowMillis() - clusterClock.nowMillis());
   }
 
   public boolean isRunning() {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.simulator.checks;
 
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simulator.clients.Probes;
 import com.tidewell.tideq.simulator.faults.MinorityFaults;
@@ -15,6 +16,9 @@ public final class StallBound {
 
   private static final int LEADS_GONE_MILLIS = 2_000;
 
+  /** The rest of the slack is for a frame's way. */
+  private static final long IN_STEP_MILLIS = CallLimits.SLACK_MILLIS * 9 / 10;
+
   private final World world;
   private final Dice dice;
   private final Runnable recover;
@@ -28,6 +32,7 @@ public final class StallBound {
 
   public void demand() {
     recover.run();
+    setClocksRight();
     var probes = new Probes(world);
     if (probes.shards().isEmpty()) return;
     world.simulation.runFor(CALM_MILLIS);
@@ -59,6 +64,25 @@ public final class StallBound {
           "stall: %s of %s allows %d ms, but %s"
               .formatted(fault.name(), victim, fault.stallMillis(), probes.describeSlowest()));
     }
+  }
+
+  /**
+   * Suspensions that overlap can leave clocks behind. That is a fault of its own: when a node
+   * starts with the right time, its peers must assume that they have only just slept.
+   */
+  private void setClocksRight() {
+    var behind =
+        world.machines().stream()
+            .filter(machine -> machine.boot().process().uncountedMillis() > IN_STEP_MILLIS)
+            .toList();
+    if (behind.isEmpty()) return;
+    for (var machine : behind) {
+      long millis = machine.boot().process().uncountedMillis();
+      world.trace.say("run", "%s is %d ms behind, and starts again", machine, millis);
+      machine.kill();
+    }
+    world.trace.count("clocks set right", 1);
+    recover.run();
   }
 
   /** Mostly the shard's leader. */

@@ -19,7 +19,7 @@ final class ChangeOrder {
 
   /** An attempt with one of these is no other call's rival. A lapsed one is written, and so is. */
   private static final Set<Verdict> LEAVE_NO_MARK =
-      Set.of(Verdict.STALE_RECEIPT, Verdict.ALREADY_DELETED, Verdict.FORGOTTEN);
+      Set.of(Verdict.STALE_RECEIPT, Verdict.ALREADY_DELETED, Verdict.FORGOTTEN, Verdict.OVERTAKEN);
 
   /** One attempt. Until it has a verdict, it may act at any time. */
   static final class Attempt {
@@ -95,16 +95,17 @@ final class ChangeOrder {
                 : other.endNanos >= callNanos - SLACK_NANOS);
   }
 
-  /** With no ID: its lease has had that timeout, and a longer one. */
+  /** With no ID: its lease has had that timeout, and a longer one may have been the last. */
   private static boolean looksLikeARepeat(Attempt late, List<Attempt> others) {
-    var timeouts =
-        others.stream()
-            .filter(other -> other.job.receipt().equals(late.job.receipt()))
-            .map(other -> other.seconds)
-            .toList();
+    var ofItsLease =
+        others.stream().filter(other -> other.job.receipt().equals(late.job.receipt())).toList();
     return !AttemptStamp.hasId(late.stamp)
-        && timeouts.contains(late.seconds)
-        && timeouts.stream().anyMatch(seconds -> seconds > late.seconds);
+        && ofItsLease.stream().anyMatch(other -> other.seconds == late.seconds)
+        && ofItsLease.stream()
+            .filter(other -> other.seconds > late.seconds)
+            .anyMatch(longer ->
+                ofItsLease.stream()
+                    .noneMatch(next -> longer.succeededBefore(next) && next.succeededBefore(late)));
   }
 
   /** By a later attempt at its call, or by another call after a copy of itself. */

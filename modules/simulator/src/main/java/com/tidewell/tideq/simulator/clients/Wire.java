@@ -213,7 +213,8 @@ final class Wire {
               .apply(forRequest(backend, arrivedMillis))
               .whenComplete((value, failure) -> {
                 long ageMillis = backend.loop().clusterClock().nowMillis() - arrivedMillis;
-                datedNanos = world.nowNanos() - ageMillis * 1_000_000;
+                if (boot.process().hasBeenSuspended())
+                  datedNanos = world.nowNanos() - ageMillis * 1_000_000;
                 travel(() -> answered(value, failure));
               });
     }
