@@ -1,6 +1,6 @@
 # A Kotlin clone's change of a queue got 200 and did nothing
 
-**Fixed,** but for equal changes in one second or in a retry, which no node can tell from one call.
+**Fixed in part.** Equal changes in one second or in a retry remain, which no node can tell from one call.
 
 **Found by** an independent tester, by reading. Tests of the gateway and of a simulated cluster then showed it. No real checkpoint was used.
 
@@ -9,7 +9,7 @@ changes of tags and permissions, and creations, were known by the ID and the que
 
 **Fix.** Unless an ID is surely unique, the hash covers what the call asks for. `RecentCalls` uses `AttemptTag.mayRepeat` as sends do, so first attempts of different seconds are different calls. That also holds for `DeleteQueue`.
 
-**What is left.** A clone's equal change in the same second is byte for byte OkHttp's silent repeat of the other's, and a clone's retry is byte for byte the other's retry. Making those again would let every Kotlin user's retry undo a newer change.
+**What is left.** A clone's equal change in the same second is byte for byte OkHttp's silent repeat of the other's, and a clone's retry is byte for byte the other's retry. Making those again would let every Kotlin user's retry undo a newer change. `RetriedChangeTest.aClonesEqualChangeInTheSameSecondIsMade` is expected to fail.
 
 **Tests.** All cases of `ClonedChangeTest`, and `RetriedChangeTest.firstAttemptsOfDifferentSecondsAreDifferentCallsThoughTheyShareAnId`, failed before.
 

@@ -1,6 +1,6 @@
 # Accepting the catalog's loss reopened an empty one
 
-**Fixed.**
+**Fixed in part.** A newer copy on a node that is down can still be passed over.
 
 **Found by** an independent tester of the operator's tools. A cluster had grown from three founders, which kept the catalog. They lost their disks and were started empty.
 `accept-loss catalog` then restored revision 0, though the other nodes had whole copies. Those reloaded the empty catalog, and dropped the replicas of healthy shards.
@@ -15,4 +15,4 @@ An old copy on the only running node would do nearly as much harm, so the comman
 
 **Cost.** A new order between nodes, and one more survey. If the best donor dies just then, the catalog opens 15 s later.
 
-**What is left.** A newer copy on one of a few nodes that are down is not waited for, and the preview does not name the copy. Start every node that you can first.
+**What is left.** A newer copy on one of a few nodes that are down is not waited for, and the preview does not name the copy. Start every node that you can first. `anOldCopyIsNotTakenWhileTheOnlyNewerOneIsOutOfSight` is expected to fail.

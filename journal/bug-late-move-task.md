@@ -12,4 +12,4 @@
 
 **Cost.** Forked workers that share an ID cannot start two tasks on one queue within 315 s. The 315 s go by the nodes' wall clocks. A task's record grows.
 
-**What is left.** Attempts with no ID are separate calls. Two starts that race on a wide queue whose first part is empty can both succeed, and share its parts; that was read, and 60 races did not show it.
+**What is left.** Attempts with no ID are separate calls. Two starts that raced on a wide queue were [another bug](bug-racing-move-tasks.md).

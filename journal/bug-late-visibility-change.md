@@ -16,6 +16,6 @@ For calls with no ID, or that are no longer kept, the router dates each change i
 The simulator first recorded the new 503 as a receipt that was found void, and so failed `VALID_RECEIPT_ACCEPTED` on 4 of 400 seeds. Recording an unknown outcome instead was too weak, as an independent reviewer found. Now the checker is told nothing of such a change, so it must have done nothing, and `ChangeOrder` demands another change that may have overtaken it. The workers send stamps and late repeats.
 The two that we read were changes that a fault had held for 1.1 s and 3 s. So log time can make a change look older than it is, which costs a retry.
 
-**What remains.** A change with no ID that is under 3 s old cannot be told from a new one. That takes a client with a timeout below 3 s.
+**Later.** A change with no ID that was under 3 s old still passed for a new one. That is [another bug](bug-held-change-with-no-id.md).
 
 **Cost.** A changed lease's record grows by 7 bytes, and 4 for each change that is kept. A change that a failover holds for 3 s, just after another, must be retried.

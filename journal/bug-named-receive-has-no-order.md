@@ -1,6 +1,6 @@
 # With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody
 
-**Fixed** for clients with an invocation ID. Nothing was lost or doubled.
+**Fixed in part:** for clients with an invocation ID. For the others no fix is possible. Nothing is lost or doubled.
 
 **Found by** an independent tester, in a recorded run with attempts that were held back. A FIFO long poll waited in a paused node, and took a job after its retry was answered. Its group stayed hidden for a timeout.
 
@@ -11,6 +11,6 @@ an application may repeat the name in a new call, which counts from 1 again.
 
 **Tests.** `NamedReceiveTest` failed before. `RetriedReceiveTest.lateAttemptOfANamedReceiveClaimsNothingAndANewCallWithItsNameDoes` has the shard's side.
 
-**What cannot be fixed.** With no ID, or between two calls of an application, a request that the network held is the same bytes as a new call with that name. A call that repeats the name gets what it claimed.
+**What cannot be fixed.** With no ID, or between two calls of an application, a request that the network held is the same bytes as a new call with that name. A call that repeats the name gets what it claimed. `RetriedReceiveTest.lateAttemptOfANamedReceiveWithNoIdClaimsNothing` is expected to fail.
 
 **Cost.** Nine bytes in a named receive's call.

@@ -1,6 +1,6 @@
 # Late calls for an ended wide move task spoiled a newer one's count, or ran it again
 
-**Fixed,** but for a call that is held up while ten more tasks begin.
+**Fixed in part.** It is open for a call that is held up while ten more tasks begin.
 
 **Found by** an independent tester of moves: once in 1,873 rounds of racing starts and cancellations, the tasks listed 84 messages as moved where 85 were. The tester guessed this cause, and a simulated cluster shows it every time. We did not repeat the race itself.
 
@@ -12,6 +12,7 @@ A search for the same mistake found a worse one. A retried start of the oldest l
 
 **Tests.** In `WideQueueTest`, `repeatedCancellationsOfOldTasksPushNoTaskOutOfANewPart` (31 listed for 34) and `retriedStartOfAnEndedTaskBeginsNoPartThatHasForgottenItMeanwhile` failed before.
 
-**What is left.** By the code, a part also forgets a task if ten more begin within the 15 s for which a call for it can be held up. And a retried start of a failed task still goes to all its parts, which may not have it yet.
+**What is left.** A part also forgets a task if ten more begin within the 15 s for which a call for it can be held up. `startThatIsHeldUpWhileTenMoreTasksBeginDoesNotRunAgain` is expected to fail.
+And by the code, a retried start of a failed task still goes to all its parts, which may not have it yet.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A jump of the wall clock let a late purge reach the name's next queue
 
-**Fixed.** It could lose messages.
+**Fixed in part.** It is open while the deleted queue's shard is down too. It can lose messages.
 
 **Found by** reading, and then shown in simulation. It was not shown on real processes.
 
@@ -10,6 +10,6 @@
 
 **Tests.** `LatePurgeTest.aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueAndAnOldOnesShardIsNotNeeded` and `RetriesTest.aPurgeWithNoIdThatTheDeletedQueueLocksOutIsRefusedWhateverTheWallClockSays` failed before.
 
-**What remains.** Past 315 s by the wall clock, a deleted queue that does not answer within a second is passed over, or its shard would stop purges for 35 minutes. So a wrong clock together with that outage still lets one through.
+**What remains.** Past 315 s by the wall clock, a deleted queue that does not answer within a second is passed over, or its shard would stop purges for 35 minutes. So a wrong clock together with that outage still lets one through. `aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueWhoseShardIsDown` is expected to fail.
 
 **Cost.** One more commit for each such queue, and a second's wait if its shard is down.

@@ -14,4 +14,4 @@
 
 **Cost.** 8 bytes in a task's record (format 3). A start that reached only some parts refuses other starts for 30 s. Its own retry goes through.
 
-**What is left.** By the code, a retry that finishes a broken start over 30 s later can still race with a new start, and so can any start if the leader's wall clock jumps by that much. The two tasks then share the parts. No message moves twice.
+**Later.** By the code, a start could still race once those 30 s had passed, or the wall clock had jumped by as much. Now the first part [stays active until all parts have its task](bug-wide-move-task-half-started.md), and so refuses another.

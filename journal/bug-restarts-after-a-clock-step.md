@@ -1,6 +1,6 @@
 # After one step of all clocks, every restart of a node failed calls on the others
 
-**Fixed.** One restart still does so, if it comes within 135 s of a step or the step was over 10 s forward.
+**Fixed in part.** One restart still does so, if it comes within 135 s of a step or the step was over 10 s forward.
 
 **Found by** an independent tester of the core. All wall clocks were stepped by 2 s, once. At each later restart of a node, the others closed their client connections and failed 204 to 296 sends.
 
@@ -16,7 +16,7 @@
 | A step in the last 135 s | A clock that was fast steps by less than was slept, or backwards. No call from before the sleep runs later than that. This gap settles the steps too. |
 
 **Wrong guess.** We first trusted a step after 15 s, which no held call outlives. But a client's kernel repeats a request for up to 120 s after a machine wakes, and only a gap closes its connection.
-The node sees the same as after a step of all clocks, so no safe rule makes that first restart free.
+The node sees the same as after a step of all clocks, so no safe rule makes that first restart free. `ClockStepTest.restartSoonAfterTheStepFailsNoCallOfAnotherNode` is expected to fail.
 
 **Tests.** In `ClusterClockTest`, `restartsAfterAStepOfAllClocksCostTheOthersNothing` and `aLongOrRecentStepCostsOnlyTheFirstRestartAfterIt` fail with the old rule.
 `aWallClockThatIsSetRightOnWakingHidesNoSuspension` and `aShortSleepThatOnlyAWallClockShowedIsCountedByAllSleepers` fail if only the present times are compared.

@@ -1,6 +1,6 @@
 # After a loss, a wide move task was listed as COMPLETED with messages left
 
-**Fixed.**
+**Fixed in part.** It is open if the first part is the one that is lost.
 
 **Found by** an independent tester of recovery, once: 95 of 95 moved, with 94 left. A simulated cluster shows it every time.
 
@@ -12,7 +12,7 @@
 
 **Test.** `SalvageTest.wideTaskWhosePartWasLostIsNotListedAsCompleted` failed before.
 
-**What is left.** By the code, if the first part is the one that is lost, the others finish their shares unlisted.
+**What is left.** The others then finish their shares unlisted. `SalvageTest.wideTaskWhoseFirstPartWasLostStopsOrIsListed` is expected to fail.
 
 **Not a bug.** The same tester saw a purge that got 503 stay half done. A 503 promises nothing, and [parts are purged one by one](../docs/wide-queues.md).
 

@@ -1,6 +1,6 @@
 # A loss that was accepted twice brought back a message that had moved
 
-**Fixed.**
+**Fixed in part.** Two acceptances at once can still copy the queues twice.
 
 **Found by** the simulator's new stories of accepted losses, in seed 3000094 of that day. It was not tried on real processes.
 
@@ -12,7 +12,7 @@ The first copy had passed over a finished message and raised the floor, but had 
 **Fix.** A copy always releases what it has passed over before it raises the floor. That also serves a real second loss.
 An acceptance is refused with 503 if another has closed the shard's subjects since its survey began.
 
-**What is left.** One that begins between another's closing and its reopening of the shard, and is then delayed, still closes them again. The queues are then copied twice, with new IDs and receipts.
+**What is left.** One that begins between another's closing and its reopening of the shard, and is then delayed, still closes them again. The queues are then copied twice, with new IDs and receipts. `SalvageTest.acceptanceThatBeginsBeforeAnotherHasReopenedTheShardClosesNothingAfterIt` is expected to fail.
 
 **Tests.** `SalvageTest.ofTwoAcceptancesOfOneLossTheSlowerClosesNothing` and `SalvageTest.secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver` failed before.
 

@@ -1,6 +1,6 @@
 # A second loss took messages that its survivor held
 
-**Fixed.**
+**Fixed in part.** Nothing that the survivor holds is lost, but deleted messages can return.
 
 **Found by** an independent review of the salvage, by reading. We then showed it on simulated nodes, and not on real processes.
 
@@ -17,4 +17,4 @@ If the queue was switched already, the rest goes to the newest subject, behind w
 
 **The first fix looked only one subject back.** An independent tester lost over half of a queue in a third loss. The salvage now goes through every earlier subject. `RepeatedLossTest` failed before.
 
-**Cost.** After such a loss, messages that were purged or deleted, and that the survivor's stream has not released, return.
+**Cost.** After such a loss, messages that were purged or deleted, also from the copy, and that the survivor's stream has not released, return. `SalvageTest.secondLossBringsBackNothingThatTheSurvivorsStateStoreKnowsToBeDeleted` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a purge takes one more commit, and needs the deleted queue's shard.
 
-**What remains.** A purger whose clock is ahead of both can still sign after a deletion that comes later.
+**Later.** A purger whose clock was ahead of both still got through. Now [every purge asks](bug-purge-lock-out-by-wall-clocks.md), whenever it was signed.

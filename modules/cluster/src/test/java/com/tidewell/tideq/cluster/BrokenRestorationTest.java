@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,30 @@ class BrokenRestorationTest {
     cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
     assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 10)))
         .containsExactly(queue);
+  }
+
+  @Test
+  @KnownBug("accept-loss catalog does not wait for a newer copy on a node that is down")
+  void anOldCopyIsNotTakenWhileTheOnlyNewerOneIsOutOfSight() {
+    var cluster = new TestCluster(1, 5, 1);
+    cluster.create(1, "jobs");
+    cluster.simulation.runFor(1_000);
+    List.of(3, 4).forEach(cluster.network::isolate);
+    var newer = cluster.create(1, "newer");
+    cluster.simulation.runFor(5_000);
+    cluster.kill(1, 2, 5);
+    cluster.simulation.runFor(3_000);
+    cluster.network.heal();
+
+    var early = cluster.begin(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+    cluster.simulation.runUntil(early::isDone);
+    cluster.simulation.runFor(20_000);
+    cluster.start(5);
+    if (early.isCompletedExceptionally())
+      cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+
+    assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 10)))
+        .contains(newer);
   }
 
   /** Enough for several pages, so that one change can be on the first and one on the last. */

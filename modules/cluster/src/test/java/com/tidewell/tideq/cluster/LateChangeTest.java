@@ -7,7 +7,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,10 +75,10 @@ class LateChangeTest {
     var release = change(gateway, receipt, 0);
     cluster.simulation.runFor(10);
 
-    passLead(leader, third);
+    cluster.passLead(0, third);
     cluster.finish(release);
     cluster.finish(change(third, receipt, 600));
-    passLead(third, leader);
+    cluster.passLead(0, leader);
     cluster.simulation.runFor(10_000);
 
     assertThat(cluster.drain(leader, queue)).isEmpty();
@@ -198,6 +198,35 @@ class LateChangeTest {
 
     assertThat(change(receipt, 5, AttemptStamp.anonymous(1 << 10)))
         .isEqualTo(Reply.Verdict.OVERTAKEN);
+  }
+
+  @Test
+  @KnownBug("A new change can get 503 as if it were a late one")
+  void newChangeWithNoIdShortensALeaseToAnEarlierTimeout() {
+    var receipt = receiveOne();
+    var _ = change(receipt, 30, AttemptStamp.anonymous(1 << 10));
+    var _ = change(receipt, 600, AttemptStamp.anonymous(2 << 10));
+
+    assertThat(change(receipt, 30, AttemptStamp.anonymous(3 << 10))).isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  @KnownBug("A new change can get 503 as if it were a late one")
+  void newChangeThatAWokenNodeDatesTooEarlyShortensTheLease() {
+    assertThat(changeThatSeemsLate(5, AttemptStamp.of(2 << 10, 1))).isEqualTo(Reply.Verdict.OK);
+  }
+
+  @Test
+  @KnownBug("With no invocation ID, a late extension can hide a message that was released")
+  void extensionWithNoIdThatTheNetworkHeldDoesNotUndoARelease() {
+    var receipt = receiveOne();
+    var _ = change(receipt, 600, AttemptStamp.anonymous(2 << 10));
+    var _ = change(receipt, 0, AttemptStamp.anonymous(3 << 10));
+    cluster.simulation.runFor(6_000);
+
+    var _ = change(receipt, 600, AttemptStamp.anonymous(1 << 10));
+
+    assertThat(cluster.drain(leader, queue)).containsExactly("job");
   }
 
   @Test
@@ -321,13 +350,5 @@ class LateChangeTest {
   private CompletableFuture<?> change(int via, Receipt receipt, int seconds) {
     return cluster.call(
         via, queue, new Call.ChangeVisibility(List.of(new Call.Change(receipt, seconds))));
-  }
-
-  private void passLead(int from, int to) {
-    for (int group : List.of(Groups.stream(0), Groups.state(0))) {
-      var node = cluster.node(from);
-      node.backend(0).loop().execute(() -> node.replicas().get(group).transferLeadership(to));
-      cluster.eventually(1_000, () -> cluster.leaders(group).equals(List.of(to)));
-    }
   }
 }

@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +145,40 @@ class LatePurgeTest {
     var current = cluster.lookUp(1, "jobs");
     cluster.finish(purge(current, new DedupKey(1, 1, AttemptTag.doubtful(slow, 3))));
     assertThat(visible(current)).isZero();
+  }
+
+  @Test
+  @KnownBug("A late purge can empty a queue that was deleted and created again")
+  void aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueWhoseShardIsDown() {
+    cluster = new TestCluster(1, 5, 5);
+    var queue = create(1);
+    var key = new DedupKey(queue.parts().getFirst().subject(), 10, 0);
+    cluster.finish(purge(queue, key));
+    var call = new CallStamp(1, AttemptTag.ANY, 0);
+    cluster.on(1, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", call));
+    cluster.create(3, "jobs");
+    cluster.process(3).jumpWallClock(800_000);
+    for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
+
+    var answer =
+        cluster.begin(
+            3, node -> node.directory().mayHavePurgedFormer(TestCluster.ACCOUNT, "jobs", _ -> key));
+
+    assertThat(cluster.finish(answer.exceptionally(_ -> true))).as("found, or refused").isTrue();
+  }
+
+  @Test
+  @KnownBug("With no invocation ID, a purge that is retried after a minute takes newer messages")
+  void aRetryWithNoIdSparesNewerMessagesAfterItsLockOut() {
+    var queue = create(1);
+    cluster.finish(purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(AttemptTag.ANONYMOUS, 1))));
+    fill(queue);
+    cluster.simulation.runFor(61_000);
+
+    var retry = purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(AttemptTag.ANONYMOUS, 2)));
+    cluster.simulation.runUntil(retry::isDone);
+
+    assertThat(visible(queue)).isOne();
   }
 
   private boolean mayHavePurgedFormer(long call) {

@@ -17,6 +17,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -162,6 +163,31 @@ class RetriedChangeTest {
     assertThat(cluster.refusal(retain(3, 600, doubtful(0, 29)))).isEqualTo(Refusal.UNAVAILABLE);
     assertRetentionOnEveryNode(60);
     cluster.finish(retain(3, 600, doubtful(0, 30)));
+    assertRetentionOnEveryNode(600);
+  }
+
+  @Test
+  @KnownBug("A new change can get 503 as if it were a late one")
+  void aNewChangeWithNoIdIsMadeThoughAFasterClockHasSignedAnEqualOne() {
+    cluster.create(1, "jobs");
+    cluster.finish(retain(1, 600, doubtful(0, 30)));
+    cluster.finish(retain(2, 60, unique(1)));
+
+    var change = retain(3, 600, doubtful(0, 0));
+    cluster.simulation.runUntil(change::isDone);
+
+    assertRetentionOnEveryNode(600);
+  }
+
+  @Test
+  @KnownBug("Clones of one Kotlin process that make equal calls in one second are merged")
+  void aClonesEqualChangeInTheSameSecondIsMade() {
+    cluster.create(1, "jobs");
+    cluster.finish(retain(1, 600, first(0)));
+    cluster.finish(retain(2, 86_400, unique(2)));
+
+    cluster.finish(retain(3, 600, first(0)));
+
     assertRetentionOnEveryNode(600);
   }
 

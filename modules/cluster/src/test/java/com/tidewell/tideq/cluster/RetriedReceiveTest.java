@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -139,6 +140,48 @@ class RetriedReceiveTest {
     cluster.send(leader, queue, "job");
 
     assertThat(cluster.refusal(numbered(7, 1))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.drain(leader, queue)).containsExactly("job");
+  }
+
+  @Test
+  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
+  void lateAttemptClaimsNothingFromALeaderThatWasDownAtTheRetry() {
+    start(1);
+    int next = leader % 3 + 1;
+    cluster.kill(next);
+    cluster.finish(numbered(7, 2));
+    cluster.start(next);
+    cluster.awaitReady();
+    cluster.simulation.runFor(3_000);
+    cluster.passLead(0, next);
+    cluster.send(leader, queue, "job");
+
+    assertThatALateAttemptLeavesTheJob(1);
+  }
+
+  @Test
+  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
+  void lateAttemptClaimsNothingAfterManyOtherRetries() {
+    start(1);
+    cluster.finish(numbered(7, 2));
+    for (int i = 0; i < 1_200; i++) cluster.finish(numbered(100 + i, 2));
+    cluster.send(leader, queue, "job");
+
+    assertThatALateAttemptLeavesTheJob(1);
+  }
+
+  @Test
+  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
+  void lateAttemptOfANamedReceiveWithNoIdClaimsNothing() {
+    start(1);
+    cluster.finish(numbered(7, AttemptStamp.anonymous(2 << 10)));
+    cluster.send(leader, queue, "job");
+
+    assertThatALateAttemptLeavesTheJob(AttemptStamp.anonymous(1 << 10));
+  }
+
+  private void assertThatALateAttemptLeavesTheJob(long stamp) {
+    cluster.simulation.runUntil(numbered(7, stamp)::isDone);
     assertThat(cluster.drain(leader, queue)).containsExactly("job");
   }
 

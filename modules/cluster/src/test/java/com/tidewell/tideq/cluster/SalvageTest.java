@@ -116,6 +116,17 @@ class SalvageTest {
     cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
   }
 
+  /** Node 2 has closed the shard's subjects, and its order to reopen it is on its way. */
+  private CompletableFuture<?> beginSlowAcceptance() {
+    List.of(4, 5).forEach(cluster::wipe);
+    cluster.start(4, 5);
+    cluster.simulation.runFor(5_000);
+    cluster.network.delay(2, 1, 400);
+    var acceptance = cluster.begin(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+    cluster.eventually(5_000, () -> cluster.status(3).shards().get(SHARD).closedQueues() > 0);
+    return acceptance;
+  }
+
   private void awaitSalvage() {
     cluster.eventually(
         120_000,
@@ -312,6 +323,52 @@ class SalvageTest {
     assertThat(queue(lost).parts()).isEqualTo(salvaged);
   }
 
+  /** Whether the pause falls between its survey and its write depends on the network's timing. */
+  @Test
+  @KnownBug("Two accept-loss commands at once can copy a shard's queues twice")
+  void acceptanceThatBeginsBeforeAnotherHasReopenedTheShardClosesNothingAfterIt() {
+    for (int pausedAfterMicros = 600; pausedAfterMicros <= 2_200; pausedAfterMicros += 400) {
+      startCluster(71);
+      send(lost, 1);
+      var first = beginSlowAcceptance();
+      var slower = cluster.begin(3, node -> node.admin().acceptLoss(SHARD, Set.of()));
+      cluster.simulation.afterMicros(pausedAfterMicros, cluster.process(3)::pause);
+      cluster.finish(first);
+      cluster.network.heal();
+      awaitSalvage();
+      var salvaged = queue(lost).parts();
+
+      cluster.process(3).resume();
+      cluster.simulation.runUntil(slower::isDone);
+      cluster.simulation.runFor(20_000);
+
+      awaitSalvage();
+      assertThat(queue(lost).parts()).isEqualTo(salvaged);
+    }
+  }
+
+  @Test
+  @KnownBug("A second loss soon after accept-loss can bring back deleted messages")
+  void secondLossBringsBackNothingThatTheSurvivorsStateStoreKnowsToBeDeleted() {
+    send(lost, 3);
+    cluster.simulation.runFor(500);
+    acceptLoss();
+    letNodeOneMissTheCopy();
+    cluster.start(1, 2, 3);
+    awaitSalvage();
+    var held = call(lost, new Call.Receive(3, 600, 0, 7, false)).messages();
+    var receipts = held.stream().map(each -> new Receipt(each.sequence(), each.claim())).toList();
+    call(lost, new Call.Delete(receipts));
+    cluster.simulation.runFor(1_000);
+
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    acceptLoss();
+    awaitSalvage();
+
+    assertThat(cluster.drain(2, queue(lost))).isEmpty();
+  }
+
   @Test
   void secondLossDuringTheCopyLosesNothingThatTheSurvivorHolds() {
     var jobs = send(lost, 1_600, 0, "x".repeat(20_000));
@@ -338,11 +395,7 @@ class SalvageTest {
     long old = queue(lost).parts().getFirst().subject();
     cluster.simulation.runFor(500);
     acceptLoss();
-    // Without the catalog the salvage waits.
-    cluster.kill(2, 3);
-    cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
-    cluster.kill(1);
-    cluster.starve(1, Groups.stream(SHARD));
+    letNodeOneMissTheCopy();
     if (inBothStores) cluster.starve(1, Groups.state(SHARD));
     List.of(4, 5).forEach(node -> cluster.disk(node).setLatency(20_000, 20_000));
     cluster.start(1, 2, 3);
@@ -360,6 +413,15 @@ class SalvageTest {
     assertThat(numbers(cluster.drain(2, queue(lost)))).isEqualTo(numbers(jobs));
     var survivor = cluster.node(1).shards().getLast().stream();
     cluster.eventually(30_000, () -> survivor.releasedThrough(old) == jobs.size());
+  }
+
+  /** It leaves nodes 1, 2 and 3 down. */
+  private void letNodeOneMissTheCopy() {
+    // Without the catalog the salvage waits.
+    cluster.kill(2, 3);
+    cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
+    cluster.kill(1);
+    cluster.starve(1, Groups.stream(SHARD));
   }
 
   private boolean isRebuilt(int node) {
@@ -458,6 +520,28 @@ class SalvageTest {
         .isPositive();
     assertThat(cluster.<List<Redrive>>on(2, node -> WideRedrives.list(node.queues(), salvaged)))
         .isEmpty();
+  }
+
+  @Test
+  @KnownBug("After accept-loss, a wide queue's move task can go on unlisted")
+  void wideTaskWhoseFirstPartWasLostStopsOrIsListed() {
+    var wide =
+        cluster.<Queue>on(
+            1, node -> node.directory().update(ACCOUNT, lost, old -> old.withWidth(2)));
+    for (int i = 0; i < 100; i++)
+      cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
+    var order = new WideRedrives.Order(7, 0, queue(healthy), 1);
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    acceptLoss();
+    awaitSalvage();
+    var salvaged = queue(lost);
+    List<Redrive> listed = cluster.on(2, node -> WideRedrives.list(node.queues(), salvaged));
+    long movedBefore = call(healthy, new Call.Count()).visible();
+
+    cluster.simulation.runFor(10_000);
+
+    long moved = call(healthy, new Call.Count()).visible() - movedBefore;
+    assertThat(listed.isEmpty() ? moved : 0).as("moved by no listed task").isZero();
   }
 
   @Test

@@ -344,6 +344,15 @@ final class TestCluster {
         .toList();
   }
 
+  /** Has the shard's leader hand both of its groups over. */
+  void passLead(int shard, int to) {
+    var node = node(leader(shard));
+    for (int group : List.of(Groups.stream(shard), Groups.state(shard))) {
+      node.backend(0).loop().execute(() -> node.replicas().get(group).transferLeadership(to));
+      eventually(1_000, () -> leaders(group).equals(List.of(to)));
+    }
+  }
+
   /** Looks now and then, for conditions that are too costly to test after every event. */
   void eventually(long limitMillis, BooleanSupplier condition) {
     long deadline = simulation.nowMillis() + limitMillis;

@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.api.WideRedrives;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -331,6 +332,28 @@ class WideQueueTest {
 
     cluster.on(1, _ -> CompletableFuture.completedFuture(resume.complete(null)));
     cluster.finish(retry);
+
+    cluster.simulation.runFor(2_000);
+    assertThat(cluster.drain(1, target)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("A wide move task can run again if ten more begin while its start is held up")
+  void startThatIsHeldUpWhileTenMoreTasksBeginDoesNotRunAgain() {
+    var resume = new CompletableFuture<Void>();
+    var order = new WideRedrives.Order(1, 0, target, 0);
+    var held =
+        cluster.begin(
+            1, node -> WideRedrives.start(holdingStarts(node.queues(), 1, resume), wide, order));
+    for (long id = 2; id <= 11; id++) {
+      cluster.simulation.runFor(1_200);
+      assertThat(startRedrive(id, 0)).isTrue();
+    }
+    cluster.simulation.runFor(1_200);
+    send(1, 3);
+
+    cluster.on(1, _ -> CompletableFuture.completedFuture(resume.complete(null)));
+    cluster.simulation.runUntil(held::isDone);
 
     cluster.simulation.runFor(2_000);
     assertThat(cluster.drain(1, target)).isEmpty();

@@ -176,7 +176,7 @@ class RetriesTest {
   }
 
   @Test
-  @KnownBug("Clones of one Kotlin process that send equal messages in one second are merged")
+  @KnownBug("Clones of one Kotlin process that make equal calls in one second are merged")
   void clonesOfAKotlinProcessEachStoreTheirEqualMessage() {
     for (int clone = 0; clone < 2; clone++) node.call("SendMessage", SEND, attempt(KOTLIN, 1));
 

@@ -3,12 +3,14 @@ package com.tidewell.tideq.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,20 @@ class DataOwnershipTest {
     swapData(own, other);
     startAndStop(own);
     startAndStop(other);
+  }
+
+  @Test
+  @KnownBug("A node can start on another node's data that was last run by an earlier release")
+  void unmarkedDataThatHasNeverSeenTheStartingNodeIsRefused() throws Exception {
+    var nodeDir = unpack("version-2").resolve("node3");
+    var file = NodeConfig.file(nodeDir);
+    Files.writeString(file, Files.readString(file).replaceFirst("(?m)^id: 3$", "id: 4"));
+    var config = NodeConfig.read(nodeDir);
+
+    try (var disk = NodeServer.openDisk(nodeDir, config, failures::add)) {
+      assertThatThrownBy(new DataOwnership(config, nodeDir, disk)::check)
+          .hasMessageContaining("another node of this cluster");
+    }
   }
 
   private void startAndStop(Path nodeDir) throws IOException {
