@@ -1,6 +1,6 @@
 # Grants outlived a suspension, and passed to an account's next tenant
 
-**Fixed,** but **open** on a node that has missed the suspension. That a node which is cut off accepts a revoked key is **impossible** to prevent.
+**Fixed.** That a node which is cut off accepts a revoked key is **impossible** to prevent.
 
 **Found by** a review of the manual, which listed them as limits.
 
@@ -13,8 +13,8 @@ We did not strip the policies: they are other tenants' documents, and a tenant t
 
 **Cost.** It changes what the released manual says: a suspension now also stops the partners who use that tenant's queues. Reusing an ID reads every queue's policy once.
 
-**What is open.** An independent tester of this fix found a partner served for 13 s by a node that was cut from the catalog. A shard's leader checks a call's key for such a node, but not the queue's owner.
-It would need the owner of the call's subject beside the key. No fix was tried, and `ShutOutTest.shardRefusesAPartnersCallOnTheQueueOfASuspendedTenant` is expected to fail. A removal does not rest on this.
+**What the first fix missed.** An independent tester of it found a partner served for 13 s by a node that was cut from the catalog. A shard's leader checked a call's key for such a node, but not the queue's owner.
+A call now carries the owner's account beside its key, for up to 6 bytes. `ShutOutTest.shardRefusesAPartnersCallOnTheQueueOfASuspendedTenant` failed before, and covers a waiting poll too.
 
 **What cannot be had.** Take a shard's three nodes, which stop hearing from all others. In one history the others have crashed. In another they are cut off, and have revoked a key.
 The three see the same in both. In the first they must serve, since a shard with a majority keeps serving, so they do in the second. A revocation could wait for them, but that only withholds its answer.

@@ -7,7 +7,7 @@ import com.tidewell.tideq.base.Decoder;
  * #replied} and {@link #refused} runs, and never inside {@link Queues#call}.
  */
 public interface CallContext {
-  /** The route that the call was made under. It is asked for only if that turns out stale. */
+  /** The route that the call was made under. It is needed if that turns out stale. */
   Queue queue();
 
   /**
@@ -15,6 +15,11 @@ public interface CallContext {
    * or ends its wait, as NO_SUCH_KEY or TENANT_SUSPENDED.
    */
   String keyId();
+
+  /** The account of its queue, which must be active too. It is asked only of a signed call. */
+  default long owner() {
+    return queue().account();
+  }
 
   /** The tenant in whose turn it goes, if it has to wait. 0 for the cluster's own call. */
   long account();

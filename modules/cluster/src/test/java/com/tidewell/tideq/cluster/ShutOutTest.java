@@ -175,20 +175,22 @@ class ShutOutTest {
   }
 
   @Test
-  @KnownBug("A suspended tenant's partner is served by a node that has missed the suspension")
   void shardRefusesAPartnersCallOnTheQueueOfASuspendedTenant() {
     var partner = new TenantKey("partner", Bytes.utf8("sealed"), 9, Scope.ALL, 0, TenantKey.NEVER);
     cluster.on(1, node -> node.tenants().create(new Tenant("partner", 9), partner));
     cluster.simulation.runFor(1_000);
     int gateway = cluster.leader(1) == 6 ? 5 : 6;
+    var poll = signed(gateway, "partner", new Call.Receive(1, 600, 20_000, 1, false));
+    cluster.simulation.runFor(100);
+    assertThat(poll).isNotDone();
     cluster.starvePort(gateway, Ports.CATALOG);
     cluster.on(1, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED)));
     cluster.simulation.runFor(500);
 
     var send = signed(gateway, "partner", cluster.sendOf("forged"));
 
-    cluster.simulation.runUntil(send::isDone);
-    assertThat(send).isCompletedExceptionally();
+    assertThat(cluster.refusal(send)).isEqualTo(Refusal.TENANT_SUSPENDED);
+    assertThat(cluster.refusal(poll)).isEqualTo(Refusal.TENANT_SUSPENDED);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Tenant;
@@ -51,10 +52,10 @@ public final class Revocations {
   /**
    * Writes the {@link KeyUse} of a key that this node's copy has just shown to work, or of none.
    */
-  public void writeUse(String keyId, Encoder out) {
+  public void writeUse(CallContext call, Encoder out) {
     var known = sources;
-    KeyUse.write(
-        out, keyId, known == null || keyId.isEmpty() ? KeyUse.NEVER : known.copy.newestShown());
+    if (known == null || call.keyId().isEmpty()) KeyUse.write(out, "", 0, KeyUse.NEVER);
+    else KeyUse.write(out, call.keyId(), call.owner(), known.copy.newestShown());
   }
 
   /** As the next, for an encoded use. It looks up nothing unless some key has changed since. */
@@ -64,13 +65,15 @@ public final class Revocations {
         KeyUse.decode(new Decoder().borrow(use.array(), use.position(), use.remaining())));
   }
 
-  /** Null unless this node knows all that the gateway did, and that the key does not work. */
+  /** Null unless this node knows all that the gateway did, and that the key does not work there. */
   public @Nullable Refusal objection(KeyUse use) {
     var known = sources;
     if (known == null || known.copy.wholeThrough() < use.asOf()) return null;
     var key = tables.keys.get(use.keyId());
     if (key == null || !key.worksAt(home.wallMillis())) return Refusal.NO_SUCH_KEY;
-    return isActive(tables.accounts.get(key.account())) ? null : Refusal.TENANT_SUSPENDED;
+    boolean works =
+        isActive(tables.accounts.get(key.account())) && isActive(tables.accounts.get(use.owner()));
+    return works ? null : Refusal.TENANT_SUSPENDED;
   }
 
   /** Tells a node that has accepted a bad key that this one knows more. */

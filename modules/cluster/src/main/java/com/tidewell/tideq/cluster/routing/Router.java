@@ -184,7 +184,7 @@ public final class Router implements Calls {
       CallContext context,
       long patienceMillis) {
     scratch.clear();
-    revocations.writeUse(context.keyId(), scratch);
+    revocations.writeUse(context, scratch);
     int callAt = scratch.size();
     call.encode(scratch);
     head.read(written.borrow(scratch.array(), callAt, scratch.size() - callAt));

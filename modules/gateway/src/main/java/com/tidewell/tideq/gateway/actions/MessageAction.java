@@ -172,6 +172,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   }
 
   @Override
+  public final long owner() {
+    return route().account();
+  }
+
+  @Override
   public final long account() {
     return exchange().account();
   }
