@@ -170,7 +170,8 @@ public sealed interface Call<R extends Reply> extends Encodable {
 
   /**
    * Looks for the first message that a receive's earlier attempts hold, and claims nothing. Those
-   * with an earlier stamp claim nothing more in this part.
+   * with an earlier stamp claim nothing more in this part. It is refused as OVERTAKEN if the shard
+   * has seen a later one, even once the queue is deleted.
    */
   record FindClaim(long attempt, long stamp) implements Call<Reply.Found> {}
 

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import java.util.function.LongUnaryOperator;
 import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,16 @@ public interface Directory {
    */
   CompletableFuture<Boolean> mayHavePurgedFormer(
       long account, String name, LongFunction<DedupKey> keyFor);
+
+  /**
+   * Whether a later attempt at a receive has reached a queue of that name which was deleted lately.
+   * A shard that does not answer is not waited for long, and counts as knowing of none.
+   *
+   * @param attemptFor gives its attempt in the queue with that first subject, during this call
+   * @param stamp see {@link AttemptStamp}
+   */
+  CompletableFuture<Boolean> wasRetriedOnFormer(
+      long account, String name, LongUnaryOperator attemptFor, long stamp);
 
   /** The account's queues whose names have the prefix and sort after {@code afterName}. */
   CompletableFuture<List<Queue>> list(long account, String prefix, String afterName, int max);

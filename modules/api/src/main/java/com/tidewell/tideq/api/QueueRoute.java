@@ -27,6 +27,9 @@ public final class QueueRoute implements Prefetchable {
   private final boolean hasDocuments;
   private final boolean wasWidened;
 
+  /** Any thread may set it. One that misses that only looks again. */
+  private boolean followsNoDeletion;
+
   public QueueRoute(Queue queue) {
     this.queue = queue;
     name = queue.name().getBytes(UTF_8);
@@ -105,6 +108,14 @@ public final class QueueRoute implements Prefetchable {
 
   public boolean isFifo() {
     return fifo;
+  }
+
+  /** Whether its name had another queue lately. Once that is over, it looks up nothing. */
+  public boolean followsADeletion(Directory directory) {
+    if (followsNoDeletion) return false;
+    if (directory.lastDeletion(account, queue.name()) != null) return true;
+    followsNoDeletion = true;
+    return false;
   }
 
   /** If not, the settings hold no more than this route does. */

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.gateway;
 
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.AttemptStamp;
+import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -57,6 +60,9 @@ final class FakeCatalog implements Directory, Admin {
 
   /** The purges of a deleted queue whose subject was 1. */
   List<DedupKey> formerPurges = List.of();
+
+  /** And its receives. */
+  List<Call.Receive> formerReceives = List.of();
 
   long deletionSignedSeconds = Long.MAX_VALUE;
 
@@ -177,6 +183,16 @@ final class FakeCatalog implements Directory, Admin {
                 made.high() == key.high()
                     && (AttemptTag.isDoubtful(key.attempt())
                         || AttemptTag.mayRepeat(key.attempt(), made.attempt()))));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> wasRetriedOnFormer(
+      long account, String name, LongUnaryOperator attemptFor, long stamp) {
+    return completedFuture(
+        formerReceives.stream()
+            .anyMatch(made ->
+                made.attempt() == attemptFor.applyAsLong(1)
+                    && AttemptStamp.precedes(stamp, made.stamp())));
   }
 
   @Override

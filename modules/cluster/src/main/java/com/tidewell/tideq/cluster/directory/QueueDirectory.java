@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import java.util.function.LongUnaryOperator;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Directory;
@@ -110,6 +111,12 @@ record QueueDirectory(
     var queues = calls.possibleFormerQueues(key);
     if (queues.isEmpty()) return CompletableFuture.completedFuture(false);
     return start(job -> routes.findPurge(job, queues, calls.formerQueues(key), keyFor));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> wasRetriedOnFormer(
+      long account, String name, LongUnaryOperator attemptFor, long stamp) {
+    return routes.findRetry(calls.formerQueues(new QueueName(account, name)), attemptFor, stamp);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.cluster.directory;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Part;
@@ -32,6 +34,11 @@ import org.slf4j.LoggerFactory;
 final class Routes {
   private static final long BRIEF_MILLIS = 1_000;
   private static final Reply NO_PURGE = new Reply.Found(List.of(Reply.Found.NOTHING));
+  private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
+
+  /** How many of a name's last queues a receive asks, which bounds the work that it makes. */
+  private static final int ASKED_FOR_A_RETRY = 8;
+
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final int REMEMBERED_VERSIONS = 1024;
 
@@ -212,6 +219,26 @@ final class Routes {
                 !replies.stream()
                     .allMatch(reply -> reply instanceof Reply.Found found && !found.has(0)));
         });
+  }
+
+  /** Every part hears of a receive's retry, so the first can speak for a wide queue. */
+  CompletableFuture<Boolean> findRetry(
+      List<FormerQueue> former, LongUnaryOperator attemptFor, long stamp) {
+    var parts =
+        former.reversed().stream()
+            .limit(ASKED_FOR_A_RETRY)
+            .map(FormerQueue::first)
+            .filter(part -> !router.isSilent(part))
+            .toList();
+    var found = new CompletableFuture<Boolean>();
+    Gather.<Part, Reply>all(
+        parts,
+        (part, done) -> {
+          var call = new Call.FindClaim(attemptFor.applyAsLong(part.subject()), stamp);
+          router.call(part, 0, call, BRIEF_MILLIS, done);
+        },
+        replies -> found.complete(replies.contains(OVERTAKEN)));
+    return found;
   }
 
   private static void refuseUnenacted(Job<?> job, QueueEntry entry) {

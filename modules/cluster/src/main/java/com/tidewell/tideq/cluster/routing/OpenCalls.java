@@ -30,6 +30,7 @@ final class OpenCalls {
 
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
+  private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
   private static final int MOST_RETRIED = 1_024;
 
   /** A map never shrinks below this, so it is not rebuilt whenever a burst has passed. */
@@ -90,7 +91,14 @@ final class OpenCalls {
     call.begin(this, ask, head);
     if (call.isExclusive) exclusive.put(call.id, call);
     if (head.waitMillis() > 0) call.waitUntilMillis = nowMillis() + head.waitMillis();
-    if (head.kind() == CallKind.FIND_CLAIM) endEarlier(keyOf(ask.subject, head), head.stamp());
+    if (head.kind() == CallKind.FIND_CLAIM) {
+      long key = keyOf(ask.subject, head);
+      if (isOvertaken(key, head.stamp())) {
+        end(call, OVERTAKEN);
+        return;
+      }
+      endEarlier(key, head.stamp());
+    }
     if (call.isReceive && !admit(call, ask.subject, head)) {
       end(call, UNAVAILABLE);
       return;
@@ -146,8 +154,7 @@ final class OpenCalls {
     if (head.isWatch()) return true;
     long stamp = head.stamp();
     call.clientsStamp = stamp;
-    if (!retried.isEmpty()
-        && AttemptStamp.number(stamp) < retried.get(key ^ AttemptStamp.call(stamp))) return false;
+    if (isOvertaken(key, stamp)) return false;
     var twin = receives.put(key, call);
     if (twin != null
         && !AttemptStamp.precedes(twin.clientsStamp, stamp)
@@ -158,6 +165,11 @@ final class OpenCalls {
     if (twin != null && head.isReplay()) dismiss(twin, UNAVAILABLE);
     endEarlier(key, stamp);
     return true;
+  }
+
+  private boolean isOvertaken(long key, long stamp) {
+    return !retried.isEmpty()
+        && AttemptStamp.number(stamp) < retried.get(key ^ AttemptStamp.call(stamp));
   }
 
   /** A wide queue's retry may claim in one part only, but its earlier attempts could in any. */

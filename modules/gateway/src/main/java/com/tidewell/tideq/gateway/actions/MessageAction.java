@@ -1,5 +1,6 @@
 package com.tidewell.tideq.gateway.actions;
 
+import java.util.function.Consumer;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Calls;
 import com.tidewell.tideq.api.Queue;
@@ -132,6 +133,16 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
       if (failure == null) stepSucceeded();
       else stepFailed(failure);
     });
+  }
+
+  /** For a step that must first find something out. The next ends as {@link #run} does. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+  final <T> void after(CompletableFuture<T> question, Consumer<T> next) {
+    question
+        .thenAccept(next)
+        .whenComplete((_, failure) -> {
+          if (failure != null) await(CompletableFuture.failedFuture(failure));
+        });
   }
 
   @Override

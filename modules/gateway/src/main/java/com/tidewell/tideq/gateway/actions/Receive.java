@@ -1,5 +1,7 @@
 package com.tidewell.tideq.gateway.actions;
 
+import com.tidewell.tideq.api.RefusedException;
+import com.tidewell.tideq.api.Refusal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.tidewell.tideq.api.Allowance;
@@ -70,19 +72,51 @@ final class Receive extends MessageAction {
   @Override
   void run(QueueRoute route) {
     var exchange = exchange();
-    var keys = exchange.context().keys();
-    if (hasAttemptId && route.isFifo()) {
-      attempt = keys.namedReceive(route.subject(0), exchange.account(), workspace.attemptId);
+    var call = exchange.invocation();
+    attempt = attemptIn(route.subject(0));
+    if (isNamed()) {
       // An application may give the name to a new call, which counts its attempts from 1 again.
-      stamp = exchange.invocation().attemptStamp();
+      stamp = call.attemptStamp();
       replay = true;
     } else {
-      attempt = keys.unnamedReceive(route.subject(0), exchange.invocation());
-      int number = exchange.invocation().mayReplay() ? exchange.invocation().attempt() : 1;
-      stamp = AttemptStamp.of(0, number);
-      replay = exchange.invocation().mayReplay() || triedBefore;
+      stamp = AttemptStamp.of(0, call.mayReplay() ? call.attempt() : 1);
+      replay = call.mayReplay() || triedBefore;
     }
     triedBefore = true;
+    boolean hasOrder = isNamed() ? AttemptStamp.hasId(stamp) : call.unique();
+    if (hasOrder && route.followsADeletion(exchange.context().backend().directory()))
+      askUnlessOvertaken();
+    else ask();
+  }
+
+  private boolean isNamed() {
+    return hasAttemptId && route().isFifo();
+  }
+
+  private long attemptIn(long firstSubject) {
+    var keys = exchange().context().keys();
+    return isNamed()
+        ? keys.namedReceive(firstSubject, exchange().account(), workspace.attemptId)
+        : keys.unnamedReceive(firstSubject, exchange().invocation());
+  }
+
+  /** If its retry went to the name's former queue, only that one's shard knows. */
+  private void askUnlessOvertaken() {
+    var queue = route().queue();
+    after(
+        exchange()
+            .directory()
+            .wasRetriedOnFormer(queue.account(), queue.name(), this::attemptIn, stamp),
+        overtaken -> {
+          if (overtaken) throw new RefusedException(Refusal.OVERTAKEN, /* inDoubt= */ false);
+          exchange().checkStanding();
+          ask();
+        });
+  }
+
+  private void ask() {
+    var exchange = exchange();
+    var route = route();
     firstWaitMillis = waitLeftMillis();
     if (route.width() > 1) {
       if (replay) {

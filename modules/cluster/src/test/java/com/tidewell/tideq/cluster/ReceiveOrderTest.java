@@ -1,0 +1,51 @@
+package com.tidewell.tideq.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Allowance;
+import com.tidewell.tideq.api.AttemptStamp;
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.AttemptTag;
+import org.junit.jupiter.api.Test;
+
+/** What a shard knows of the order of receives that share an attempt. */
+class ReceiveOrderTest {
+  private TestCluster cluster = new TestCluster(1, 5, 5);
+
+  @Test
+  void aDeletedQueueTellsWhichReceivesWereRetriedAndIsNotNeededOnceItsShardIsDown() {
+    var queue = cluster.create(1, "jobs");
+    long attempt = queue.parts().getFirst().subject() + 10;
+    cluster.finish(cluster.call(1, queue, receive(attempt, 2, 0)));
+    for (int i = 1; i <= 2; i++) {
+      var call = new CallStamp(i, AttemptTag.ANY, 0);
+      cluster.on(1, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", call));
+      cluster.create(3, "jobs");
+    }
+
+    assertThat(wasRetried(10, 1)).isTrue();
+    assertThat(wasRetried(10, 3)).isFalse();
+    assertThat(wasRetried(20, 1)).isFalse();
+
+    killOthersOf(queue);
+    assertThat(wasRetried(20, 1)).isFalse();
+  }
+
+  private void killOthersOf(Queue queue) {
+    for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
+  }
+
+  private boolean wasRetried(long call, long stamp) {
+    return cluster.on(
+        3,
+        node ->
+            node.directory()
+                .wasRetriedOnFormer(TestCluster.ACCOUNT, "jobs", subject -> subject + call, stamp));
+  }
+
+  private static Call.Receive receive(long attempt, long stamp, int waitMillis) {
+    return new Call.Receive(1, 600, waitMillis, attempt, true, Allowance.ANY, false, stamp);
+  }
+}
