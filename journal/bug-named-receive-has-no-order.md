@@ -11,6 +11,9 @@ an application may repeat the name in a new call, which counts from 1 again.
 
 **Tests.** `NamedReceiveTest` failed before. `RetriedReceiveTest.lateAttemptOfANamedReceiveClaimsNothingAndANewCallWithItsNameDoes` has the shard's side.
 
+**A needless 503.** An independent tester read that a router's repeat of a new call lost to an abandoned call with the same name that still waited: a repeat always gave way.
+A receive now carries its arrival, for 8 bytes, and a repeat gives way only to a call that did not arrive before it. `ReceiveOrderTest.ofTwoCallsWithOneNameTheNewerWaitsOnWhicheverItsRouterRepeats` failed before.
+
 **What cannot be fixed.** With no ID, or between two calls of an application, a request that the network held is the same bytes as a new call with that name. A call that repeats the name gets what it claimed. `RetriedReceiveTest.lateAttemptOfANamedReceiveWithNoIdClaimsNothing` is expected to fail.
 
 **Cost.** Nine bytes in a named receive's call.

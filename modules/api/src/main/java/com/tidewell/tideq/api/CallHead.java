@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
  * call after another. A field that a kind has no use for is 0.
  *
  * <pre>
- * | kind 1 | flags 1 | count 4 | wait 4 | allowance 4 | a receive's attempt, or a dated call's arrival, 8 |
- * | a receive's stamp |
+ * | kind 1 | flags 1 | count 4 | wait 4 | allowance 4 | a dated call's arrival 8 |
+ * | a receive's attempt 8 | a receive's stamp |
  * </pre>
  *
  * <p>The search for a receive's claim has its attempt and stamp too.
@@ -52,10 +52,10 @@ public final class CallHead {
     count = call.fixed32();
     waitMillis = call.fixed32();
     allowanceBytes = call.fixed32();
+    arrivedMillis = kind.isDated() ? call.fixed64() : 0;
     boolean isOfReceive = kind == CallKind.RECEIVE || kind == CallKind.FIND_CLAIM;
     attempt = isOfReceive ? call.fixed64() : 0;
     stamp = isOfReceive ? call.signed() : 0;
-    arrivedMillis = kind.isDated() ? call.fixed64() : 0;
     if (count < 0) throw new MalformedException("a call with " + count + " items");
     return this;
   }
@@ -95,7 +95,7 @@ public final class CallHead {
 
   /**
    * About the earliest that a dated call's request can have reached the cluster: for a purge in the
-   * stream's log time, and for a change of visibility in {@linkplain
+   * stream's log time, and for the others in {@linkplain
    * com.tidewell.tideq.base.ClusterClock#shared shared time}. {@link Long#MAX_VALUE} unless a
    * router has said.
    */
@@ -147,7 +147,12 @@ public final class CallHead {
 
   static Encoder write(Encoder out, CallKind kind) {
     var head = write(out, kind, 0, 0, false, 0, false);
-    return kind.isDated() ? head.fixed64(Long.MAX_VALUE) : head;
+    return kind.isDated() ? undated(head) : head;
+  }
+
+  /** Leaves room for {@link #date}. */
+  static Encoder undated(Encoder out) {
+    return out.fixed64(Long.MAX_VALUE);
   }
 
   static Encoder write(Encoder out, CallKind kind, Allowance allowance) {

@@ -28,7 +28,7 @@ public enum CallKind {
 
   /** Whether its shard must know when its request arrived. See {@link CallHead#arrivedMillis}. */
   public boolean isDated() {
-    return this == CHANGE_VISIBILITY || this == PURGE;
+    return this == CHANGE_VISIBILITY || this == PURGE || this == RECEIVE;
   }
 
   /** Whether it carries messages to be stored. */

@@ -18,7 +18,7 @@ public final class ReceiveFrame {
       int allowanceBytes,
       boolean takesFewer) {
     CallHead.write(out, CallKind.RECEIVE, max, waitMillis, replay, allowanceBytes, takesFewer);
-    out.fixed64(attempt).signed(stamp).number(visibilitySeconds);
+    CallHead.undated(out).fixed64(attempt).signed(stamp).number(visibilitySeconds);
   }
 
   /** Reads what follows the head. */

@@ -1,5 +1,8 @@
 package com.tidewell.tideq.cluster;
 
+import com.tidewell.tideq.api.Refusal;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Allowance;
@@ -31,6 +34,34 @@ class ReceiveOrderTest {
 
     killOthersOf(queue);
     assertThat(wasRetried(20, 1)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoCallsWithOneNameTheNewerWaitsOnWhicheverItsRouterRepeats(boolean repeatsNewer) {
+    cluster = new TestCluster(1, 3, 1);
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(3_000);
+    int leader = cluster.leader(0);
+    int gateway = leader % 3 + 1;
+    cluster.finish(cluster.call(gateway, queue, receive(6, 1, 0)));
+    cluster.network.cut(gateway, leader);
+    var older =
+        cluster.call(
+            repeatsNewer ? leader : gateway, queue, receive(7, AttemptStamp.of(1 << 10, 1), 20_000));
+    cluster.simulation.runFor(100);
+    var newer =
+        cluster.call(
+            repeatsNewer ? gateway : leader, queue, receive(7, AttemptStamp.of(2 << 10, 1), 20_000));
+    cluster.simulation.runFor(100);
+    cluster.network.heal();
+    cluster.network.breakLink(gateway, leader);
+    cluster.simulation.runFor(4_000);
+
+    cluster.send(leader, queue, "job");
+
+    assertThat(TestCluster.bodies(cluster.finish(newer))).containsExactly("job");
+    assertThat(cluster.refusal(older)).isEqualTo(Refusal.UNAVAILABLE);
   }
 
   private void killOthersOf(Queue queue) {

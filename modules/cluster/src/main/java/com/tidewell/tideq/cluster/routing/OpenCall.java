@@ -43,6 +43,9 @@ final class OpenCall extends Attempt implements Responder {
   /** See {@link com.tidewell.tideq.api.Call.Receive#stamp}. */
   long clientsStamp;
 
+  /** See {@link CallHead#arrivedMillis}. */
+  long arrivedMillis;
+
   /** The same for a receive and for its client's retries. */
   long attemptKey;
 
@@ -72,6 +75,7 @@ final class OpenCall extends Attempt implements Responder {
     isReceive = head.kind() == CallKind.RECEIVE;
     hasPayload = head.kind().hasPayload();
     expectsLargeReply = head.expectsLargeReply();
+    arrivedMillis = head.arrivedMillis();
     isWaiting = false;
     isLastTry = false;
     creditBytes = Credit.bytesFor(hasPayload ? ask.call.remaining() : 0, head.waitMillis());

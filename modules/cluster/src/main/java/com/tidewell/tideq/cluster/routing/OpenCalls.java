@@ -156,15 +156,23 @@ final class OpenCalls {
     call.clientsStamp = stamp;
     if (isOvertaken(key, stamp)) return false;
     var twin = receives.put(key, call);
-    if (twin != null
-        && !AttemptStamp.precedes(twin.clientsStamp, stamp)
-        && (AttemptStamp.precedes(stamp, twin.clientsStamp) || (twin.isRetry && !call.isRetry))) {
+    if (twin != null && givesWay(call, twin)) {
       receives.put(key, twin);
       return false;
     }
     if (twin != null && head.isReplay()) dismiss(twin, UNAVAILABLE);
     endEarlier(key, stamp);
     return true;
+  }
+
+  /** A router's repeat may be of an attempt that its client gave up before it made the twin. */
+  private static boolean givesWay(OpenCall call, OpenCall twin) {
+    if (AttemptStamp.precedes(twin.clientsStamp, call.clientsStamp)) return false;
+    if (AttemptStamp.precedes(call.clientsStamp, twin.clientsStamp)) return true;
+    boolean isNewerCall =
+        AttemptStamp.call(call.clientsStamp) != AttemptStamp.call(twin.clientsStamp)
+            && call.arrivedMillis > twin.arrivedMillis;
+    return twin.isRetry && !call.isRetry && !isNewerCall;
   }
 
   private boolean isOvertaken(long key, long stamp) {
