@@ -118,6 +118,11 @@ abstract class CommittedView extends MessageWindow {
     return departures == null ? NONE : departures.next(from);
   }
 
+  /** Whether a message up to that one is on the move, and has not been purged. */
+  boolean isMovingThrough(long through) {
+    return nextDeparture(floor + 1) <= Math.min(through, lastSequence());
+  }
+
   /** How many of the messages in flight are on the move. */
   long movingCount() {
     var departures = departures();

@@ -26,7 +26,7 @@ final class Redriver {
   private static final long LONGEST_BATCH_MILLIS = 1_000;
   private static final long WAIT_MILLIS = 50;
 
-  /** How often a task looks again at messages that wait behind one that is in flight. */
+  /** How often a task looks again at messages that wait behind one in flight, or may come back. */
   private static final long HELD_UP_MILLIS = 500;
 
   /** How soon a cancellation is noticed during a long pause. */
@@ -134,7 +134,12 @@ final class Redriver {
   private static boolean hasMoreToMove(QueueView view, Redrive task) {
     view.catchUpWithTime();
     return task.moved() < task.toMove()
-        && (view.hasMoreToSearch() || view.hasVisibleThrough(task.lastSequence()));
+        && (view.hasMoreToSearch() || mayYetPick(view, task));
+  }
+
+  /** A dead letter comes back if its move is undone. */
+  private static boolean mayYetPick(QueueView view, Redrive task) {
+    return view.hasVisibleThrough(task.lastSequence()) || view.isMovingThrough(task.lastSequence());
   }
 
   private OtherParts others(long subject, Redrive task) {
@@ -179,7 +184,7 @@ final class Redriver {
       if (max > 0 && view.hasMoreToSearch()) stepAfter(WAIT_MILLIS, view.subject());
       else if (max > 0
           && progress.unreadable.isEmpty()
-          && view.hasVisibleThrough(task.lastSequence())) stepAfter(HELD_UP_MILLIS, view.subject());
+          && mayYetPick(view, task)) stepAfter(HELD_UP_MILLIS, view.subject());
       else endPass(view.subject(), task, progress);
       return false;
     }

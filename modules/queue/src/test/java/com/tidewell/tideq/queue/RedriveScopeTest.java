@@ -53,6 +53,28 @@ class RedriveScopeTest {
   }
 
   @Test
+  void aTaskDoesNotEndShortWhileADeadLetterMayComeBack() {
+    var retry = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(0, STANDARD);
+    var parked = shards.queueOn(1, STANDARD);
+    retry.deadLetterTo(parked.part, 1);
+    parked.call(new Call.Drop());
+    shards.silentShards.add(1);
+    retry.send(numbered("job", 3));
+    assertThat(retry.receive(3, 0)).hasSize(3);
+    retry.call(new Call.StartRedrive(7, jobs.part, 1, 0));
+    shards.simulation.runFor(300);
+    assertThat(retry.receive(3, 0)).isEmpty();
+    shards.simulation.runFor(5_000);
+
+    shards.silentShards.clear();
+    shards.simulation.runFor(30_000);
+
+    assertThat(jobs.tally().visible()).isEqualTo(3);
+    assertThat(retry.newestRedrive().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
   void aPartWithASmallShareOfTheRateDoesNotSleepOnOnceItIsEmpty() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);
