@@ -51,6 +51,7 @@ public record ClusterStatus(
   /**
    * One replica.
    *
+   * @param learner it has no vote yet
    * @param cutOff its group has a leader, which does not hear it or can send it nothing
    * @param overdue it still lacks an entry that was committed seconds ago
    * @param missingBodies the live bodies that it is known to lack; only a stream has any
@@ -59,6 +60,7 @@ public record ClusterStatus(
   public record ReplicaStatus(
       int node,
       long lag,
+      boolean learner,
       boolean suspect,
       boolean cutOff,
       boolean overdue,

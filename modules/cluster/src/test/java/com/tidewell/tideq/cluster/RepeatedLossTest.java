@@ -37,6 +37,28 @@ class RepeatedLossTest {
     assertThat(cluster.drain(2, awaitSalvage(queue))).isEqualTo(jobs);
   }
 
+  @Test
+  void statusShowsWhoHasNoVoteWhenTheSurvivorGoesBeforeTheOthersHaveOne() {
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.send(2, queue, "job");
+    cluster.simulation.runFor(500);
+    cluster.kill(4, 5);
+    acceptLoss();
+    cluster.simulation.runUntil(() -> knowsItHasNoVote(4));
+    cluster.kill(1);
+    cluster.simulation.runFor(5_000);
+
+    var stream = cluster.on(2, node -> node.admin().status()).shards().get(SHARD).stream();
+
+    assertThat(stream.leader()).isZero();
+    assertThat(stream.replicas()).map(each -> each.learner()).containsExactly(false, true, true);
+  }
+
+  private boolean knowsItHasNoVote(int node) {
+    return cluster.node(node).shards().getLast().stream().replica().status().members().stream()
+        .anyMatch(member -> member.node() == node && !member.voter());
+  }
+
   private void acceptLoss() {
     cluster.wipe(4);
     cluster.wipe(5);

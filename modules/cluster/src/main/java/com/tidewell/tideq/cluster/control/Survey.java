@@ -274,6 +274,7 @@ final class Survey {
                 group,
                 member.node(),
                 member.lagEntries(),
+                !member.voter(),
                 member.suspect() || (own != null && own.status().suspect()),
                 !member.active(),
                 member.overdue()));
@@ -281,6 +282,7 @@ final class Survey {
     } else {
       long newest =
           replicas(group).stream().mapToLong(seen -> seen.status().commitIndex()).max().orElse(0);
+      var voters = voters(group);
       for (int node : topology.placement(Groups.shardOf(group)).hosts()) {
         var own = view(group, node);
         replicas.add(
@@ -288,6 +290,7 @@ final class Survey {
                 group,
                 node,
                 newest - (own == null ? 0 : own.status().commitIndex()),
+                !voters.isEmpty() && !voters.contains(node),
                 own != null && own.status().suspect(),
                 false,
                 false));
@@ -297,11 +300,21 @@ final class Survey {
     return new ClusterStatus.GroupStatus(leader == null ? 0 : leader.node(), term(group), replicas);
   }
 
+  /** By the replica with the newest log. Empty if that one knows of none. */
+  private List<Integer> voters(int group) {
+    return replicas(group).stream()
+        .map(Report.Seen::status)
+        .max(Comparator.comparingLong(ReplicaStatus::lastTerm).thenComparingLong(ReplicaStatus::lastIndex))
+        .stream()
+        .flatMap(newest -> newest.electorates().stream().flatMap(List::stream))
+        .toList();
+  }
+
   private ClusterStatus.ReplicaStatus replica(
-      int group, int node, long lag, boolean suspect, boolean cutOff, boolean overdue) {
+      int group, int node, long lag, boolean learner, boolean suspect, boolean cutOff, boolean overdue) {
     var bodies = bodies(group, node);
     return new ClusterStatus.ReplicaStatus(
-        node, lag, suspect, cutOff, overdue, bodies.missing(), bodies.lost());
+        node, lag, learner, suspect, cutOff, overdue, bodies.missing(), bodies.lost());
   }
 
   /** Only a stream has bodies. */

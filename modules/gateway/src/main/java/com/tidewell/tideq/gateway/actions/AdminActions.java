@@ -98,6 +98,7 @@ final class AdminActions {
     return out -> {
       out.number("node", replica.node());
       out.number("lag", replica.lag());
+      out.bool("learner", replica.learner());
       out.bool("suspect", replica.suspect());
       out.bool("cutOff", replica.cutOff());
       out.bool("overdue", replica.overdue());

@@ -105,7 +105,7 @@ final class Diagnosis {
                 "No leader, so calls fail",
                 "shard",
                 leaderless,
-                "Bring two replicas of each back. If their data is gone, see 'tideq shard accept-loss --help'."),
+                whomToBringBack() + " If their data is gone, see 'tideq shard accept-loss --help'."),
             problem(
                 "Queues refuse calls while they are copied after a loss",
                 "shard",
@@ -192,7 +192,10 @@ final class Diagnosis {
                 "Message bodies are lost on every replica",
                 "shard",
                 shardsWithReplica(replica -> replica.lostBodies() > 0),
-                "Those messages cannot be delivered, and hold up their FIFO groups. See 'found no copy' in the nodes' logs, and 'tideq shard delete-lost --help'."),
+                "Those messages cannot be delivered, and hold up their FIFO groups. "
+                    + (down.isEmpty()
+                        ? "See 'found no copy' in the nodes' logs, and 'tideq shard delete-lost --help'."
+                        : "A node that is down may still have them, even if it was replaced. Start it, or remove it if its data is gone, before you give them up.")),
             problem(
                 "A replica lags",
                 "shard",
@@ -200,6 +203,18 @@ final class Diagnosis {
                 "If the lag does not fall, look at that node's disk and network, or run 'tideq nodes drain ID'."))
         .flatMap(each -> each)
         .toList();
+  }
+
+  /** After an accepted loss, its survivor alone may have a vote. */
+  private String whomToBringBack() {
+    boolean someLackAVote =
+        shards.stream()
+            .filter(shard -> condition(shard) == Condition.LEADERLESS)
+            .flatMap(Shard::settled)
+            .anyMatch(ReplicaStatus::learner);
+    return someLackAVote
+        ? "Some replicas have no vote yet, and do not count. Bring back those that have one."
+        : "Bring two replicas of each back.";
   }
 
   /** What the cluster's layout would not survive, though nothing is wrong now. */

@@ -72,6 +72,28 @@ class DiagnosisTest {
   }
 
   @Test
+  void lostBodiesAreNotGivenUpWhileANodeThatMayHaveThemIsDown() {
+    status.withObject("/shards/1/stream/replicas/1").put("missingBodies", 1).put("lostBodies", 1);
+    assertThat(problems().getLast()).contains("delete-lost");
+
+    status.withArray("/nodes").addObject().put("id", 4).put("up", false).putObject("vitals");
+
+    assertThat(problems().getLast()).contains("may still have them").doesNotContain("delete-lost");
+  }
+
+  @Test
+  void twoReplicasWithNoVoteAreNotSaidToBeEnough() {
+    status.withObject("/nodes/0").put("up", false);
+    status.withObject("/shards/1/stream").put("leader", 0);
+    assertThat(problems().getFirst()).contains("Bring two replicas");
+
+    status.withObject("/shards/1/stream/replicas/1").put("learner", true);
+    status.withObject("/shards/1/stream/replicas/2").put("learner", true);
+
+    assertThat(problems().getFirst()).contains("no vote").doesNotContain("two replicas");
+  }
+
+  @Test
   void lagIsAProblemUnlessTheReplicaIsStillJoining() {
     status.withObject("/shards/0/stream/replicas/2").put("lag", 50_000);
     assertThat(problems()).singleElement().asString().startsWith("A replica lags: shard 0.");

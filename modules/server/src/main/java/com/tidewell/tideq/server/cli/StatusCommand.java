@@ -152,6 +152,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     return node
         + (node == leader ? "*" : "")
         + (lag > 0 ? "(lag " + lag + ")" : "")
+        + (replica.path("learner").asBoolean(false) ? "(no vote)" : "")
         + (replica.path("suspect").asBoolean() ? "(suspect)" : "")
         + (replica.path("cutOff").asBoolean(false) ? "(cut off)" : "")
         + (missing > 0 ? "(lacks " + missing + ")" : "");
