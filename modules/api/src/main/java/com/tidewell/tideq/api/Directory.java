@@ -1,11 +1,11 @@
 package com.tidewell.tideq.api;
 
-import java.util.function.LongUnaryOperator;
 import com.tidewell.tideq.base.Prefetchable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package com.tidewell.tideq.cluster;
 
-import com.tidewell.tideq.api.Refusal;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Allowance;
@@ -10,8 +7,11 @@ import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.AttemptTag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard knows of the order of receives that share an attempt. */
 class ReceiveOrderTest {
@@ -48,11 +48,15 @@ class ReceiveOrderTest {
     cluster.network.cut(gateway, leader);
     var older =
         cluster.call(
-            repeatsNewer ? leader : gateway, queue, receive(7, AttemptStamp.of(1 << 10, 1), 20_000));
+            repeatsNewer ? leader : gateway,
+            queue,
+            receive(7, AttemptStamp.of(1 << 10, 1), 20_000));
     cluster.simulation.runFor(100);
     var newer =
         cluster.call(
-            repeatsNewer ? gateway : leader, queue, receive(7, AttemptStamp.of(2 << 10, 1), 20_000));
+            repeatsNewer ? gateway : leader,
+            queue,
+            receive(7, AttemptStamp.of(2 << 10, 1), 20_000));
     cluster.simulation.runFor(100);
     cluster.network.heal();
     cluster.network.breakLink(gateway, leader);

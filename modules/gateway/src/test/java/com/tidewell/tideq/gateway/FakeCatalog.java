@@ -1,14 +1,13 @@
 package com.tidewell.tideq.gateway;
 
-import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.AttemptStamp;
-import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Backups;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.DedupKey;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

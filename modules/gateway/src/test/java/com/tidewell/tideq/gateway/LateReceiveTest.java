@@ -35,7 +35,12 @@ class LateReceiveTest {
 
   private static String[] attempt(String id, int number) {
     return new String[] {
-      "User-Agent", "Botocore/1.43", "amz-sdk-invocation-id", id, "amz-sdk-request", "attempt=" + number
+      "User-Agent",
+      "Botocore/1.43",
+      "amz-sdk-invocation-id",
+      id,
+      "amz-sdk-request",
+      "attempt=" + number
     };
   }
 }

@@ -133,8 +133,7 @@ final class Redriver {
 
   private static boolean hasMoreToMove(QueueView view, Redrive task) {
     view.catchUpWithTime();
-    return task.moved() < task.toMove()
-        && (view.hasMoreToSearch() || mayYetPick(view, task));
+    return task.moved() < task.toMove() && (view.hasMoreToSearch() || mayYetPick(view, task));
   }
 
   /** A dead letter comes back if its move is undone. */
@@ -182,9 +181,8 @@ final class Redriver {
     if (max > 0) view.pickThrough(task.lastSequence(), (int) max, picked);
     if (picked.isEmpty()) {
       if (max > 0 && view.hasMoreToSearch()) stepAfter(WAIT_MILLIS, view.subject());
-      else if (max > 0
-          && progress.unreadable.isEmpty()
-          && mayYetPick(view, task)) stepAfter(HELD_UP_MILLIS, view.subject());
+      else if (max > 0 && progress.unreadable.isEmpty() && mayYetPick(view, task))
+        stepAfter(HELD_UP_MILLIS, view.subject());
       else endPass(view.subject(), task, progress);
       return false;
     }

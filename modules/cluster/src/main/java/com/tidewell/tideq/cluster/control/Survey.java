@@ -304,14 +304,22 @@ final class Survey {
   private List<Integer> voters(int group) {
     return replicas(group).stream()
         .map(Report.Seen::status)
-        .max(Comparator.comparingLong(ReplicaStatus::lastTerm).thenComparingLong(ReplicaStatus::lastIndex))
+        .max(
+            Comparator.comparingLong(ReplicaStatus::lastTerm)
+                .thenComparingLong(ReplicaStatus::lastIndex))
         .stream()
         .flatMap(newest -> newest.electorates().stream().flatMap(List::stream))
         .toList();
   }
 
   private ClusterStatus.ReplicaStatus replica(
-      int group, int node, long lag, boolean learner, boolean suspect, boolean cutOff, boolean overdue) {
+      int group,
+      int node,
+      long lag,
+      boolean learner,
+      boolean suspect,
+      boolean cutOff,
+      boolean overdue) {
     var bodies = bodies(group, node);
     return new ClusterStatus.ReplicaStatus(
         node, lag, learner, suspect, cutOff, overdue, bodies.missing(), bodies.lost());

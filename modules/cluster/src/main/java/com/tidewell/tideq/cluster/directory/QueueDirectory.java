@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.directory;
 
-import java.util.function.LongUnaryOperator;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Directory;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

@@ -105,7 +105,8 @@ final class Diagnosis {
                 "No leader, so calls fail",
                 "shard",
                 leaderless,
-                whomToBringBack() + " If their data is gone, see 'tideq shard accept-loss --help'."),
+                whomToBringBack()
+                    + " If their data is gone, see 'tideq shard accept-loss --help'."),
             problem(
                 "Queues refuse calls while they are copied after a loss",
                 "shard",

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.gateway.actions;
 
-import java.util.function.Consumer;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Calls;
 import com.tidewell.tideq.api.Queue;
@@ -16,6 +15,7 @@ import com.tidewell.tideq.gateway.wire.Result;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -23,7 +23,8 @@ public final class Refusals {
       case NO_SUCH_QUEUE -> QueueName.notFound();
       case NO_SUCH_KEY ->
           SqsError.UNKNOWN_KEY.because("The access key is not known to this cluster.");
-      case TENANT_SUSPENDED -> SqsError.ACCESS_DENIED.because("The tenant is suspended, or the queue's owner is.");
+      case TENANT_SUSPENDED ->
+          SqsError.ACCESS_DENIED.because("The tenant is suspended, or the queue's owner is.");
       case NO_SUCH_TENANT -> SqsError.NO_SUCH_TENANT.because("No tenant has that name.");
       case TENANT_EXISTS ->
           SqsError.TENANT_EXISTS.because("A tenant with that name or account ID exists already.");
