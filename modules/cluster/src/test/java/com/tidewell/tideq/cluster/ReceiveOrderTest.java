@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.AttemptTag;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +34,10 @@ class ReceiveOrderTest {
     assertThat(wasRetried(20, 1)).isFalse();
 
     killOthersOf(queue);
-    assertThat(wasRetried(20, 1)).isFalse();
+    for (int i = 0; i < 5; i++) assertThat(wasRetried(20, 1)).isFalse();
+    var prompt = askWhetherRetried(20, 1);
+    cluster.simulation.runFor(100);
+    assertThat(prompt).isCompletedWithValue(false);
   }
 
   @ParameterizedTest
@@ -73,7 +77,11 @@ class ReceiveOrderTest {
   }
 
   private boolean wasRetried(long call, long stamp) {
-    return cluster.on(
+    return cluster.finish(askWhetherRetried(call, stamp));
+  }
+
+  private CompletableFuture<Boolean> askWhetherRetried(long call, long stamp) {
+    return cluster.begin(
         3,
         node ->
             node.directory()

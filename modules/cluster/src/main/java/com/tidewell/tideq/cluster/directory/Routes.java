@@ -228,7 +228,7 @@ final class Routes {
         former.reversed().stream()
             .limit(ASKED_FOR_A_RETRY)
             .map(FormerQueue::first)
-            .filter(part -> !router.isSilent(part))
+            .filter(part -> !router.hasStalled(part))
             .toList();
     var found = new CompletableFuture<Boolean>();
     Gather.<Part, Reply>all(

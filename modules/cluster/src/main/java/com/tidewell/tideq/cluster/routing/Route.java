@@ -128,7 +128,11 @@ final class Route {
    * Whether no leader is known, or it has stalled and answered nothing since. Idle is not silent.
    */
   boolean isSilent() {
-    return lead.node == 0 || stalledMillis > servedMillis;
+    return lead.node == 0 || hasStalled();
+  }
+
+  boolean hasStalled() {
+    return stalledMillis > servedMillis;
   }
 
   boolean awaitsAnAnswer() {

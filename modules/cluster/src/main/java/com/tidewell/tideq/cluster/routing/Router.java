@@ -165,6 +165,11 @@ public final class Router implements Calls {
     return isSilent;
   }
 
+  /** As {@link #isSilent}, but not of a shard that has merely never been asked. */
+  public boolean hasStalled(Part part) {
+    return isSilent(part) && route(part.shard()).hasStalled();
+  }
+
   @Override
   public boolean isSaturated() {
     return pacer.isPacing() || shortTicks * TICK_MILLIS >= Lobby.STALL_MILLIS;
