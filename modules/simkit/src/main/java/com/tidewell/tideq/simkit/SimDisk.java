@@ -181,7 +181,7 @@ public final class SimDisk {
     directory.get(file).flipBit(position, simulation.random().nextInt(Byte.SIZE));
   }
 
-  /** Every read that covers the position fails, as on a bad sector. */
+  /** Every read that covers the position fails, as on a bad sector. -1 ends that. */
   public void failReadsOf(String file, int position) {
     directory.get(file).failReadsOf(position);
   }

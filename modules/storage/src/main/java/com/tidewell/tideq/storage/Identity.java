@@ -53,6 +53,7 @@ record Identity(long logId, Condition condition, boolean copied) {
     for (long number : Segments.numbers(disk).reversed()) {
       try (var reader = new SegmentReader(disk, 0, number)) {
         var header = reader.firstHeaderOfAnyLog();
+        reader.checkReadable();
         if (header != null) return OptionalLong.of(header.logId());
       }
     }

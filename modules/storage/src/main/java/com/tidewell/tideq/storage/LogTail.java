@@ -3,6 +3,7 @@ package com.tidewell.tideq.storage;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.PageChange;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ final class LogTail {
   private final Map<Integer, SavedGroup> groups;
   private long end;
   private long lastCheckpoint;
-  private boolean endsAtBadSector;
+  private @Nullable UncheckedIOException failure;
 
   private LogTail(Disk disk, long logId, CheckpointHead head, Map<Integer, SavedGroup> groups) {
     this.disk = disk;
@@ -81,14 +82,25 @@ final class LogTail {
     }
     for (long number : lastSegments()) {
       try (var reader = new SegmentReader(disk, logId, number)) {
-        if (isTruncated(reader)) return Segments.name(number) + " is truncated";
-        if (hasLaterBatch(reader))
-          return "the log is bad at %d, and goes on after it".formatted(end);
-        if (endsAtBadSector || reader.metBadSector())
+        boolean isTruncated = isTruncated(reader);
+        boolean goesOn = !isTruncated && hasLaterBatch(reader);
+        noteFailure(reader);
+        if (failure != null)
           return "the device cannot read all that may follow %d in the log".formatted(end);
+        if (isTruncated) return Segments.name(number) + " is truncated";
+        if (goesOn) return "the log is bad at %d, and goes on after it".formatted(end);
       }
     }
     return null;
+  }
+
+  /** Throws if a failed read may be behind the {@link #end} or the {@link #damage} that it gave. */
+  void checkReadable() {
+    if (failure != null) throw failure;
+  }
+
+  private void noteFailure(SegmentReader reader) {
+    if (failure == null) failure = reader.failure();
   }
 
   private void findLinks() {
@@ -96,6 +108,7 @@ final class LogTail {
       try (var reader = new SegmentReader(disk, logId, number)) {
         var first = reader.header(Addresses.start(number));
         if (first != null) segmentAfter.put(first.previousEnd(), number);
+        else noteFailure(reader);
       }
     }
   }
@@ -112,7 +125,7 @@ final class LogTail {
         if (Addresses.segment(address) != reader.number()) return address;
         var header = reader.header(address);
         if (header == null || !takeBatch(reader, header)) {
-          endsAtBadSector = reader.metBadSector();
+          noteFailure(reader);
           return 0;
         }
         end = header.end();

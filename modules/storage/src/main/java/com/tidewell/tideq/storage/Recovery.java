@@ -66,6 +66,8 @@ final class Recovery {
     var groups = SavedGroup.loadAll(pages);
     var tail = LogTail.read(disk, logId, head, groups);
     String damage = tail.damage();
+    // The error may pass, and be on every replica at once. A shortened log would be for good.
+    tail.checkReadable();
     if (damage != null) damaged(damage);
     sync(tail.lastSegments());
     // Saved at every start: a file that is new each time also gives away a restore in place.

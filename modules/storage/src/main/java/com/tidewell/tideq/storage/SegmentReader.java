@@ -25,7 +25,7 @@ final class SegmentReader implements AutoCloseable {
   private final @Nullable DiskFile file;
   private Bytes window = Bytes.EMPTY;
   private long windowStart;
-  private boolean metBadSector;
+  private @Nullable UncheckedIOException failure;
 
   SegmentReader(Disk disk, long logId, long number) {
     this(disk.openToRead(Segments.name(number)), logId, number);
@@ -49,9 +49,14 @@ final class SegmentReader implements AutoCloseable {
     return file == null ? 0 : file.size();
   }
 
-  /** Whether the device has failed a read. What it would not give reads as zeros. */
-  boolean metBadSector() {
-    return metBadSector;
+  /** The first read that the device has failed, if any. What it would not give reads as zeros. */
+  @Nullable UncheckedIOException failure() {
+    return failure;
+  }
+
+  /** For whoever would give data up for good on seeing those zeros. The error may pass. */
+  void checkReadable() {
+    if (failure != null) throw failure;
   }
 
   /** The segment's first header, whichever log it belongs to. */
@@ -115,8 +120,9 @@ final class SegmentReader implements AutoCloseable {
       try {
         result.position(done).put(from.read(position + done, count).asBuffer());
       } catch (UncheckedIOException e) {
-        if (!metBadSector) LOG.warn("Cannot read {}: {}", Segments.name(number), e.getMessage());
-        metBadSector = true;
+        if (failure != null) continue;
+        LOG.warn("Cannot read {}: {}", Segments.name(number), e.getMessage());
+        failure = e;
       }
     }
     return Bytes.wrap(result.array());

@@ -120,6 +120,7 @@ final class Segments {
     if (segment.bytes == settings.segmentBytes()) return true;
     try (var reader = new SegmentReader(disk, logId, number)) {
       var first = reader.header(Addresses.start(number));
+      if (first == null) reader.checkReadable();
       return first != null && segment.bytes >= first.fileBytes();
     }
   }

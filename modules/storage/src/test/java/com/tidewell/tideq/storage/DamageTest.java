@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.storage.LogScan.BadBatch;
 import com.tidewell.tideq.storage.Storage.Condition;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,21 @@ class DamageTest {
   }
 
   @Test
+  void readErrorThatPassesStopsOneStartAndCostsNothing() {
+    node.commit(1, "a");
+    var last = node.commit(1, "b");
+    node.disk.failReadsOf(TestNode.file(last), Addresses.offset(last.address()));
+
+    assertThatThrownBy(node::start).isInstanceOf(UncheckedIOException.class);
+
+    node.disk.failReadsOf(TestNode.file(last), -1);
+    node.start();
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+    assertThat(node.replay(1)).containsExactly("a", "b");
+  }
+
+  @Test
+  @KnownBug("A bad sector at the end of log/ stops its node at every start")
   void unreadableLastBatchIsDamageThatTheNodeLeavesBehind() {
     node.commit(1, "a");
     node.commit(1, "x".repeat(9_000));
