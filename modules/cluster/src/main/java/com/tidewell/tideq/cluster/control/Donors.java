@@ -58,8 +58,8 @@ final class Donors {
   }
 
   /**
-   * Goes on once the survivor knows of the best copy that this node can find. At least half of the
-   * copies that may be left must be in sight.
+   * Goes on once the survivor knows of the best copy that this node can find. Every node that is not
+   * gone must answer: those in sight may all have borrowed one old copy.
    */
   void recommendTo(Job<?> job, int survivor, Set<Integer> goneNodes, Runnable next) {
     control.surveyAll(
@@ -70,7 +70,7 @@ final class Donors {
                   .map(Member::id)
                   .filter(node -> !survey.isUp(node) && !goneNodes.contains(node))
                   .toList();
-          if (silent.size() > survey.wholeCopies()) {
+          if (!silent.isEmpty()) {
             job.reject(
                 "Nodes %s do not answer, and may have a newer copy of the catalog. Start them, or name them as gone.",
                 silent);

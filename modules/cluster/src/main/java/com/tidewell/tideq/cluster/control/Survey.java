@@ -82,11 +82,6 @@ final class Survey {
     return byNode.values().stream().max(Comparator.comparingLong(Report::restorableRevision));
   }
 
-  /** How many nodes have a copy that the catalog could be restored from. */
-  long wholeCopies() {
-    return byNode.values().stream().filter(report -> report.restorableRevision() > 0).count();
-  }
-
   /** Whether each of the shard's groups has a leader. */
   boolean isLed(int shard) {
     return Groups.of(shard).stream().allMatch(group -> leader(group) != null);

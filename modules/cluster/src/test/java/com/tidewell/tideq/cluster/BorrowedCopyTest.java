@@ -1,0 +1,37 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.api.Queue;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class BorrowedCopyTest {
+  @Test
+  void anOldCopyIsNotTakenThoughWipedNodesHaveBorrowedIt() {
+    var cluster = new TestCluster(1, 6, 2);
+    cluster.network.isolate(3);
+    var queue = cluster.create(1, "jobs");
+    cluster.simulation.runFor(1_000);
+    cluster.kill(1, 2, 4, 5, 6);
+    cluster.wipe(1);
+    cluster.wipe(2);
+    cluster.simulation.runFor(3_000);
+    cluster.network.heal();
+    cluster.start(1, 2);
+    cluster.simulation.runFor(22_000);
+
+    assertThatThrownBy(
+            () -> cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of())))
+        .hasMessageContaining("[4, 5, 6]");
+
+    cluster.start(4, 5);
+    cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(6)));
+    assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 10)))
+        .containsExactly(queue);
+  }
+}
