@@ -1,6 +1,6 @@
 # Accepting the catalog's loss reopened an empty one
 
-**Fixed in part.** A newer copy on a node that is down can still be passed over.
+**Fixed.**
 
 **Found by** an independent tester of the operator's tools. A cluster had grown from three founders, which kept the catalog. They lost their disks and were started empty.
 `accept-loss catalog` then restored revision 0, though the other nodes had whole copies. Those reloaded the empty catalog, and dropped the replicas of healthy shards.
@@ -9,10 +9,13 @@
 
 **Fix.** The node that takes the command first tells the survivor of the newest copy that it can find, and of its node's address. For 15 s the survivor takes no older one.
 It also asks every node that has called it, which still holds if it restarts. And it never reopens an empty catalog: it waits for a copy.
-An old copy on the only running node would do nearly as much harm, so the command is refused unless half of the copies that may be left are in sight.
+An old copy on the only running node would do nearly as much harm, so the command is refused while any node is silent and not named as gone.
 
 **Test.** `BrokenRestorationTest.replicasThatWereAllWipedRestoreTheCatalogFromNodesThatJoined` and `anOldCopyIsNotTakenWhileMostOthersAreOutOfSight` failed before.
 
-**Cost.** A new order between nodes, and one more survey. If the best donor dies just then, the catalog opens 15 s later.
+**Cost.** Every node must be started or named. A new order between nodes, and one more survey. If the best donor dies just then, the catalog opens 15 s later.
 
-**What is left.** A newer copy on one of a few nodes that are down is not waited for, and the preview does not name the copy. Start every node that you can first. `anOldCopyIsNotTakenWhileTheOnlyNewerOneIsOutOfSight` is expected to fail.
+**What failed first.** We asked only that half of the copies be in sight. Another independent tester showed that wiped nodes borrow an old copy within seconds, so it counted three times, and queues on sound shards vanished.
+No count is safe, since the one silent node can have the newest. `BorrowedCopyTest` and `anOldCopyIsNotTakenWhileTheOnlyNewerOneIsOutOfSight` failed before. Two older tests now name their dead node as gone.
+
+**What is left.** The preview does not name the copy.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.Ports;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -75,13 +74,12 @@ class BrokenRestorationTest {
         .hasMessageContaining("[4, 5, 6]");
 
     cluster.start(4, 5);
-    cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+    cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2, 6)));
     assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 10)))
         .containsExactly(queue);
   }
 
   @Test
-  @KnownBug("accept-loss catalog does not wait for a newer copy on a node that is down")
   void anOldCopyIsNotTakenWhileTheOnlyNewerOneIsOutOfSight() {
     var cluster = new TestCluster(1, 5, 1);
     cluster.create(1, "jobs");
@@ -124,7 +122,7 @@ class BrokenRestorationTest {
     cluster.simulation.runFor(30_000);
     // The crash may also come before the loss is accepted.
     if (accepted.isCompletedExceptionally())
-      cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+      cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2, 4)));
 
     return cluster.on(3, node -> node.directory().list(ACCOUNT, "", "", 2000));
   }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
@@ -83,7 +84,7 @@ class DamageTest {
     var last = node.commit(1, "b");
     node.disk.failReadsOf(TestNode.file(last), Addresses.offset(last.address()));
 
-    node.start();
+    assertThatCode(node::start).doesNotThrowAnyException();
     assertThat(node.storage.condition()).isEqualTo(Condition.DAMAGED);
     assertThat(node.replay(1)).startsWith("a").doesNotContain("b");
     node.acknowledge();

@@ -58,8 +58,8 @@ final class Donors {
   }
 
   /**
-   * Goes on once the survivor knows of the best copy that this node can find. Every node that is not
-   * gone must answer: those in sight may all have borrowed one old copy.
+   * Goes on once the survivor knows of the best copy that this node can find. Every node that is
+   * not gone must answer: those in sight may all have borrowed one old copy.
    */
   void recommendTo(Job<?> job, int survivor, Set<Integer> goneNodes, Runnable next) {
     control.surveyAll(
