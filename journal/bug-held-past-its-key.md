@@ -12,6 +12,9 @@
 
 **Test.** `SharedKeyTest.aFirstAttemptThatAProxyHeldBackForAsLongAsItsSignatureLastsDoesNothing` failed without the second table.
 
+**What that missed.** An independent tester lost 20 of 20 messages to a held purge whose retry had succeeded on an empty queue, soon after a deletion of its name. Such a retry makes no mark but a bar, and only marks were kept for longer.
+Bars now are too. `HeldPurgeTest` failed before.
+
 **What is open.** `aFirstAttemptUnderADoubtfulIdThatAProxyHeldBackForMinutesIsNotStoredAgain` is expected to fail.
 
 | Case | Why |

@@ -19,7 +19,7 @@ final class Marks {
   private static final long PERIOD_MILLIS = 16_000;
 
   /** No request has this tag. */
-  private static final long BAR = 1L << 62;
+  static final long BAR = 1L << 62;
 
   private final DedupTable dedup;
 

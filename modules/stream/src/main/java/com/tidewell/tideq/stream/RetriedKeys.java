@@ -16,7 +16,25 @@ record RetriedKeys(DedupTable table) {
 
   /** Sends may fill only half of the table, since a late purge does more harm. */
   void keep(Use use, long subject, Stream.Key key, long sequence, long nowMillis) {
+    keep(use, Scoped.of(use, subject, key), sequence, nowMillis);
+  }
+
+  /** For a mark whose retry was locked out. */
+  void bar(long subject, Stream.Key key, long nowMillis) {
+    keep(Use.MARK, barOf(subject, key), 0, nowMillis);
+  }
+
+  boolean isBarred(long subject, Stream.Key key, long nowMillis) {
+    return !AttemptTag.isDoubtful(key.attempt())
+        && !table.withHash(barOf(subject, key), nowMillis).isEmpty();
+  }
+
+  private void keep(Use use, Scoped key, long sequence, long nowMillis) {
     int mostKeys = DedupWindow.RETRIED.mostKeys / (use == Use.MARK ? 1 : 2);
-    if (table.size() < mostKeys) table.add(Scoped.of(use, subject, key), sequence, nowMillis);
+    if (table.size() < mostKeys) table.add(key, sequence, nowMillis);
+  }
+
+  private static Scoped barOf(long subject, Stream.Key key) {
+    return Scoped.of(Use.MARK, subject, key).apart(Marks.BAR);
   }
 }

@@ -138,9 +138,12 @@ final class StreamState {
   private StreamOutcome markUnlessRetried(Command.Mark mark, long timeMillis) {
     var retry = retried.find(DedupTable.Use.MARK, mark.subject(), mark.key(), timeMillis);
     if (retry != null) return retry;
+    if (retried.isBarred(mark.subject(), mark.key(), timeMillis)) return Refused.LOCKED_OUT;
     var subject = index.subject(mark.subject());
     var outcome = marks.apply(mark, subject.last, obstacle(subject, mark.version()), timeMillis);
-    if (mark.key().attempt() == AttemptTag.RETRY && outcome instanceof Done done)
+    if (mark.key().attempt() != AttemptTag.RETRY) return outcome;
+    if (outcome == Refused.LOCKED_OUT) retried.bar(mark.subject(), mark.key(), timeMillis);
+    else if (outcome instanceof Done done)
       retried.keep(DedupTable.Use.MARK, mark.subject(), mark.key(), done.sequence(), timeMillis);
     return outcome;
   }
