@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.SimNetwork;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +125,26 @@ class FailoverTest {
     cluster.network.heal();
 
     assertThat(bodies(cluster.finish(poll))).containsExactly("job");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaThatKnowsNoLeaderIsNotTakenForAWayToTheShard(boolean isOwn) {
+    var wider = new TestCluster(3, 6, 1);
+    var jobs = wider.create(GATEWAY, "jobs");
+    int apart = wider.hosts(0).getLast();
+    int caller = isOwn ? apart : GATEWAY;
+    wider.send(caller, jobs, "before");
+    for (int replica : wider.hosts(0).subList(0, 2)) {
+      for (int node : List.of(apart, caller)) {
+        wider.network.cut(replica, node);
+        wider.network.cut(node, replica);
+      }
+    }
+
+    wider.send(caller, jobs, "cut off");
+
+    assertThat(wider.drain(caller, jobs)).containsExactlyInAnyOrder("before", "cut off");
   }
 
   @Test

@@ -41,7 +41,7 @@ final class LeaderCache {
   /** The most that the leader has reported. See {@link Beacon#dismissals}. */
   private int dismissals;
 
-  /** When a replica was last heard with no relay. */
+  /** When the leader, or another node that follows one, was last heard with no relay. */
   private long directMillis = NEVER;
 
   /** When the first probe was sent that no leader has answered. */
@@ -69,7 +69,7 @@ final class LeaderCache {
     return unansweredMillis == NEVER ? 0 : nowMillis - unansweredMillis;
   }
 
-  /** Whether no replica answers probes, so that none could be the relay. */
+  /** Whether no replica that answers probes could be the relay. */
   boolean isCutFromAll(long nowMillis) {
     return Math.min(ignoredMillis(nowMillis), nowMillis - directMillis) > RELAY_AFTER_MILLIS;
   }
@@ -100,14 +100,10 @@ final class LeaderCache {
 
   /** Takes the word of a node that does not lead. */
   void disclaimed(Beacon beacon, long nowMillis, int self) {
-    if (beacon.via == 0) directMillis = nowMillis;
+    boolean isWayToLeader = beacon.via == 0 && beacon.leader != 0 && beacon.sender != self;
+    if (isWayToLeader) directMillis = nowMillis;
     if (beacon.term < term) return;
-    boolean canRelay =
-        beacon.via == 0
-            && beacon.leader != 0
-            && beacon.leader != self
-            && beacon.sender != self
-            && beacon.sender != via;
+    boolean canRelay = isWayToLeader && beacon.leader != self && beacon.sender != via;
     if (beacon.sender == node) {
       redirect(0, 0);
     } else if (canRelay && ignoredMillis(nowMillis) > RELAY_AFTER_MILLIS) {
