@@ -1,6 +1,6 @@
 # A dead host's replacement, with an equal and empty disk, never got a large shard
 
-**Fixed.**
+**Fixed in part.** A host that was fuller than its peers still cannot be replaced by its equal.
 
 **Found by** an independent tester of [the fix for moves that filled their targets](bug-moves-filled-their-targets.md). One queue took 152 of 400 MiB on each of three nodes. After `join --replaces`, its shard stayed on two replicas, and `status` advised what had just been done.
 
@@ -13,3 +13,14 @@
 **Test.** `RoomForMovesTest.replacementWithAnEqualDiskGetsAShardThatFillsHalfOfIt`. It failed before.
 
 **Cost.** A repair may leave its target with less room than before. `status` still does not say that a shard fits nowhere.
+
+## Open: the fullest host
+
+**Found by** an independent tester of this fix, in 2 of 2 runs. Of five nodes with 400 MiB, one held two shards of 125 MiB, and its peers one each. It died.
+Its equal took one shard, and in 60 s not the other, with 272 MiB free. That shard stayed on two replicas. With shards of 60 MiB it took both.
+
+**Cause.** `Planner.hasRoom` takes its slack from the replicas that stay. They have the dead node's room only if all hold the same shards.
+
+**Likely fix.** Ask a named replacement only for the shard's bytes. No fix was tried.
+
+**Test.** `RoomForMovesTest.replacementOfTheFullestHostWithAnEqualDiskGetsAllThatItHeld` is expected to fail.

@@ -1,12 +1,12 @@
 # After one step of all clocks, every restart of a node failed calls on the others
 
-**Fixed in part.** One restart still does so, if it comes within 135 s of a step or the step was over 10 s forward.
+**Fixed in part.** One restart still does so, if it comes within 135 s of a step or the step was over 10 s forward. After a shorter step, it [fails some kinds of call](#open-a-leap-ages-new-calls).
 
 **Found by** an independent tester of the core. All wall clocks were stepped by 2 s, once. At each later restart of a node, the others closed their client connections and failed 204 to 296 sends.
 
 **Cause.** When two counts meet, `ClusterClock` asks whether they agree on the time of day, since a sleeper does not. It compared the time of day at each process's start plus the time since. That follows no step, so the old processes disagreed with every new one.
 
-**Fix.** Frames also carry the present time of day, and the sum of its forward steps, which `TimeOfDay` watches for. If only the present times agree, each side leaps by that sum, once. A leap ages the calls under way by no more than the step, and fails none.
+**Fix.** Frames also carry the present time of day, and the sum of its forward steps, which `TimeOfDay` watches for. If only the present times agree, each side leaps by that sum, once. A leap ages the calls under way by no more than the step, and closes no connection.
 
 **Why not compare only the present times,** as the tester suggested. A guest's wall clock is often set right as it wakes. It then agrees with a restarted peer's, and the sleep would be hidden. To the node, a step forward and such a sleep are the same history, so it must allow for the sleep.
 
@@ -22,3 +22,14 @@ The node sees the same as after a step of all clocks, so no safe rule makes that
 `aWallClockThatIsSetRightOnWakingHidesNoSuspension` and `aShortSleepThatOnlyAWallClockShowedIsCountedByAllSleepers` fail if only the present times are compared.
 
 **Cost.** 16 more bytes and one reading of the wall clock for each frame (peer protocol 6). The effect on throughput was not measured.
+
+## Open: a leap ages new calls
+
+**Found by** an independent tester of this fix. All clocks were stepped by 9 s, and 140 s later one node was restarted.
+For 2 s the others gave 503 to sends to a queue that had been deleted and created again (33 calls), and to changes that shorten a lease (83 and 108 in two other runs). With no step, none failed.
+
+**Cause.** `Connections` dates a request by a sweep up to 2 s ago, and so from before the leap. It then seems 9 s old, and counts as held up.
+
+**Likely fix.** Sweep sooner after a leap, which shortens the 2 s. It cannot end them, since a request that waited in the kernel through a real sleep looks the same. No fix was tried.
+
+**Test.** `RestartAfterAStepTest.restartLongAfterAShortStepFailsNoSendToAQueueThatWasCreatedAgain` is expected to fail.

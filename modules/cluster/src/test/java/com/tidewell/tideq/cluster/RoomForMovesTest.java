@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Moves toward nodes that have little room. */
@@ -57,6 +59,55 @@ class RoomForMovesTest {
     cluster.eventually(120_000, () -> cluster.hosts(0).equals(List.of(1, 2, 4)));
     cluster.send(4, queue, LARGE);
     assertThat(cluster.drain(4, queue)).hasSize(501);
+  }
+
+  @Test
+  void replacementOfAHostWithTwoShallowShardsGetsAllThatItHeld() {
+    assertThat(shortShardsAfterReplacingTheFullestHost(100)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("The replacement of the fullest host can leave a shard on two replicas")
+  void replacementOfTheFullestHostWithAnEqualDiskGetsAllThatItHeld() {
+    assertThat(shortShardsAfterReplacingTheFullestHost(360)).isEmpty();
+  }
+
+  /** Two shards that share only that host get so many messages each. */
+  private static List<Integer> shortShardsAfterReplacingTheFullestHost(int messages) {
+    var cluster = new TestCluster(1, 5, 5);
+    cluster.kill(1, 2, 3, 4, 5);
+    for (int node = 1; node <= 5; node++) cluster.disk(node).setCapacity(8 << 20);
+    cluster.start(1, 2, 3, 4, 5);
+    cluster.awaitReady();
+    var queues = cluster.queueOnEachShard(1);
+    int other =
+        IntStream.range(1, 5)
+            .filter(shard -> sharedWithShardZero(cluster, shard).size() == 1)
+            .findFirst()
+            .orElseThrow();
+    int fullest = sharedWithShardZero(cluster, other).getFirst();
+    for (int i = 0; i < messages; i++) {
+      cluster.send(1, queues.getFirst(), LARGE);
+      cluster.send(1, queues.get(other), LARGE);
+      cluster.simulation.runFor(40);
+    }
+    cluster.simulation.runFor(25_000);
+
+    cluster.kill(fullest);
+    int via = cluster.running().getFirst();
+    cluster.join(via, 6, "");
+    cluster.kill(6);
+    cluster.disk(6).setCapacity(8 << 20);
+    cluster.start(6);
+    cluster.simulation.runFor(3_000);
+    cluster.on(via, node -> node.admin().setDraining(fullest, true));
+    cluster.simulation.runFor(120_000);
+
+    return IntStream.range(0, 5).filter(shard -> cluster.hosts(shard).size() < 3).boxed().toList();
+  }
+
+  private static List<Integer> sharedWithShardZero(TestCluster cluster, int shard) {
+    return cluster.hosts(shard).stream().filter(cluster.hosts(0)::contains).toList();
   }
 
   @Test

@@ -545,6 +545,48 @@ class SalvageTest {
   }
 
   @Test
+  void wideTaskMovesNothingNewFromASalvagedPartWhileItsLeaderStays() {
+    assertThat(movedByATaskThatOutlivesALoss(false)).contains("old").doesNotContain("new");
+  }
+
+  @Test
+  @KnownBug("After accept-loss, a wide queue's move task can take newer messages")
+  void wideTaskMovesNothingNewFromASalvagedPartAfterAChangeOfLeader() {
+    assertThat(movedByATaskThatOutlivesALoss(true)).doesNotContain("new");
+  }
+
+  private List<String> movedByATaskThatOutlivesALoss(boolean leaderChanges) {
+    var wide =
+        cluster.<Queue>on(
+            1, node -> node.directory().update(ACCOUNT, healthy, old -> old.withWidth(2)));
+    for (int i = 0; i < 100; i++) cluster.send(2, wide, "old");
+    var target =
+        Stream.iterate(0, i -> i + 1)
+            .map(i -> cluster.create(1, "target-" + i))
+            .filter(queue -> TestCluster.shardOf(queue) != SHARD)
+            .findFirst()
+            .orElseThrow();
+    var order = new WideRedrives.Order(7, 0, target, 2);
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    cluster.simulation.runFor(2_000);
+    loseFirstDisk();
+    acceptLoss();
+    awaitSalvage();
+    var salvaged = queue(healthy);
+    cluster.on(
+        2, node -> node.queues().call(salvaged, salvaged.parts().getLast(), cluster.sendOf("new")));
+
+    if (leaderChanges) {
+      int leader = cluster.leader(TestCluster.shardOf(salvaged));
+      cluster.kill(leader);
+      cluster.start(leader);
+    }
+    cluster.simulation.runFor(200_000);
+
+    return cluster.drain(2, target);
+  }
+
+  @Test
   void statusCountsTheQueuesThatAreStillClosed() {
     acceptLoss();
     assertThat(cluster.status(2).shards().get(SHARD).closedQueues()).isPositive();

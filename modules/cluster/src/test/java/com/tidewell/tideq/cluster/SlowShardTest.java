@@ -8,10 +8,12 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +111,52 @@ class SlowShardTest {
     var received = cluster.finish(cluster.poll(4, queue, 0));
 
     assertThat(TestCluster.bodies(received)).containsExactly("job");
+  }
+
+  @Test
+  void stalledShardThatNobodyCallsFailsNoLargeReceiveOfASoundOne() {
+    assertThat(largeReceiveBesideAStalledShard(0)).isCompleted();
+  }
+
+  @Test
+  @KnownBug("A stalled shard can fail large receives on its leader's other shards")
+  void receivesOnAStalledShardLeaveRoomForLargeRepliesOfASoundOne() {
+    assertThat(largeReceiveBesideAStalledShard(10)).isCompleted();
+  }
+
+  private static CompletableFuture<Reply.Messages> largeReceiveBesideAStalledShard(int workers) {
+    var cluster = new TestCluster(3, 5, 5);
+    var queues = cluster.queueOnEachShard(1);
+    cluster.simulation.runFor(15_000);
+    int leader = cluster.leader(0);
+    int other =
+        IntStream.range(1, queues.size())
+            .filter(shard -> cluster.hosts(shard).contains(leader))
+            .filter(shard -> !cluster.hosts(shard).equals(cluster.hosts(0)))
+            .findFirst()
+            .orElseThrow();
+    var sound = queues.get(other);
+    var busy =
+        Stream.iterate(0, i -> i + 1)
+            .map(i -> cluster.create(leader, "busy-" + i))
+            .filter(queue -> TestCluster.shardOf(queue) == 0)
+            .limit(workers)
+            .toList();
+    String large = "x".repeat(100_000);
+    cluster.send(leader, sound, large);
+    for (var queue : busy) for (int i = 0; i < 10; i++) cluster.send(leader, queue, large);
+    cluster.passLead(other, leader);
+    for (int node : cluster.hosts(0)) {
+      if (node != leader) cluster.disk(node).setLatency(8_000_000, 8_100_000);
+    }
+    for (var queue : busy) {
+      var _ = cluster.poll(leader, queue, 0);
+      cluster.simulation.runFor(50);
+    }
+
+    var received = cluster.poll(leader, sound, 0);
+    cluster.simulation.runFor(3_000);
+    return received;
   }
 
   @Test

@@ -20,6 +20,7 @@ final class ManualLoop implements Loop {
   private final RandomGenerator random = new SplittableRandom(1);
   private long nowMillis;
 
+  private long steppedMillis;
   private final ClusterClock clusterClock = new ClusterClock(this::nowMillis, this::wallMillis);
   IntPredicate keptClients = _ -> true;
   Executor executor = Runnable::run;
@@ -52,7 +53,11 @@ final class ManualLoop implements Loop {
 
   @Override
   public long wallMillis() {
-    return START_WALL_MILLIS + nowMillis;
+    return START_WALL_MILLIS + nowMillis + steppedMillis;
+  }
+
+  void stepWallClock(long millis) {
+    steppedMillis += millis;
   }
 
   @Override

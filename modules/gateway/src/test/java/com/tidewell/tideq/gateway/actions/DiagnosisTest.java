@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.gateway.actions.Diagnosis.Condition;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,16 @@ class DiagnosisTest {
             "No leader, so calls fail: shard 1",
             "Down: node 3",
             "One more failure would stop: shards catalog, 0");
+  }
+
+  @Test
+  @KnownBug("status can say that every queue is served while a shard commits nothing")
+  void aShardWhoseOnlyFollowerHasNoRoomToCatchUpIsNotCalledServed() {
+    status.withObject("/nodes/1").put("up", false);
+    status.withObject("/nodes/2/vitals").put("diskFull", 1).put("diskShort", 1);
+    status.withObject("/shards/0/stream/replicas/2").put("cutOff", true).put("lag", 500);
+
+    assertThat(problems()).noneMatch(problem -> problem.contains("still served"));
   }
 
   @Test
