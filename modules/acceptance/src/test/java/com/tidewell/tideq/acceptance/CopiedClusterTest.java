@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +44,23 @@ class CopiedClusterTest {
     }
   }
 
+  /** Its settings are those of a copy of node 1 that runs while the original is stopped. */
+  @Test
+  void aFounderThatKeepsTheOthersAddressesGetsNoLinkWithThem() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1")) {
+      cluster.stop(1);
+      var moved = "127.0.0.1:" + FreePorts.take(1);
+      edit(cluster, 1, text -> text.replace(peerOf(cluster, 1), moved));
+      cluster.restart(1);
+
+      var log = cluster.nodeDir(2).resolve("node.log");
+      DevCluster.await("node 2 has refused it", () -> read(log).contains("a copy of the cluster"));
+
+      assertThat(isUp(cluster, 2, 1)).isFalse();
+      assertThat(isUp(cluster, 2, 3)).isTrue();
+    }
+  }
+
   @Test
   void joinedNodesThatHaveMovedReachEachOther() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
@@ -57,6 +75,9 @@ class CopiedClusterTest {
                   .formatted(node, peer)));
 
       for (int node : moves.keySet()) cluster.stop(node);
+      cluster.stop(1);
+      edit(cluster, 1, text -> text + setting);
+      cluster.restart(1);
       for (int node : moves.keySet()) {
         var old = peerOf(cluster, node);
         edit(cluster, node, text -> text.replace(old, moves.get(node)) + setting);
@@ -88,6 +109,14 @@ class CopiedClusterTest {
 
       assertThat(shown.path("role").asString()).isEqualToIgnoringCase("draining");
       assertThat(shown.path("endpoint").asString()).isEqualTo("http://new4:9324");
+    }
+  }
+
+  private static String read(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -100,7 +100,7 @@ public final class Node {
             spec.shards(),
             spec.cellSize(),
             CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()));
-    admission.follow(catalog.revocations());
+    admission.follow(catalog);
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
     var budget = new Budget(requestBytes);

@@ -24,8 +24,7 @@ final class PeerAddresses implements Mesh.AddressBook {
   /** Gives the last known address, and looks again for the next time. */
   @Override
   public @Nullable InetSocketAddress addressOf(int peer) {
-    var source = node;
-    var name = source == null ? null : source.peerAddress(peer);
+    var name = nameOf(peer);
     if (name == null) return null;
     var address = NodeConfig.address("peer", name);
     if (InetAddresses.isInetAddress(address.getHost())) return resolve(address);
@@ -37,6 +36,16 @@ final class PeerAddresses implements Mesh.AddressBook {
       });
     }
     return resolved.get(name);
+  }
+
+  @Override
+  public boolean knows(int peer) {
+    return nameOf(peer) != null;
+  }
+
+  private @Nullable String nameOf(int peer) {
+    var source = node;
+    return source == null ? null : source.peerAddress(peer);
   }
 
   private static InetSocketAddress resolve(HostAndPort address) {

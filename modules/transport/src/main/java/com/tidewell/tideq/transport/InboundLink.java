@@ -17,6 +17,11 @@ final class InboundLink extends LinkHandler {
   /** Present once it has been offered this connection. */
   private @Nullable OutboundLink wayBack;
 
+  private boolean admitted;
+
+  /** Whether it was admitted while this node knew no address at which to call it back. */
+  private boolean onTrust;
+
   InboundLink(Mesh mesh, Outbox outbox, Strangers strangers) {
     super(mesh, outbox, LinkSecurity.End.LISTENER);
     this.strangers = strangers;
@@ -26,6 +31,36 @@ final class InboundLink extends LinkHandler {
   @Override
   void onHello(Channel channel, Hello hello) {
     strangers.recognise(channel);
+    var callBack = mesh.peer(hello.from()).callBack();
+    onTrust = !mesh.knows(hello.from());
+    if (onTrust || callBack.hasReached(peersProcess())) {
+      admit(channel, hello);
+      return;
+    }
+    var thread = outbox().thread();
+    callBack.call(outbox(), () -> thread.execute(() -> calledBack(channel, hello, callBack)));
+  }
+
+  @Override
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  private void calledBack(Channel channel, Hello hello, CallBack callBack) {
+    if (!channel.isOpen()) return;
+    if (callBack.hasReached(peersProcess())) {
+      admit(channel, hello);
+      return;
+    }
+    mesh.complain(
+        channel.remoteAddress(),
+        "it calls itself node %d, and does not answer at that node's address, so it may belong to a copy of the cluster. If the node has moved, correct 'founders' or 'movedNodes' in node.yaml"
+            .formatted(hello.from()));
+    close(channel);
+  }
+
+  private void admit(Channel channel, Hello hello) {
+    admitted = true;
     expectBatches(channel);
     var reader = mesh.outbox(Math.floorMod(hello.thread(), mesh.group().size()));
     var thread = reader.thread();
@@ -48,6 +83,7 @@ final class InboundLink extends LinkHandler {
   void onFrame(Channel channel, Hello hello, Decoder frame) {
     var met = meeting;
     if (met == null) throw new MalformedException("messages before the greeting");
+    if (onTrust && mesh.knows(hello.from())) part(channel);
     // Only its first batch shows that the dialler has dealt with our greeting.
     // The sender may have kept its own connection, and lost that since.
     if (wayBack == null ? isWayBack(hello) : !wayBack.isOpen()) {

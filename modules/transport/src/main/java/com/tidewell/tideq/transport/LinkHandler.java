@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  * of use or for a new greeting.
  */
 abstract class LinkHandler extends ChannelInboundHandlerAdapter {
-  private static final long HELLO_TIMEOUT_MILLIS = 3_000;
+  static final long HELLO_TIMEOUT_MILLIS = 3_000;
 
   private final Mesh mesh;
   private final End end;
   private final Intake intake;
   private final UnsentBudget.Charge unsent;
   private final Frames frames = new Frames();
-  private final Bytes ownChallenge = LinkSecurity.newChallenge();
+  private final Bytes ownChallenge;
   private final Batch batch = new Batch();
 
   /** That of the thread which reads the connection. */
@@ -48,6 +48,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
     this.outbox = outbox;
     this.mesh = mesh;
     this.end = end;
+    ownChallenge = mesh.newChallenge();
     intake = new Intake(mesh.group());
     unsent = mesh.unsent().new Charge();
   }
@@ -57,6 +58,20 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   abstract void onHello(Channel channel, Hello hello);
 
   abstract void onFrame(Channel channel, Hello hello, Decoder frame);
+
+  /** Whether the process that has said hello counts as its node, and so is missed when it goes. */
+  boolean isAdmitted() {
+    return true;
+  }
+
+  /** Known from the challenge on. */
+  final long peersProcess() {
+    return LinkSecurity.processOf(requireNonNull(peersChallenge));
+  }
+
+  final Outbox outbox() {
+    return outbox;
+  }
 
   /** Readies the channel for batches, which are larger than anything before them. */
   static void expectBatches(Channel channel) {
@@ -154,7 +169,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void channelInactive(ChannelHandlerContext context) {
-    if (hello != null && !parted) mesh.switchboard().linkLost(hello.from());
+    if (hello != null && !parted && isAdmitted()) mesh.switchboard().linkLost(hello.from());
   }
 
   @Override

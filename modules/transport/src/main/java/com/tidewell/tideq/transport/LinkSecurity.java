@@ -37,6 +37,10 @@ public final class LinkSecurity {
   static final int CHALLENGE_BYTES = 16;
 
   private static final int PROOF_BYTES = 32;
+
+  /** How many of a challenge's first 64 bits are random. */
+  private static final int NONCE_BITS = 16;
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final HashFunction mac;
@@ -61,10 +65,21 @@ public final class LinkSecurity {
     return new LinkSecurity(secret, tls, tlsOnLoopback);
   }
 
-  static Bytes newChallenge() {
-    var challenge = new byte[CHALLENGE_BYTES];
-    RANDOM.nextBytes(challenge);
-    return Bytes.wrap(challenge);
+  /** A name for this run of a node, which is not negative. */
+  static long newProcess() {
+    return RANDOM.nextLong() >>> NONCE_BITS;
+  }
+
+  /** The name of the process, and 80 random bits. */
+  static Bytes newChallenge(long process) {
+    return new Encoder(CHALLENGE_BYTES)
+        .fixed64(process << NONCE_BITS | RANDOM.nextInt(1 << NONCE_BITS))
+        .fixed64(RANDOM.nextLong())
+        .toBytes();
+  }
+
+  static long processOf(Bytes challenge) {
+    return new Decoder(challenge).fixed64() >>> NONCE_BITS;
   }
 
   boolean allows(SocketAddress peer) {

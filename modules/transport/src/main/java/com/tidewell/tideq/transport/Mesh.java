@@ -1,11 +1,13 @@
 package com.tidewell.tideq.transport;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Switchboard;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,12 +23,19 @@ public final class Mesh {
   @FunctionalInterface
   public interface AddressBook {
     @Nullable InetSocketAddress addressOf(int node);
+
+    /** Whether it has an address for that node, even if that is a name which does not resolve. */
+    default boolean knows(int node) {
+      return addressOf(node) != null;
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
   private static final long IDLE_MILLIS = 60_000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
   private final LinkSecurity security;
+  private final long process = LinkSecurity.newProcess();
   private final long idleMillis;
   private final RateLimiter complaints = RateLimiter.create(1);
   private final int self;
@@ -110,6 +119,25 @@ public final class Mesh {
     if (complaints.tryAcquire()) LOG.warn("No link with {}: {}", peer, reason);
   }
 
+  /** A channel that is yet to be connected to that address, or null if none can be had. */
+  @Nullable Channel newDialler(InetSocketAddress address) {
+    Channel channel;
+    try {
+      channel = Sockets.newLink();
+    } catch (ChannelException e) {
+      // The system is out of files. To the layers above that is one more lost message.
+      complain(address, e.toString());
+      return null;
+    }
+    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    security.protect(channel, LinkSecurity.End.DIALLER, address);
+    return channel;
+  }
+
+  Bytes newChallenge() {
+    return LinkSecurity.newChallenge(process);
+  }
+
   Hello hello(int peer, int thread, LinkKind kind) {
     return new Hello(self, peer, thread, greeter.greeting(peer), kind);
   }
@@ -160,6 +188,10 @@ public final class Mesh {
     more.put(node, added);
     peers = more;
     return added;
+  }
+
+  boolean knows(int node) {
+    return addresses.knows(node);
   }
 
   @Nullable InetSocketAddress address(int node) {

@@ -8,7 +8,6 @@ import com.tidewell.tideq.base.Greeter.Meeting;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.base.Ports;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ConnectTimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * cost no packets of their own. If both ends have dialled, the lower ID's is kept.
  */
 final class OutboundLink {
-  private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final long REDIAL_MILLIS = 50;
   private static final int LOOKS_TO_BE_IDLE = 4;
 
@@ -172,20 +170,12 @@ final class OutboundLink {
     redialAtMillis = nowMillis + REDIAL_MILLIS;
     var address = mesh.address(peer);
     if (address == null) return;
-    Channel dialled;
-    try {
-      dialled = Sockets.newLink();
-    } catch (ChannelException e) {
-      // The system is out of files. To the layers above that is one more lost message.
-      mesh.complain(address, e.toString());
-      return;
-    }
+    var dialled = mesh.newDialler(address);
+    if (dialled == null) return;
     channel = dialled;
-    dialled.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     if (kind == LinkKind.BULK) LinkHandler.expectBatches(dialled);
     var answers = new Answers();
     dialled.pipeline().addLast(answers);
-    mesh.security().protect(dialled, LinkSecurity.End.DIALLER, address);
     thread.adopt(
         dialled,
         () -> {
@@ -238,6 +228,7 @@ final class OutboundLink {
     void onHello(Channel answered, Hello hello) {
       if (hello.from() != peer)
         throw new MalformedException("node " + hello.from() + " answers for node " + peer);
+      mesh.peer(peer).callBack().reached(peersProcess());
       thread.guard(() -> {
         var met = mesh.greeter().meet(peer, said, hello.greeting());
         mesh.greeter()

@@ -16,6 +16,7 @@ final class Peer {
   private final int node;
   private final OutboundLink[] bulk;
   private final OutboundLink[] urgent;
+  private final CallBack callBack;
   private volatile int activeThreads = 1;
 
   Peer(Mesh mesh, int node) {
@@ -23,6 +24,11 @@ final class Peer {
     this.node = node;
     bulk = links(LinkKind.BULK);
     urgent = links(LinkKind.URGENT);
+    callBack = new CallBack(mesh, node);
+  }
+
+  CallBack callBack() {
+    return callBack;
   }
 
   /** Takes what the last frame from that node said. */

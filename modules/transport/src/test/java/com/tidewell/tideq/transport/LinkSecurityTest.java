@@ -137,12 +137,12 @@ class LinkSecurityTest {
   void aHelloIsGoodForOneChallengeAndOneEndOnly() {
     var security = LinkSecurity.loopbackOnly(TestNetwork.SECRET);
     var channel = new EmbeddedChannel();
-    var challenge = LinkSecurity.newChallenge();
+    var challenge = LinkSecurity.newChallenge(1);
     var signed = security.sign(End.DIALLER, challenge, HELLO);
 
     assertThat(security.verify(channel, End.DIALLER, challenge, signed)).isEqualTo(HELLO);
     assertThatThrownBy(
-            () -> security.verify(channel, End.DIALLER, LinkSecurity.newChallenge(), signed))
+            () -> security.verify(channel, End.DIALLER, LinkSecurity.newChallenge(1), signed))
         .hasMessageContaining("secret");
     assertThatThrownBy(() -> security.verify(channel, End.LISTENER, challenge, signed))
         .hasMessageContaining("secret");

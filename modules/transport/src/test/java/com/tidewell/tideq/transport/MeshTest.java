@@ -295,6 +295,7 @@ class MeshTest {
   void aNodeWhoseDiallingIsNeverAnsweredUsesThePeersConnection() throws Exception {
     var one = network.start(1);
     var two = network.start(2);
+    one.callBack(2);
     try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       network.addresses.put(2, (InetSocketAddress) silent.getLocalSocketAddress());
       one.send(2, Bytes.utf8("lost"));
@@ -310,6 +311,7 @@ class MeshTest {
   void aProbeDoesNotPassWhereACallCannot() throws Exception {
     var one = network.start(1);
     var two = network.start(2);
+    one.callBack(2);
     try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       network.addresses.put(2, (InetSocketAddress) silent.getLocalSocketAddress());
       two.sendUrgent(1, TestNetwork.OTHER_PORT, Bytes.utf8("heartbeat"));
@@ -326,6 +328,7 @@ class MeshTest {
   void answersTakeAnyOpenLinkWhileTheirOwnCannotBeDialled() throws Exception {
     var one = network.start(1, 3, 3);
     var two = network.start(2, 3, 3);
+    one.callBack(2);
     try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       network.addresses.put(2, (InetSocketAddress) silent.getLocalSocketAddress());
       two.sendUrgent(1, TestNetwork.OTHER_PORT, Bytes.EMPTY);

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
@@ -45,6 +46,14 @@ final class TestNetwork implements AutoCloseable {
 
   Node start(int id, LinkSecurity security) throws IOException {
     return new Node(id, security, 2, 1);
+  }
+
+  /** Starts a second process with that node's ID, at an address that nobody has for it. */
+  Node startCopyOf(int id) throws IOException {
+    var original = requireNonNull(addresses.get(id));
+    var copy = start(id);
+    addresses.put(id, original);
+    return copy;
   }
 
   Node startWithOneLoop(int id) throws IOException {
@@ -98,6 +107,16 @@ final class TestNetwork implements AutoCloseable {
               mesh.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), MAX_STRANGERS)
                   .localAddress();
       addresses.put(id, address);
+    }
+
+    /** Finds out which process that node is, as any earlier link would have, and opens none. */
+    void callBack(int node) {
+      var done = new CompletableFuture<Boolean>();
+      var outbox = mesh.outbox(0);
+      outbox
+          .thread()
+          .execute(() -> mesh.peer(node).callBack().call(outbox, () -> done.complete(true)));
+      done.join();
     }
 
     void send(int to, Bytes message) {

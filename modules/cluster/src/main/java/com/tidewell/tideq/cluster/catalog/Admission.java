@@ -34,6 +34,8 @@ public final class Admission implements Greeter {
   /** Set late, since the catalog needs the network, and the network its greeter. */
   private volatile @Nullable Revocations revocations;
 
+  private volatile @Nullable Topology topology;
+
   public Admission(int self, List<Member> founders, Greeter inner) {
     this.self = self;
     site = Site.of(founders);
@@ -41,8 +43,9 @@ public final class Admission implements Greeter {
   }
 
   /** Call it before the node is reachable. */
-  public void follow(Revocations source) {
-    revocations = source;
+  public void follow(Catalog catalog) {
+    revocations = catalog.revocations();
+    topology = catalog.topology();
   }
 
   @Override
@@ -52,13 +55,14 @@ public final class Admission implements Greeter {
     return new Greeting(isRemoved(peer), revision, site, inner.greeting(peer)).toBytes();
   }
 
-  /** Founders dial each other where their settings say, which may be through proxies. */
+  /** A node whose address is known is called back there, which says more than its settings do. */
   @Override
   public @Nullable String objection(int peer, Bytes greeting) {
-    if (site.hasFounder(self) && site.hasFounder(peer)) return null;
-    return site.overlaps(Greeting.decode(greeting).site, this::isRemoved)
+    var known = topology;
+    if (known != null && known.peerAddress(peer) != null) return null;
+    return site.agreesWith(Greeting.decode(greeting).site, this::isRemoved)
         ? null
-        : "node %d has every founder at another address than this node has, so one of the two belongs to a copy of the cluster. If nodes have moved, correct 'founders' and 'movedNodes' in node.yaml"
+        : "node %d is unknown here, and has a founder at another address than this node has, so it may belong to a copy of the cluster. If nodes have moved, correct 'founders' in node.yaml"
             .formatted(peer);
   }
 

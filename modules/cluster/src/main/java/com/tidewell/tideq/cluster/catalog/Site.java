@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
- * Where a node's settings say that the founders are. Nothing else tells a cluster from its copy,
- * which has the same secret and IDs, and the original's addresses in its catalog.
+ * Where a node's settings say that the founders are. Nothing else tells a node that has just joined
+ * from one that has joined a copy of the cluster, which has the same secret.
  *
  * @param addresses a hash of each, by founder
  */
@@ -33,18 +33,14 @@ record Site(SortedMap<Integer, Long> addresses) implements Encodable {
     return new Site(addresses);
   }
 
-  boolean hasFounder(int node) {
-    return addresses.containsKey(node);
-  }
-
   /**
-   * Whether both have some founder at one address. Nobody edits that of a removed founder, so those
-   * count only if no other is left.
+   * Whether both have the founders at the same addresses. Nobody edits that of a removed founder,
+   * so those count only if no other is left.
    */
-  boolean overlaps(Site told, IntPredicate isRemoved) {
+  boolean agreesWith(Site told, IntPredicate isRemoved) {
     var left = told.addresses.keySet().stream().filter(id -> !isRemoved.test(id)).toList();
     return (left.isEmpty() ? told.addresses.keySet() : left)
-        .stream().anyMatch(id -> Objects.equals(told.addresses.get(id), addresses.get(id)));
+        .stream().allMatch(id -> Objects.equals(told.addresses.get(id), addresses.get(id)));
   }
 
   @Override

@@ -3,7 +3,6 @@ package com.tidewell.tideq.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Member;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,13 +18,16 @@ class SiteTest {
 
   @Test
   void copyAtNewAddressesIsToldFromTheOriginal() {
-    assertThat(original.overlaps(at("new1", "new2", "new3"), _ -> false)).isFalse();
+    assertThat(original.agreesWith(at("new1", "new2", "new3"), _ -> false)).isFalse();
   }
 
-  /** A cluster whose first two founders have moved says just the same. */
   @Test
-  @KnownBug("A copy of a cluster that keeps a live founder's address acts on the original")
   void copyThatKeepsOneAddressIsToldFromTheOriginal() {
-    assertThat(original.overlaps(at("new1", "new2", "old3"), _ -> false)).isFalse();
+    assertThat(original.agreesWith(at("new1", "new2", "old3"), _ -> false)).isFalse();
+  }
+
+  @Test
+  void addressOfARemovedFounderDoesNotCount() {
+    assertThat(original.agreesWith(at("gone", "old2", "old3"), node -> node == 1)).isTrue();
   }
 }
