@@ -194,14 +194,11 @@ public final class ClusterClock {
 
   private synchronized Count catchUp(Count known, Reading peer, long own) {
     long behindMillis = peer.millis - known.at(own);
-    var next = leap(known, behindMillis > TOLERANCE_MILLIS ? behindMillis : 0);
-    return new Count(next.origin, next.zeroMillis, Math.max(known.gapMillis, peer.gapMillis));
-  }
-
-  private synchronized Count leap(Count known, long leapMillis) {
+    long leapMillis = behindMillis > TOLERANCE_MILLIS ? behindMillis : 0;
     offsetMillis += leapMillis;
     timeOfDay.settle(leapMillis);
-    return new Count(known.origin, known.zeroMillis - leapMillis, known.gapMillis);
+    return new Count(
+        known.origin, known.zeroMillis - leapMillis, Math.max(known.gapMillis, peer.gapMillis));
   }
 
   /**
@@ -209,18 +206,16 @@ public final class ClusterClock {
    * agreeing on the time of day rules that out. A count that has just begun does not, since its
    * node's earlier process may have run the shard.
    *
-   * <p>If they agree only since a wall clock was stepped, the step may have ended a suspension. So
-   * its side leaps by as much, once.
+   * <p>If they agree only since a wall clock was stepped, the step may have ended a suspension.
+   * That matters only while a call from before it can still run. A leap would age the calls after
+   * it.
    */
   private Count merge(Count known, Reading peer, long own, TimeOfDay.Sample day) {
     var peers = new Count(peer.origin, own - peer.millis, peer.gapMillis);
-    if (Math.abs(own + offsetMillis - peer.sendersMillis) <= CallLimits.SLACK_MILLIS)
-      return older(known, peers);
-    if (!day.explains(new TimeOfDay.Sample(peer.wallMillis, peer.missedMillis)))
-      return withGap(older(known, peers), own);
-    return older(
-        leap(known, day.missedMillis()),
-        new Count(peers.origin, peers.zeroMillis - peer.missedMillis, peers.gapMillis));
+    boolean agree =
+        Math.abs(own + offsetMillis - peer.sendersMillis) <= CallLimits.SLACK_MILLIS
+            || day.explains(new TimeOfDay.Sample(peer.wallMillis, peer.missedMillis));
+    return agree ? older(known, peers) : withGap(older(known, peers), own);
   }
 
   private static Count older(Count one, Count other) {

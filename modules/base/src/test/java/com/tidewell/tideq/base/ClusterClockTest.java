@@ -177,23 +177,31 @@ class ClusterClockTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, -600_000})
-  void aShortSleepThatOnlyAWallClockShowedIsCountedByAllSleepers(long earlierStepMillis) {
+  @CsvSource({
+    "0, 120000, true",
+    "-600000, 120000, true",
+    "0, 136000, false",
+    "-600000, 136000, false"
+  })
+  void aShortSleepThatOnlyAWallClockShowedCountsForAllSleepersWhileItsCallsCanRun(
+      long earlierStepMillis, long agoMillis, boolean counts) {
     stepAllClocks(earlierStepMillis);
-    long arrived = leader.clock.nowMillis();
+    long before = leader.clock.nowMillis();
     leader.suspended = true;
     gateway.suspended = true;
     talk(5_000);
     leader.suspended = false;
     gateway.suspended = false;
     gateway.wallMillis = trueMillis;
-    talk(SETTLING_MILLIS, gateway, leader);
+    talk(agoMillis, gateway, leader);
+    long latest = leader.clock.nowMillis();
     var restarted = new Machine(0);
 
     restarted.clock.hear(gateway.clock.reading());
     leader.clock.hear(restarted.clock.reading());
 
-    assertThat(leader.clock.nowMillis() - arrived).isEqualTo(5_000 + SETTLING_MILLIS);
+    assertThat(leader.doubts(before)).isTrue();
+    assertThat(leader.clock.isOlderThan(latest, 0)).isEqualTo(counts);
   }
 
   private void stepAllClocks(long stepMillis) {

@@ -3,7 +3,6 @@ package com.tidewell.tideq.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.ClusterClock;
-import com.tidewell.tideq.simkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** All wall clocks are stepped, a peer restarts 140 s later, and then a new send comes. */
@@ -17,7 +16,6 @@ class RestartAfterAStepTest {
   }
 
   @Test
-  @KnownBug("After a short step of all clocks, one restart makes new calls seem held up")
   void restartLongAfterAShortStepFailsNoSendToAQueueThatWasCreatedAgain() {
     assertThat(statusOfASendAfterARestart(9_000)).isEqualTo(200);
   }
