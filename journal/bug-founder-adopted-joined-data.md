@@ -1,6 +1,6 @@
 # A founder took a joined node's old data for its own, and `join` admitted a node that it could not create
 
-**Fixed in part.** It is open for a directory that this release has never started.
+**Fixed** wherever the last checkpoint shows whose the directory is. **Impossible** where two nodes' directories are alike, and **open** where only the log after the checkpoint would tell.
 
 **Found by** an independent review of [the check of data directories](bug-foreign-data-directory.md), by reading. We then showed both on real processes.
 
@@ -9,8 +9,15 @@
 | A founder started on a joined node's directory with no `owner` file | Sightings of the starting node were excused if every founder was among them, as in a copy of another node's data. A joined node has seen every founder. | Every member in the directory's own copy of the catalog must be among them. |
 | `join` into a folder with data used up an ID, and left a member that never runs | Only `node.yaml` was looked for before the cluster was told. | The check that a node's creation makes is made first. |
 
-A directory of format 1 or 2 that has never seen the starting node still cannot be judged. `DataOwnershipTest.unmarkedDataThatHasNeverSeenTheStartingNodeIsRefused` is expected to fail.
+**A directory that has never seen the starting node** is judged by its replicas. It is refused if they are just those that its own copy of the catalog gives to a member that it has never seen, and not the starting node's.
+We did not refuse on a mere difference from the starting node's: a node's own data differs so during a move, and must open. `DataOwnershipTest.unmarkedDataThatHasNeverSeenTheStartingNodeIsRefused` failed before.
+
+**What cannot be told.** Formats 1 and 2 never write down the node's own ID. Take nodes 4 and 5, which have the same shards or none, and have not met. Their directories can differ in random IDs alone.
+Node 4 must start on its own, and so it starts on the other's.
+
+**What is not tried.** A directory with no checkpoint, or whose writer was in the middle of a move, may show its writer in the log. We do not read that, since a wrong guess would keep a node off its own data.
+`DataOwnershipTest.unmarkedDataWithNoCheckpointIsRefused` is expected to fail. In all these cases, peers that have seen the starting node find its runs forgotten, and rebuild it as after a rollback.
 
 **Tests.** `WrongDirectoryTest`. Both failed before. It deletes the `owner` file of a directory of this build, since the kept old directories have no joined node.
 
-**Cost.** None.
+**Cost.** The first start on an older directory may read its log twice.

@@ -10,7 +10,7 @@ import com.tidewell.tideq.api.Member;
  * @param zone empty if unknown, as is {@code machine}
  */
 public record Founder(int id, String peer, String endpoint, String zone, String machine) {
-  Member asMember() {
+  public Member asMember() {
     return new Member(id, peer, endpoint, zone, machine, Member.Role.ACTIVE);
   }
 }

@@ -5,6 +5,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.cluster.catalog.SavedCopy;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.gateway.auth.Crypto;
 import com.tidewell.tideq.gateway.tenancy.Vault;
 import com.tidewell.tideq.raft.RaftNode;
@@ -12,6 +13,8 @@ import com.tidewell.tideq.storage.Inspector;
 import com.tidewell.tideq.storage.Owner;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -59,6 +62,35 @@ final class DataOwnership {
     require(
         !sighted.contains(config.id()) || sighted.containsAll(possibleWriters(inspector)),
         "another node of this cluster");
+    require(!holdsAnothersShards(inspector, sighted), "another node of this cluster");
+  }
+
+  /**
+   * Whether its replicas are just those of a member that it has never seen, and not those of this
+   * node. Differing from this node's is not enough, since that also happens in a move.
+   */
+  private boolean holdsAnothersShards(Inspector inspector, List<Integer> sighted) {
+    // Nothing has been checkpointed, and the catalog's copy would be older than the replicas.
+    if (sighted.isEmpty()) return false;
+    var founders = config.founders().stream().map(each -> each.toFounder().asMember()).toList();
+    var placed = SavedCopy.shardsByMember(inspector, founders, config.shards(), config.cellSize());
+    var own = placed.getOrDefault(config.id(), List.of());
+    var others =
+        placed.entrySet().stream()
+            .filter(member -> !sighted.contains(member.getKey()))
+            .map(Map.Entry::getValue)
+            .filter(shards -> !shards.isEmpty() && !shards.equals(own))
+            .toList();
+    return !others.isEmpty() && others.contains(checkpointedShards(inspector));
+  }
+
+  private static List<Integer> checkpointedShards(Inspector inspector) {
+    return inspector.report().groups().stream()
+        .filter(group -> group.group() >= 0 && group.replayFrom() > 0)
+        .map(group -> Groups.shardOf(group.group()))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private Set<Integer> possibleWriters(Inspector inspector) {

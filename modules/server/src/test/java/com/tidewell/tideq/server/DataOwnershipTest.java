@@ -63,9 +63,20 @@ class DataOwnershipTest {
   }
 
   @Test
-  @KnownBug("A node can start on another node's data that was last run by an earlier release")
   void unmarkedDataThatHasNeverSeenTheStartingNodeIsRefused() throws Exception {
+    assertRefusedForNode4(unpack("version-2").resolve("node3"));
+  }
+
+  @Test
+  @KnownBug("A node can start on another node's data that was last run by an earlier release")
+  void unmarkedDataWithNoCheckpointIsRefused() throws Exception {
     var nodeDir = unpack("version-2").resolve("node3");
+    Files.move(NodeConfig.dataDir(nodeDir).resolve("pages"), temp.resolve("aside"));
+
+    assertRefusedForNode4(nodeDir);
+  }
+
+  private void assertRefusedForNode4(Path nodeDir) throws IOException {
     var file = NodeConfig.file(nodeDir);
     Files.writeString(file, Files.readString(file).replaceFirst("(?m)^id: 3$", "id: 4"));
     var config = NodeConfig.read(nodeDir);
