@@ -1,18 +1,28 @@
-# A copy of a cluster at new addresses talked to the original
+# A copy of a cluster talked to the original
 
-**Fixed**, for a copy in which every founder has a new address. **Open** for one that keeps a live founder's.
+**Fixed**, whichever addresses the copy keeps.
 
 **Found by** an independent tester of the operator's tools. A cold copy of a cluster with two joined nodes ran beside the original, with every address in its files edited. Purges on the copy destroyed the original's messages. After a plain move, the joined nodes could not reach each other.
 
-**Cause.** A joined node's address comes from the catalog, which is copied with the data, and nothing could change it. Copy and original have one secret and the same IDs, so the original accepted the links.
+**Cause.** Copy and original have one secret and the same IDs, and a listener took any process that had them for its peer. A joined node's address comes from the catalog, which is copied with the data, and nothing could change it.
 
-**Fix.** A greeting carries the founders' addresses (`Site`). A link with a joined node is refused, before anything else in the greeting is believed, unless both ends have some founder at one address. `movedNodes` says where joined nodes are now.
+**The first fix** refused a joined node's link unless both ends had some founder at one address (`Site`), and added `movedNodes`. A copy that kept one founder's address, or all, still destroyed 60 of 90 messages on real processes.
+We had called that undecidable, since a move of the other founders says the same. But that assumed that a moved node must be linked before its peers have been told of the move.
 
-**Tried first.** Recording the addresses in the data directory would have missed wiped nodes, later joins and data of earlier releases. Comparing whole lists would forbid moving one founder, and proxies between founders.
+**Fix.** A listener admits only the process that answers at the address which it has for the node. A challenge names its process, and `CallBack` reads the one at that address.
+`Site` is left for a node whose address is not known yet. It must agree on every founder, and is called back as soon as an address is known.
 
-**Test.** `CopiedClusterTest`.
+| Not taken | Why |
+|---|---|
+| Addresses in the data directory | It misses wiped nodes, later joins and data of earlier releases. |
+| Comparing whole lists of founders | It forbids proxies between founders, and misses a cloned machine whose files nobody edited. |
+| Refusing only when another process answers | A copy would get in while its original is down, as it is just after the copy was taken. |
+| Calling back with an ordinary link | Two nodes that dial each other at once would each wait for the other's hello. |
 
-**Cost.** About 9 bytes for each founder in a greeting, for 64 at most. When every founder moves, a joined node has no links until its own file says so.
+**Tests.** `CallBackTest`, `SiteTest` and `CopiedClusterTest`.
 
-**What is left.** Take two histories. In one, founders 1 and 2 are moved to new hosts. In the other they are copied, and the originals are just then out of reach. Node 3 gets the same greetings in both, and must link in the first.
-While the originals do talk to it, it could notice two live runs of one node. That was not built. `SiteTest` has a test that is expected to fail.
+**Four tests were changed,** since each demanded a link with a process that had never been reached, which is the bug.
+In three of `MeshTest`, [one node's dialling goes unanswered](bug-bulk-link-cut.md): it has now reached the peer once before. In `joinedNodesThatHaveMovedReachEachOther`, the founder now gets `movedNodes` too, as the manual says.
+
+**Cost.** Peer protocol 7, and one more connection for each pair of processes. A node that cannot dial a peer gets no link with it after either restarts, where it used to share the peer's connection.
+A node that has moved is unlinked until its peers have its address. If its name was kept, that lasts while they cache the old one, by default 30 s.
