@@ -9,4 +9,4 @@ The task's total rose from 207 to 439, and it moved 45 messages that had come af
 
 **Likely fix.** Skip a part whose subject is newer than the task. No fix was tried.
 
-**Test.** `SalvageTest.wideTaskMovesNothingNewFromASalvagedPartAfterAChangeOfLeader` is expected to fail.
+**Test.** `WideTaskAfterLossTest.wideTaskMovesNothingNewFromASalvagedPartAfterAChangeOfLeader` is expected to fail.

@@ -10,9 +10,9 @@
 
 **Weighed.** Listing it as `CANCELLED` would be false for a task that had completed before the loss, and the other parts cannot tell which it was.
 
-**Test.** `SalvageTest.wideTaskWhosePartWasLostIsNotListedAsCompleted` failed before.
+**Test.** `WideTaskAfterLossTest.wideTaskWhosePartWasLostIsNotListedAsCompleted` failed before.
 
-**What is left.** The others then finish their shares unlisted. `SalvageTest.wideTaskWhoseFirstPartWasLostStopsOrIsListed` is expected to fail.
+**What is left.** The others then finish their shares unlisted. `WideTaskAfterLossTest.wideTaskWhoseFirstPartWasLostStopsOrIsListed` is expected to fail.
 
 **Not a bug.** The same tester saw a purge that got 503 stay half done. A 503 promises nothing, and [parts are purged one by one](../docs/wide-queues.md).
 

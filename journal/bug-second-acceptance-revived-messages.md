@@ -12,8 +12,8 @@ The first copy had passed over a finished message and raised the floor, but had 
 **Fix.** A copy always releases what it has passed over before it raises the floor. That also serves a real second loss.
 An acceptance is refused with 503 if another has closed the shard's subjects since its survey began.
 
-**What is left.** One that begins between another's closing and its reopening of the shard, and is then delayed, still closes them again. The queues are then copied twice, with new IDs and receipts. `SalvageTest.acceptanceThatBeginsBeforeAnotherHasReopenedTheShardClosesNothingAfterIt` is expected to fail.
+**What is left.** One that begins between another's closing and its reopening of the shard, and is then delayed, still closes them again. The queues are then copied twice, with new IDs and receipts. `DoubleAcceptanceTest.acceptanceThatBeginsBeforeAnotherHasReopenedTheShardClosesNothingAfterIt` is expected to fail.
 
-**Tests.** `SalvageTest.ofTwoAcceptancesOfOneLossTheSlowerClosesNothing` and `SalvageTest.secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver` failed before.
+**Tests.** `DoubleAcceptanceTest.ofTwoAcceptancesOfOneLossTheSlowerClosesNothing` and `SalvageTest.secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver` failed before.
 
 **Cost.** One more write for each page of the copy.

@@ -4,23 +4,14 @@ import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Message;
-import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Redrive;
-import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.api.WideCalls;
-import com.tidewell.tideq.api.WideRedrives;
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,58 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** What becomes of moves, tasks and delays when shard 1, on nodes 1, 4 and 5, loses two disks. */
-class SalvageTest {
-  private static final int SHARD = 1;
+/** What becomes of messages, moves and delays when their shard's loss is accepted. */
+class SalvageTest extends LostShardScenario {
   private static final long DISK_BYTES = 8 << 20;
-
-  private TestCluster cluster;
-  private String healthy;
-  private String lost;
-
-  SalvageTest() {
-    startCluster(71);
-  }
-
-  private void startCluster(long seed) {
-    cluster = new TestCluster(seed, 5, 2);
-    var queues = cluster.queueOnEachShard(1);
-    healthy = queues.getFirst().name();
-    lost = queues.get(SHARD).name();
-  }
-
-  private Queue queue(String name) {
-    return cluster.lookUp(2, name);
-  }
-
-  private <R extends Reply> R call(String name, Call<R> call) {
-    return cluster.finish(cluster.call(2, queue(name), call));
-  }
-
-  private List<String> send(String name, int count, int delaySeconds, String padding) {
-    var bodies = IntStream.range(0, count).mapToObj(i -> name + " " + i + padding).toList();
-    var random = cluster.simulation.random();
-    for (int from = 0; from < count; from += 10) {
-      call(
-          name,
-          new Call.Send(
-              bodies.subList(from, Math.min(count, from + 10)).stream()
-                  .map(body ->
-                      new Call.Outgoing(
-                          new DedupKey(random.nextLong(), random.nextLong(), 0),
-                          delaySeconds,
-                          0,
-                          Bytes.utf8(body)))
-                  .toList()));
-    }
-    return bodies;
-  }
-
-  private List<String> send(String name, int count) {
-    return send(name, count, 0, "");
-  }
 
   private void link(String source, String dead) {
     var rule = new Rules.DeadLetter(queue(dead).parts().getFirst(), 1);
@@ -100,44 +43,6 @@ class SalvageTest {
   private void startRedrive(String name, @Nullable String destination, int perSecond) {
     var part = destination == null ? null : queue(destination).parts().getFirst();
     call(name, new Call.StartRedrive(1, part, perSecond, 0));
-  }
-
-  /** Nothing commits without node 1 from here on, so it will have every entry. */
-  private void loseFirstDisk() {
-    cluster.wipe(5);
-    cluster.simulation.runFor(2_000);
-  }
-
-  private void acceptLoss() {
-    cluster.wipe(4);
-    cluster.wipe(5);
-    cluster.start(4, 5);
-    cluster.simulation.runFor(5_000);
-    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
-  }
-
-  /** Node 2 has closed the shard's subjects, and its order to reopen it is on its way. */
-  private CompletableFuture<?> beginSlowAcceptance() {
-    List.of(4, 5).forEach(cluster::wipe);
-    cluster.start(4, 5);
-    cluster.simulation.runFor(5_000);
-    cluster.network.delay(2, 1, 400);
-    var acceptance = cluster.begin(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
-    cluster.eventually(5_000, () -> cluster.status(3).shards().get(SHARD).closedQueues() > 0);
-    return acceptance;
-  }
-
-  private void awaitSalvage() {
-    cluster.eventually(
-        120_000,
-        () -> {
-          var lookUp = cluster.begin(2, node -> node.directory().queue(ACCOUNT, lost));
-          return succeeds(lookUp) && succeeds(cluster.call(2, lookUp.join(), new Call.Count()));
-        });
-  }
-
-  private boolean succeeds(CompletableFuture<?> call) {
-    return cluster.finish(call.handle((_, refusal) -> refusal == null));
   }
 
   private void awaitVisible(String name, int count) {
@@ -301,52 +206,6 @@ class SalvageTest {
     assertThat(cluster.drain(2, queue(lost))).containsExactly(lost + " 0");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1_000, 1_400, 1_800})
-  void ofTwoAcceptancesOfOneLossTheSlowerClosesNothing(int pausedAfterMicros) {
-    send(lost, 1);
-    List.of(4, 5).forEach(cluster::wipe);
-    cluster.start(4, 5);
-    cluster.simulation.runFor(5_000);
-    var slower = cluster.begin(3, node -> node.admin().acceptLoss(SHARD, Set.of()));
-    cluster.simulation.afterMicros(pausedAfterMicros, cluster.process(3)::pause);
-    cluster.simulation.runFor(1_000);
-    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
-    awaitSalvage();
-    var salvaged = queue(lost).parts();
-
-    cluster.process(3).resume();
-    cluster.simulation.runUntil(slower::isDone);
-    cluster.simulation.runFor(20_000);
-
-    awaitSalvage();
-    assertThat(queue(lost).parts()).isEqualTo(salvaged);
-  }
-
-  /** Whether the pause falls between its survey and its write depends on the network's timing. */
-  @Test
-  @KnownBug("Two accept-loss commands at once can copy a shard's queues twice")
-  void acceptanceThatBeginsBeforeAnotherHasReopenedTheShardClosesNothingAfterIt() {
-    for (int pausedAfterMicros = 600; pausedAfterMicros <= 2_200; pausedAfterMicros += 400) {
-      startCluster(71);
-      send(lost, 1);
-      var first = beginSlowAcceptance();
-      var slower = cluster.begin(3, node -> node.admin().acceptLoss(SHARD, Set.of()));
-      cluster.simulation.afterMicros(pausedAfterMicros, cluster.process(3)::pause);
-      cluster.finish(first);
-      cluster.network.heal();
-      awaitSalvage();
-      var salvaged = queue(lost).parts();
-
-      cluster.process(3).resume();
-      cluster.simulation.runUntil(slower::isDone);
-      cluster.simulation.runFor(20_000);
-
-      awaitSalvage();
-      assertThat(queue(lost).parts()).isEqualTo(salvaged);
-    }
-  }
-
   @Test
   @KnownBug("A second loss soon after accept-loss can bring back deleted messages")
   void secondLossBringsBackNothingThatTheSurvivorsStateStoreKnowsToBeDeleted() {
@@ -495,95 +354,6 @@ class SalvageTest {
     awaitSalvage();
 
     assertThat(settleAndDrain(lost)).containsAll(sent);
-  }
-
-  @Test
-  void wideTaskWhosePartWasLostIsNotListedAsCompleted() {
-    var wide =
-        cluster.<Queue>on(
-            1, node -> node.directory().update(ACCOUNT, healthy, old -> old.withWidth(2)));
-    assertThat(wide.parts().getLast().shard()).isEqualTo(SHARD);
-    for (int i = 0; i < 100; i++)
-      cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
-    var order = new WideRedrives.Order(7, 0, cluster.create(1, "target"), 1);
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
-    cluster.simulation.runFor(2_000);
-    loseFirstDisk();
-
-    acceptLoss();
-    awaitSalvage();
-
-    cluster.simulation.runFor(2_000);
-    var salvaged = queue(healthy);
-    assertThat(
-            cluster.<Reply.Counts>on(2, node -> WideCalls.count(node.queues(), salvaged)).visible())
-        .isPositive();
-    assertThat(cluster.<List<Redrive>>on(2, node -> WideRedrives.list(node.queues(), salvaged)))
-        .isEmpty();
-  }
-
-  @Test
-  @KnownBug("After accept-loss, a wide queue's move task can go on unlisted")
-  void wideTaskWhoseFirstPartWasLostStopsOrIsListed() {
-    var wide =
-        cluster.<Queue>on(
-            1, node -> node.directory().update(ACCOUNT, lost, old -> old.withWidth(2)));
-    for (int i = 0; i < 100; i++)
-      cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
-    var order = new WideRedrives.Order(7, 0, queue(healthy), 1);
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
-    acceptLoss();
-    awaitSalvage();
-    var salvaged = queue(lost);
-    List<Redrive> listed = cluster.on(2, node -> WideRedrives.list(node.queues(), salvaged));
-    long movedBefore = call(healthy, new Call.Count()).visible();
-
-    cluster.simulation.runFor(10_000);
-
-    long moved = call(healthy, new Call.Count()).visible() - movedBefore;
-    assertThat(listed.isEmpty() ? moved : 0).as("moved by no listed task").isZero();
-  }
-
-  @Test
-  void wideTaskMovesNothingNewFromASalvagedPartWhileItsLeaderStays() {
-    assertThat(movedByATaskThatOutlivesALoss(false)).contains("old").doesNotContain("new");
-  }
-
-  @Test
-  @KnownBug("After accept-loss, a wide queue's move task can take newer messages")
-  void wideTaskMovesNothingNewFromASalvagedPartAfterAChangeOfLeader() {
-    assertThat(movedByATaskThatOutlivesALoss(true)).doesNotContain("new");
-  }
-
-  private List<String> movedByATaskThatOutlivesALoss(boolean leaderChanges) {
-    var wide =
-        cluster.<Queue>on(
-            1, node -> node.directory().update(ACCOUNT, healthy, old -> old.withWidth(2)));
-    for (int i = 0; i < 100; i++) cluster.send(2, wide, "old");
-    var target =
-        Stream.iterate(0, i -> i + 1)
-            .map(i -> cluster.create(1, "target-" + i))
-            .filter(queue -> TestCluster.shardOf(queue) != SHARD)
-            .findFirst()
-            .orElseThrow();
-    var order = new WideRedrives.Order(7, 0, target, 2);
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
-    cluster.simulation.runFor(2_000);
-    loseFirstDisk();
-    acceptLoss();
-    awaitSalvage();
-    var salvaged = queue(healthy);
-    cluster.on(
-        2, node -> node.queues().call(salvaged, salvaged.parts().getLast(), cluster.sendOf("new")));
-
-    if (leaderChanges) {
-      int leader = cluster.leader(TestCluster.shardOf(salvaged));
-      cluster.kill(leader);
-      cluster.start(leader);
-    }
-    cluster.simulation.runFor(200_000);
-
-    return cluster.drain(2, target);
   }
 
   @Test

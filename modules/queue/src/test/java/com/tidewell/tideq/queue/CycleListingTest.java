@@ -12,17 +12,22 @@ import org.junit.jupiter.api.Test;
 
 /** Two queues that are each other's dead-letter queue. */
 class CycleListingTest {
-  @Test
-  void messageThatComesRoundBeforeItsMoveHasEndedIsListedOnce() {
-    var shards = new SimulatedShards(1);
-    var first = shards.queueOn(0, STANDARD);
-    var second = shards.queueOn(1, STANDARD);
+  private final SimulatedShards shards = new SimulatedShards(1);
+  private final TestQueue first = shards.queueOn(0, STANDARD);
+  private final TestQueue second = shards.queueOn(1, STANDARD);
+
+  private void beginAMoveWhoseReplyIsLost() {
     first.deadLetterTo(second.part, 1);
-    second.deadLetterTo(first.part, 1);
     first.send("round");
     shards.courierLosesReplies = true;
-
     for (int i = 0; i < 2; i++) first.receive(1, 0);
+  }
+
+  @Test
+  void messageThatComesRoundBeforeItsMoveHasEndedIsListedOnce() {
+    second.deadLetterTo(first.part, 1);
+    beginAMoveWhoseReplyIsLost();
+
     for (int i = 0; i < 2; i++) second.receive(1, 0);
 
     assertThat(first.list()).hasSizeLessThan(2);
@@ -30,14 +35,8 @@ class CycleListingTest {
 
   @Test
   void copyFarBehindIsFoundAndAMessageThatHasNotArrivedStaysListed() {
-    var shards = new SimulatedShards(1);
-    var first = shards.queueOn(0, STANDARD);
-    var second = shards.queueOn(1, STANDARD);
-    first.deadLetterTo(second.part, 1);
     second.deadLetterTo(first.part, 1);
-    first.send("round");
-    shards.courierLosesReplies = true;
-    for (int i = 0; i < 2; i++) first.receive(1, 0);
+    beginAMoveWhoseReplyIsLost();
     first.send("stuck");
     for (int i = 0; i < 2; i++) first.receive(1, 0);
     first.send(TestQueue.numbered("filler", 60_000));
@@ -57,22 +56,16 @@ class CycleListingTest {
 
   @Test
   void laterPartOfAWideQueueListsNoLeavingMessageWithoutItsTargetsWord() {
-    var shards = new SimulatedShards(1);
-    var laterPart = shards.queueOn(0, STANDARD);
-    var dead = shards.queueOn(1, STANDARD);
-    laterPart.deadLetterTo(dead.part, 1);
-    laterPart.send("round");
-    shards.courierLosesReplies = true;
-    for (int i = 0; i < 2; i++) laterPart.receive(1, 0);
+    beginAMoveWhoseReplyIsLost();
     var pages = new ArrayList<Reply>();
 
-    laterPart.start(new Call.ListMessages(0, 10, /* followsDeadLetters= */ true), pages::add);
+    first.start(new Call.ListMessages(0, 10, /* followsDeadLetters= */ true), pages::add);
     shards.simulation.runFor(300);
     assertThat(pages).isEmpty();
     shards.courierLosesReplies = false;
     shards.simulation.runFor(100);
 
-    assertThat(laterPart.list()).as("its move has not ended").hasSize(1);
+    assertThat(first.list()).as("its move has not ended").hasSize(1);
     assertThat(pages).containsExactly(new Reply.Listing(List.of(), 0, 1));
   }
 }

@@ -1,0 +1,95 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.Bytes;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Five nodes with a queue on each of two shards. Shard 1, on nodes 1, 4 and 5, loses two disks. */
+abstract class LostShardScenario {
+  static final int SHARD = 1;
+
+  TestCluster cluster;
+  String healthy;
+  String lost;
+
+  LostShardScenario() {
+    startCluster(71);
+  }
+
+  final void startCluster(long seed) {
+    cluster = new TestCluster(seed, 5, 2);
+    var queues = cluster.queueOnEachShard(1);
+    healthy = queues.getFirst().name();
+    lost = queues.get(SHARD).name();
+  }
+
+  final Queue queue(String name) {
+    return cluster.lookUp(2, name);
+  }
+
+  final <R extends Reply> R call(String name, Call<R> call) {
+    return cluster.finish(cluster.call(2, queue(name), call));
+  }
+
+  final List<String> send(String name, int count, int delaySeconds, String padding) {
+    var bodies = IntStream.range(0, count).mapToObj(i -> name + " " + i + padding).toList();
+    var random = cluster.simulation.random();
+    for (int from = 0; from < count; from += 10) {
+      call(
+          name,
+          new Call.Send(
+              bodies.subList(from, Math.min(count, from + 10)).stream()
+                  .map(body ->
+                      new Call.Outgoing(
+                          new DedupKey(random.nextLong(), random.nextLong(), 0),
+                          delaySeconds,
+                          0,
+                          Bytes.utf8(body)))
+                  .toList()));
+    }
+    return bodies;
+  }
+
+  final List<String> send(String name, int count) {
+    return send(name, count, 0, "");
+  }
+
+  /** Nothing commits without node 1 from here on, so it will have every entry. */
+  final void loseFirstDisk() {
+    cluster.wipe(5);
+    cluster.simulation.runFor(2_000);
+  }
+
+  final void loseBothDisks() {
+    cluster.wipe(4);
+    cluster.wipe(5);
+    cluster.start(4, 5);
+    cluster.simulation.runFor(5_000);
+  }
+
+  final void acceptLoss() {
+    loseBothDisks();
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+  }
+
+  final void awaitSalvage() {
+    cluster.eventually(
+        120_000,
+        () -> {
+          var lookUp = cluster.begin(2, node -> node.directory().queue(ACCOUNT, lost));
+          return succeeds(lookUp) && succeeds(cluster.call(2, lookUp.join(), new Call.Count()));
+        });
+  }
+
+  final boolean succeeds(CompletableFuture<?> call) {
+    return cluster.finish(call.handle((_, refusal) -> refusal == null));
+  }
+}

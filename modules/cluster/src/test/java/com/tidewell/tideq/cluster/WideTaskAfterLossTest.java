@@ -1,0 +1,107 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.api.WideRedrives;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of a wide queue's move task when the loss of one part's shard is accepted. */
+class WideTaskAfterLossTest extends LostShardScenario {
+  @Test
+  void wideTaskWhosePartWasLostIsNotListedAsCompleted() {
+    var wide =
+        cluster.<Queue>on(
+            1, node -> node.directory().update(ACCOUNT, healthy, old -> old.withWidth(2)));
+    assertThat(wide.parts().getLast().shard()).isEqualTo(SHARD);
+    for (int i = 0; i < 100; i++)
+      cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
+    var order = new WideRedrives.Order(7, 0, cluster.create(1, "target"), 1);
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    cluster.simulation.runFor(2_000);
+    loseFirstDisk();
+
+    acceptLoss();
+    awaitSalvage();
+
+    cluster.simulation.runFor(2_000);
+    var salvaged = queue(healthy);
+    assertThat(
+            cluster.<Reply.Counts>on(2, node -> WideCalls.count(node.queues(), salvaged)).visible())
+        .isPositive();
+    assertThat(cluster.<List<Redrive>>on(2, node -> WideRedrives.list(node.queues(), salvaged)))
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug("After accept-loss, a wide queue's move task can go on unlisted")
+  void wideTaskWhoseFirstPartWasLostStopsOrIsListed() {
+    var wide =
+        cluster.<Queue>on(
+            1, node -> node.directory().update(ACCOUNT, lost, old -> old.withWidth(2)));
+    for (int i = 0; i < 100; i++)
+      cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
+    var order = new WideRedrives.Order(7, 0, queue(healthy), 1);
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    acceptLoss();
+    awaitSalvage();
+    var salvaged = queue(lost);
+    List<Redrive> listed = cluster.on(2, node -> WideRedrives.list(node.queues(), salvaged));
+    long movedBefore = call(healthy, new Call.Count()).visible();
+
+    cluster.simulation.runFor(10_000);
+
+    long moved = call(healthy, new Call.Count()).visible() - movedBefore;
+    assertThat(listed.isEmpty() ? moved : 0).as("moved by no listed task").isZero();
+  }
+
+  @Test
+  void wideTaskMovesNothingNewFromASalvagedPartWhileItsLeaderStays() {
+    assertThat(movedByATaskThatOutlivesALoss(false)).contains("old").doesNotContain("new");
+  }
+
+  @Test
+  @KnownBug("After accept-loss, a wide queue's move task can take newer messages")
+  void wideTaskMovesNothingNewFromASalvagedPartAfterAChangeOfLeader() {
+    assertThat(movedByATaskThatOutlivesALoss(true)).doesNotContain("new");
+  }
+
+  private List<String> movedByATaskThatOutlivesALoss(boolean leaderChanges) {
+    var wide =
+        cluster.<Queue>on(
+            1, node -> node.directory().update(ACCOUNT, healthy, old -> old.withWidth(2)));
+    for (int i = 0; i < 100; i++) cluster.send(2, wide, "old");
+    var target =
+        Stream.iterate(0, i -> i + 1)
+            .map(i -> cluster.create(1, "target-" + i))
+            .filter(queue -> TestCluster.shardOf(queue) != SHARD)
+            .findFirst()
+            .orElseThrow();
+    var order = new WideRedrives.Order(7, 0, target, 2);
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    cluster.simulation.runFor(2_000);
+    loseFirstDisk();
+    acceptLoss();
+    awaitSalvage();
+    var salvaged = queue(healthy);
+    cluster.on(
+        2, node -> node.queues().call(salvaged, salvaged.parts().getLast(), cluster.sendOf("new")));
+
+    if (leaderChanges) {
+      int leader = cluster.leader(TestCluster.shardOf(salvaged));
+      cluster.kill(leader);
+      cluster.start(leader);
+    }
+    cluster.simulation.runFor(200_000);
+
+    return cluster.drain(2, target);
+  }
+}
