@@ -1,6 +1,6 @@
 # After a loss, a wide move task was listed as COMPLETED with messages left
 
-**Fixed in part.** It is open if the first part is the one that is lost.
+**Fixed.**
 
 **Found by** an independent tester of recovery, once: 95 of 95 moved, with 94 left. A simulated cluster shows it every time.
 
@@ -12,7 +12,7 @@
 
 **Test.** `WideTaskAfterLossTest.wideTaskWhosePartWasLostIsNotListedAsCompleted` failed before.
 
-**What is left.** The others then finish their shares unlisted. `WideTaskAfterLossTest.wideTaskWhoseFirstPartWasLostStopsOrIsListed` is expected to fail.
+**What that left.** If the first part was lost, the others finished their shares unlisted. [They now stop](bug-salvaged-part-restarted-its-task.md).
 
 **Not a bug.** The same tester saw a purge that got 503 stay half done. A 503 promises nothing, and [parts are purged one by one](../docs/wide-queues.md).
 

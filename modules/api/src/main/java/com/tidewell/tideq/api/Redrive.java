@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param toMove the messages that the queue held when the task began
  * @param inAllParts the same for all parts of a wide queue, which share the rate; else 0
  * @param lastSequence the part's newest message when the task began; it moves no later one
+ * @param queueVersion as the part had it when the task began; a later loss ends the task
  */
 public record Redrive(
     long id,
@@ -26,14 +27,19 @@ public record Redrive(
     long inAllParts,
     long startedWallMillis,
     Start start,
-    long lastSequence)
+    long lastSequence,
+    long queueVersion)
     implements Encodable {
-  /** The {@link #lastSequence} of a task of storage format 2 or older. */
+  /**
+   * The {@link #lastSequence} of a task of storage format 2 or older, and the {@link #queueVersion}
+   * of one of format 4 or older.
+   */
   public static final long UNBOUNDED = Long.MAX_VALUE;
 
   private static final int HAS_DESTINATION = 1;
   private static final int HAS_START = 2;
   private static final int HAS_LAST = 4;
+  private static final int HAS_VERSION = 8;
 
   /**
    * By then a call that began a task, and any that raced with it, has reached every part it will.
@@ -97,7 +103,7 @@ public record Redrive(
 
   /** Stands for a task that was cancelled before it began on this part. */
   public static Redrive barred(long id) {
-    return new Redrive(id, Status.CANCELLED, null, 0, 0, 0, 0, 0, Start.UNKNOWN, 0);
+    return new Redrive(id, Status.CANCELLED, null, 0, 0, 0, 0, 0, Start.UNKNOWN, 0, UNBOUNDED);
   }
 
   /** The call that begins this task, a first part's, on another part. */
@@ -118,7 +124,8 @@ public record Redrive(
         inAllParts,
         startedWallMillis,
         start,
-        lastSequence);
+        lastSequence,
+        queueVersion);
   }
 
   /** Whether a start with that {@link Start#doubtfulCall} may be another attempt at this one's. */
@@ -143,10 +150,10 @@ public record Redrive(
   public void encode(Encoder out) {
     out.fixed64(id)
         .choice(status)
-        .u8(HAS_START | HAS_LAST | (destination == null ? 0 : HAS_DESTINATION));
+        .u8(HAS_START | HAS_LAST | HAS_VERSION | (destination == null ? 0 : HAS_DESTINATION));
     if (destination != null) out.value(destination);
     out.number(perSecond).number(moved).number(toMove).number(inAllParts).number(startedWallMillis);
-    out.value(start).fixed64(lastSequence);
+    out.value(start).fixed64(lastSequence).fixed64(queueVersion);
   }
 
   public static Redrive decode(Decoder in) {
@@ -163,6 +170,7 @@ public record Redrive(
         in.number(),
         in.number(),
         (flags & HAS_START) != 0 ? Start.decode(in) : Start.UNKNOWN,
-        (flags & HAS_LAST) != 0 ? in.fixed64() : UNBOUNDED);
+        (flags & HAS_LAST) != 0 ? in.fixed64() : UNBOUNDED,
+        (flags & HAS_VERSION) != 0 ? in.fixed64() : UNBOUNDED);
   }
 }

@@ -191,7 +191,8 @@ public final class WideRedrives {
         one.inAllParts(),
         one.startedWallMillis(),
         one.start(),
-        one.lastSequence());
+        one.lastSequence(),
+        one.queueVersion());
   }
 
   private static Optional<Redrive> find(List<Redrive> tasks, long id) {

@@ -90,7 +90,8 @@ class CodecTest {
                     9,
                     5,
                     new Redrive.Start(-3, 1, 4, "jobs"),
-                    8))),
+                    8,
+                    11))),
         new Reply.Admitted(3),
         new Reply.Purged(Reply.Purged.Standing.POSSIBLY_OWN, -7),
         new Reply.Arrivals(5, 6),
@@ -137,6 +138,19 @@ class CodecTest {
                 9,
                 5,
                 Redrive.Start.UNKNOWN,
+                Redrive.UNBOUNDED,
                 Redrive.UNBOUNDED));
+  }
+
+  @Test
+  void taskOfFormatFourIsRead() {
+    var start = new Redrive.Start(-3, 1, 4, "jobs");
+    var old = new Encoder(64).fixed64(7).u8(0).u8(6);
+    old.number(2).number(3).number(4).number(9).number(5).value(start).fixed64(8);
+
+    assertThat(Redrive.decode(new Decoder(old.toBytes())))
+        .isEqualTo(
+            new Redrive(
+                7, Redrive.Status.RUNNING, null, 2, 3, 4, 9, 5, start, 8, Redrive.UNBOUNDED));
   }
 }

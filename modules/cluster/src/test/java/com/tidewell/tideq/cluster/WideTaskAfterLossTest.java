@@ -9,7 +9,7 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.api.WideRedrives;
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,18 +42,8 @@ class WideTaskAfterLossTest extends LostShardScenario {
   }
 
   @Test
-  @KnownBug("After accept-loss, a wide queue's move task can go on unlisted")
   void wideTaskWhoseFirstPartWasLostStopsOrIsListed() {
-    var wide =
-        cluster.<Queue>on(
-            1, node -> node.directory().update(ACCOUNT, lost, old -> old.withWidth(2)));
-    for (int i = 0; i < 100; i++)
-      cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
-    var order = new WideRedrives.Order(7, 0, queue(healthy), 1);
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
-    acceptLoss();
-    awaitSalvage();
-    var salvaged = queue(lost);
+    var salvaged = loseTheFirstPartOfASlowTask();
     List<Redrive> listed = cluster.on(2, node -> WideRedrives.list(node.queues(), salvaged));
     long movedBefore = call(healthy, new Call.Count()).visible();
 
@@ -64,30 +54,44 @@ class WideTaskAfterLossTest extends LostShardScenario {
   }
 
   @Test
+  void nextTaskDoesNotWaitForOneWhoseFirstPartWasLost() {
+    var salvaged = loseTheFirstPartOfASlowTask();
+    var order = new WideRedrives.Order(8, 0, queue(healthy), 500);
+
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), salvaged, order));
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.<List<Redrive>>on(2, node -> WideRedrives.list(node.queues(), salvaged)))
+        .map(Redrive::status)
+        .containsExactly(Redrive.Status.COMPLETED);
+    assertThat(call(healthy, new Call.Count()).visible()).isEqualTo(100);
+  }
+
+  private Queue loseTheFirstPartOfASlowTask() {
+    var wide =
+        cluster.<Queue>on(
+            1, node -> node.directory().update(ACCOUNT, lost, old -> old.withWidth(2)));
+    for (int i = 0; i < 100; i++)
+      cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
+    var order = new WideRedrives.Order(7, 0, queue(healthy), 1);
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    acceptLoss();
+    awaitSalvage();
+    return queue(lost);
+  }
+
+  @Test
   void wideTaskMovesNothingNewFromASalvagedPartWhileItsLeaderStays() {
     assertThat(movedByATaskThatOutlivesALoss(false)).contains("old").doesNotContain("new");
   }
 
   @Test
-  @KnownBug("After accept-loss, a wide queue's move task can take newer messages")
   void wideTaskMovesNothingNewFromASalvagedPartAfterAChangeOfLeader() {
     assertThat(movedByATaskThatOutlivesALoss(true)).doesNotContain("new");
   }
 
   private List<String> movedByATaskThatOutlivesALoss(boolean leaderChanges) {
-    var wide =
-        cluster.<Queue>on(
-            1, node -> node.directory().update(ACCOUNT, healthy, old -> old.withWidth(2)));
-    for (int i = 0; i < 100; i++) cluster.send(2, wide, "old");
-    var target =
-        Stream.iterate(0, i -> i + 1)
-            .map(i -> cluster.create(1, "target-" + i))
-            .filter(queue -> TestCluster.shardOf(queue) != SHARD)
-            .findFirst()
-            .orElseThrow();
-    var order = new WideRedrives.Order(7, 0, target, 2);
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
-    cluster.simulation.runFor(2_000);
+    var target = startASlowTask();
     loseFirstDisk();
     acceptLoss();
     awaitSalvage();
@@ -103,5 +107,45 @@ class WideTaskAfterLossTest extends LostShardScenario {
     cluster.simulation.runFor(200_000);
 
     return cluster.drain(2, target);
+  }
+
+  @Test
+  void taskEndsThoughItsShardCommittedNothingWhileTheOtherPartWasClosed() {
+    var target = startASlowTask();
+    long old = queue(healthy).parts().getLast().subject();
+    int leader = cluster.leader(0);
+    List.of(1, 2, 3).forEach(node -> cluster.starve(node, Groups.state(0)));
+    acceptLoss();
+    var directory = cluster.node(2).backend(0).directory();
+    cluster.eventually(60_000, () -> directory.queueOf(old) == null);
+    cluster.simulation.runFor(5_000);
+
+    cluster.kill(leader);
+    cluster.feedAll();
+    cluster.simulation.runFor(5_000);
+    cluster.start(leader);
+    cluster.awaitReady();
+    cluster.drain(2, target);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.drain(2, target)).isEmpty();
+  }
+
+  /** On a queue whose second part is on the shard that will be lost. Gives the destination. */
+  private Queue startASlowTask() {
+    var wide =
+        cluster.<Queue>on(
+            1, node -> node.directory().update(ACCOUNT, healthy, old -> old.withWidth(2)));
+    for (int i = 0; i < 100; i++) cluster.send(2, wide, "old");
+    var target =
+        Stream.iterate(0, i -> i + 1)
+            .map(i -> cluster.create(1, "target-" + i))
+            .filter(queue -> TestCluster.shardOf(queue) != SHARD)
+            .findFirst()
+            .orElseThrow();
+    var order = new WideRedrives.Order(7, 0, target, 2);
+    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    cluster.simulation.runFor(2_000);
+    return target;
   }
 }

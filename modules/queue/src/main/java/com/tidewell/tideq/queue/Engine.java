@@ -44,6 +44,9 @@ public interface Engine {
     /** Whether an accepted loss lets nothing enter or leave it, except by a {@link Transfer}. */
     boolean isClosed(Part part);
 
+    /** Whether a loss was accepted on that shard after a queue got that version. */
+    boolean hasLossAfter(int shard, long version);
+
     /**
      * The part that a closed one's messages went to, or itself if it is open or they have yet to
      * go. Null if it is closed and they went nowhere, since its queue was deleted.

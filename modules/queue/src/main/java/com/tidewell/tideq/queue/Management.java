@@ -116,7 +116,8 @@ final class Management {
               call.inAllParts(),
               stores.loop().wallMillis(),
               call.start(),
-              view.lastSequence());
+              view.lastSequence(),
+              view.profile().version());
       changeRedrives(exchange, profile -> profile.withNewRedrive(task));
     });
   }

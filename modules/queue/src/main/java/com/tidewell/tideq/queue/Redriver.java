@@ -118,17 +118,28 @@ final class Redriver {
       running.remove(subject).releaseUnreadable();
       return;
     }
-    if (current) others(subject, task).tell(subject, task, stores.loop().nowMillis());
+    boolean hasLostAPart = hasLostAPart(subject, task);
+    if (current && !hasLostAPart)
+      others(subject, task).tell(subject, task, stores.loop().nowMillis());
     var departures = view.departures();
     if (!current || (departures != null && departures.includeARedrive())) {
       stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
-    } else if (task.status() == Status.CANCELLING || names.isClosed(shard.part(subject))) {
+    } else if (task.status() == Status.CANCELLING || hasLostAPart) {
       end(subject, task, Status.CANCELLED);
     } else if (pauseLeftMillis > 0 && hasMoreToMove(view, task)) {
       stepAfter(pauseLeftMillis, subject);
     } else {
       takeTurn(view, task);
     }
+  }
+
+  /** A salvaged part has forgotten the task, and would begin it anew. So every part ends it. */
+  private boolean hasLostAPart(long subject, Redrive task) {
+    return names.isClosed(shard.part(subject))
+        || names.partsOf(subject).stream()
+            .limit(task.start().width())
+            .anyMatch(part ->
+                names.isClosed(part) || names.hasLossAfter(part.shard(), task.queueVersion()));
   }
 
   private static boolean hasMoreToMove(QueueView view, Redrive task) {
@@ -295,7 +306,7 @@ final class Redriver {
   private void end(long subject, Redrive task, Status status) {
     boolean allHave =
         running.get(subject).seenOnAll == task.id() || others(subject, task).allHave(task);
-    if (!allHave && !names.isClosed(shard.part(subject))) {
+    if (!allHave && !hasLostAPart(subject, task)) {
       stepAfter(WAIT_MILLIS, subject);
       return;
     }

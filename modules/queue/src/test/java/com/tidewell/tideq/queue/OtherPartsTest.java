@@ -17,7 +17,7 @@ class OtherPartsTest {
   private static final List<Part> PARTS = List.of(new Part(0, 1), new Part(1, 2), new Part(2, 3));
   private static final Redrive TASK =
       new Redrive(
-          7, Redrive.Status.RUNNING, null, 0, 0, 5, 9, 0, new Redrive.Start(0, 0, 2, ""), 5);
+          7, Redrive.Status.RUNNING, null, 0, 0, 5, 9, 0, new Redrive.Start(0, 0, 2, ""), 5, 1);
 
   private final List<Call<?>> calls = new ArrayList<>();
   private final List<Consumer<Reply>> replies = new ArrayList<>();

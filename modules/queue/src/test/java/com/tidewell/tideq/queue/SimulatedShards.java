@@ -57,6 +57,11 @@ final class SimulatedShards {
         }
 
         @Override
+        public boolean hasLossAfter(int shard, long version) {
+          return false;
+        }
+
+        @Override
         public Part heirOf(Part part) {
           return part;
         }

@@ -39,6 +39,12 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
   }
 
   @Override
+  public boolean hasLossAfter(int shard, long version) {
+    var lostAt = tables.losses.get(shard);
+    return lostAt != null && lostAt > version;
+  }
+
+  @Override
   public @Nullable Part heirOf(Part part) {
     if (!isClosed(part) || index.withSubject(part.subject()) != null) return part;
     var salvage = tables.heirs.get(part.subject());
