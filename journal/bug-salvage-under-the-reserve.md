@@ -17,4 +17,7 @@ The second allowed 120 s and failed with the fix too, which looked like a stall.
 **Cost.** During such a copy a node can dip under half its reserve, by the pages that are under way, and its other streams then fall behind until cleanup has run.
 
 **What is left.** If live data alone leaves a replica with under half its reserve, and no majority has room, the copy still waits until room is added. `SalvageTest.queueOnDisksThatAreUnderHalfTheirReserveIsSalvaged` is expected to fail.
-No fix was built. A lower threshold would only move the limit, and take the room that deletes and checkpoints need. A real fix gives bodies a new subject without copying them.
+A lower threshold would only move the limit, and take the room that deletes and checkpoints need. A real fix gives bodies a new subject without copying them.
+
+**Tried in vain**, on simulated nodes. With no threshold at all, that test still failed, and so did the one with three quarters of the reserve.
+With pages of 16 KiB and a threshold of a quarter, neither ended in time, nor did the test of disks that are merely full. Both changes were undone.

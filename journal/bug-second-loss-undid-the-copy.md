@@ -17,4 +17,11 @@ If the queue was switched already, the rest goes to the newest subject, behind w
 
 **The first fix looked only one subject back.** An independent tester lost over half of a queue in a third loss. The salvage now goes through every earlier subject. `RepeatedLossTest` failed before.
 
+**A third loss doubles nothing.** We suspected that dropping a middle subject forgets how far the oldest was copied to it. The stream keeps that row for good.
+`RepeatedLossTest.lossAfterLossAmidAPageDoublesNothing` cuts each copy between a page and its release. It passed with 24 random seeds of three to five losses, and the testers' scripts passed on real processes in four runs.
+
 **Cost.** After such a loss, messages that were purged or deleted, also from the copy, and that the survivor's stream has not released, return. `SalvageTest.secondLossBringsBackNothingThatTheSurvivorsStateStoreKnowsToBeDeleted` is expected to fail.
+
+**That cannot be fixed with what is stored.** The survivor's stream has `m1` and `m2` in the old subject, and nothing of the copy. Its state store has the old floor at 2, and the copy's first message as deleted.
+In one history `m1` had expired before the copy, so the deleted one is `m2`. In the other it is `m1`, and `m2` is live. To leave `m2` out loses a message in the second, so it returns in the first.
+A fix would write each copy's old number to the state store, and keep it for good, since a survivor can be any distance behind. We did not build that: a mistake in it would turn a repeat into a loss.

@@ -3,10 +3,15 @@ package com.tidewell.tideq.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.stream.ReplicatedStream;
+import com.tidewell.tideq.stream.Stream.Listener;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 survives loss after loss of shard 1, and is down while nodes 4 and 5 salvage it. */
 class RepeatedLossTest {
@@ -35,6 +40,55 @@ class RepeatedLossTest {
     acceptLoss();
 
     assertThat(cluster.drain(2, awaitSalvage(queue))).isEqualTo(jobs);
+  }
+
+  /** Each loss comes when a page has been copied, and its originals have yet to be released. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void lossAfterLossAmidAPageDoublesNothing(int losses) {
+    var queue = cluster.queueOnEachShard(1).get(SHARD);
+    var jobs = IntStream.range(0, 120).mapToObj(i -> i + "x".repeat(20_000)).toList();
+    for (var job : jobs) cluster.send(2, queue, job);
+    cluster.simulation.runFor(500);
+    long oldest = queue.parts().getFirst().subject();
+    for (int loss = 1; loss < losses; loss++) {
+      acceptLoss();
+      cluster.kill(2, 3);
+      cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
+      cluster.start(2, 3);
+      long heir = awaitFirstCopyOf(oldest, queue.parts().getFirst().subject());
+      assertThat(stream().lastNumber(heir, oldest)).isGreaterThan(stream().releasedThrough(oldest));
+      cluster.kill(1);
+      queue = awaitSalvage(queue);
+      cluster.kill(4, 5);
+      cluster.start(1);
+    }
+
+    acceptLoss();
+
+    assertThat(cluster.drain(2, awaitSalvage(queue))).isEqualTo(jobs);
+  }
+
+  /** Runs until node 1's stream has a message of that subject in a newer one, and gives that. */
+  private long awaitFirstCopyOf(long subject, long newerThan) {
+    var filled = new TreeSet<Long>();
+    stream()
+        .listen(
+            new Listener() {
+              @Override
+              public void appended(long to, long sequence, long millis, long tag, int bytes) {
+                if (to > newerThan && stream().lastNumber(to, subject) > 0) filled.add(to);
+              }
+
+              @Override
+              public void reloaded() {}
+            });
+    cluster.simulation.runUntil(() -> !filled.isEmpty());
+    return filled.first();
+  }
+
+  private ReplicatedStream stream() {
+    return cluster.node(1).shards().getLast().stream();
   }
 
   @Test
