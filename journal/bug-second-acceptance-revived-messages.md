@@ -1,6 +1,6 @@
 # A loss that was accepted twice brought back a message that had moved
 
-**Fixed in part.** Two acceptances at once can still copy the queues twice.
+**Fixed.**
 
 **Found by** the simulator's new stories of accepted losses, in seed 3000094 of that day. It was not tried on real processes.
 
@@ -12,8 +12,10 @@ The first copy had passed over a finished message and raised the floor, but had 
 **Fix.** A copy always releases what it has passed over before it raises the floor. That also serves a real second loss.
 An acceptance is refused with 503 if another has closed the shard's subjects since its survey began.
 
-**What is left.** One that begins between another's closing and its reopening of the shard, and is then delayed, still closes them again. The queues are then copied twice, with new IDs and receipts. `DoubleAcceptanceTest.acceptanceThatBeginsBeforeAnotherHasReopenedTheShardClosesNothingAfterIt` is expected to fail.
+**What that left.** One that began between another's closing and its reopening of the shard, and was then delayed, still closed them again, so the queues were copied twice.
+Its write now also depends on the eras that the catalog had noted before its survey, and a salvage waits until the new eras are noted. So it either comes before every fresh subject, or gets 503.
+`DoubleAcceptanceTest.acceptanceThatBeginsBeforeAnotherHasReopenedTheShardClosesNothingAfterIt` failed before.
 
 **Tests.** `DoubleAcceptanceTest.ofTwoAcceptancesOfOneLossTheSlowerClosesNothing` and `SalvageTest.secondLossJustAfterTheCopyBringsBackNothingThatItPassedOver` failed before.
 
-**Cost.** One more write for each page of the copy.
+**Cost.** One more write for each page of the copy. A salvage can begin a second later.

@@ -4,8 +4,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- `accept-loss catalog` went ahead once with a copy that was older than the joins. The joined nodes, which were down, then vanished from `status`.
-- In a third loss, dropping the middle subject may forget how far the oldest was copied, and so double a page of messages.
 - A count was once 18 where at most 17 were live. It may have been a dead letter that was deleted in its target and still counted in its source.
 - Around faults, a held first attempt at a receive claimed messages 10 s or more after its retry was answered, 10 times in four recorded runs.
 
@@ -24,4 +22,3 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - A slow shard once delayed a sound shard's dead letters by 7 s, probably through `MoveMemory`. Beside a flood of sends to a stalled shard, 5 to 8% of a neighbour's 100 KB sends got 503, with no control run.
 - With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.
-- After a wide task's first part was lost, a new task stayed `RUNNING` for a minute with all its messages moved.

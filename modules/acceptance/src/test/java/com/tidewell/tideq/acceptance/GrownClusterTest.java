@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster that began as one node. */
+/** A cluster that nodes have joined. */
 @Timeout(300)
 class GrownClusterTest {
   @TempDir private Path newDir;
@@ -36,6 +36,24 @@ class GrownClusterTest {
           () ->
               missingReplicas(cluster).stream()
                   .anyMatch(line -> line.contains("shard=\"0\"") && line.endsWith(" 2.0")));
+    }
+  }
+
+  @Test
+  void catalogIsNotRestoredFromACopyThatLacksANodeOfTheClusterFile() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1")) {
+      cluster.stop(3);
+      List.of(cluster.join(newDir.resolve("a")), 1, 2).forEach(cluster::kill);
+      cluster.restart(3);
+      var loss = Map.of("shard", "catalog", "goneNodes", List.of(1, 2));
+      DevCluster.await(
+          "the survivor runs",
+          () -> catchThrowable(() -> cluster.admin("PreviewLoss", loss)) == null);
+
+      assertThat(cluster.run("shard", "accept-loss", "catalog", "--gone=1,2", "--yes").fails())
+          .contains("Nodes [4] are in the cluster file");
+
+      cluster.run("shard", "accept-loss", "catalog", "--gone=1,2,4", "--yes").succeeds();
     }
   }
 

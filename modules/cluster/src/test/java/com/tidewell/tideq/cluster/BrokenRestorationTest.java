@@ -9,32 +9,37 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.Ports;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The catalog is on 1, 2 and 3, and only node 4 has a newer copy than its survivor. */
 class BrokenRestorationTest {
   @ParameterizedTest
-  @CsvSource({"52, 2", "52, 3", "52, 4", "53, 3", "54, 3", "54, 4", "55, 3", "55, 4", "56, 4"})
-  void aDonorThatDiesLeavesNoMixtureOfTwoCatalogs(long seed, int messages) {
+  @MethodSource("crashes")
+  void aDonorThatDiesLeavesNoMixtureOfTwoCatalogs(
+      long seed, int messages, boolean afterAcceptance) {
     var cluster = new TestCluster(seed, 4, 1);
     leaveTheSurvivorBehind(cluster);
     cluster.on(4, node -> node.directory().delete(ACCOUNT, "z".repeat(80)));
     cluster.create(4, "aardv");
 
-    assertThat(queuesAfterLosingTheDonor(cluster, messages)).hasSize(1501);
+    assertThat(queuesAfterLosingTheDonor(cluster, messages, afterAcceptance)).hasSize(1501);
   }
 
   @ParameterizedTest
-  @CsvSource({"52, 2", "52, 3", "52, 4", "53, 3", "54, 3", "54, 4", "55, 3", "55, 4", "56, 4"})
-  void norDoesOneWhoseFirstPagesOnlyRemoveEntries(long seed, int messages) {
+  @MethodSource("crashes")
+  void norDoesOneWhoseFirstPagesOnlyRemoveEntries(
+      long seed, int messages, boolean afterAcceptance) {
     var cluster = new TestCluster(seed, 4, 1);
     leaveTheSurvivorBehind(cluster);
     for (String name : List.of("z".repeat(80), "m".repeat(70) + 0))
       cluster.on(4, node -> node.directory().delete(ACCOUNT, name));
 
-    assertThat(queuesAfterLosingTheDonor(cluster, messages).size()).isIn(1499, 1501);
+    assertThat(queuesAfterLosingTheDonor(cluster, messages, afterAcceptance).size())
+        .isIn(1499, 1501);
   }
 
   /** The founders had the catalog, and know no other node until they have borrowed a copy. */
@@ -102,6 +107,16 @@ class BrokenRestorationTest {
         .contains(newer);
   }
 
+  /** A seed, and after how many of its messages to the survivor the donor dies. */
+  static Stream<Arguments> crashes() {
+    int[][] crashes = {
+      {52, 2}, {52, 3}, {52, 4}, {53, 3}, {54, 3}, {54, 4}, {55, 3}, {55, 4}, {56, 4}
+    };
+    return Stream.of(crashes)
+        .flatMap(
+            each -> Stream.of(false, true).map(after -> Arguments.of(each[0], each[1], after)));
+  }
+
   /** Enough for several pages, so that one change can be on the first and one on the last. */
   private static void leaveTheSurvivorBehind(TestCluster cluster) {
     for (int i = 0; i < 1500; i++) cluster.create(1, "m".repeat(70) + i);
@@ -110,12 +125,14 @@ class BrokenRestorationTest {
     cluster.network.isolate(3);
   }
 
-  private static List<Queue> queuesAfterLosingTheDonor(TestCluster cluster, int messages) {
+  private static List<Queue> queuesAfterLosingTheDonor(
+      TestCluster cluster, int messages, boolean afterAcceptance) {
     cluster.kill(1, 2);
     cluster.simulation.runFor(3_000);
     cluster.network.heal();
 
     var accepted = cluster.begin(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+    if (afterAcceptance) cluster.simulation.runUntil(accepted::isDone);
     int before = cluster.messages.count(List.of(4, 3));
     cluster.simulation.runUntil(() -> cluster.messages.count(List.of(4, 3)) > before + messages);
     cluster.kill(4);

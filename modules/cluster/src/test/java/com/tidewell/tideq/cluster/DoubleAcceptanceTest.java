@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -25,7 +24,6 @@ class DoubleAcceptanceTest extends LostShardScenario {
 
   /** Whether the pause falls between its survey and its write depends on the network's timing. */
   @Test
-  @KnownBug("Two accept-loss commands at once can copy a shard's queues twice")
   void acceptanceThatBeginsBeforeAnotherHasReopenedTheShardClosesNothingAfterIt() {
     for (int pausedAfterMicros = 600; pausedAfterMicros <= 2_200; pausedAfterMicros += 400) {
       startCluster(71);

@@ -111,6 +111,11 @@ public final class Topology implements Exchange.AddressBook {
     return isClosed(part.shard(), part.subject());
   }
 
+  /** The latest that a survivor of that group is known to have begun, or 0. */
+  public long era(int group) {
+    return Objects.requireNonNullElse(tables.eras.get(group), 0L);
+  }
+
   /** The shard of each closed part that a queue still has. */
   public Multiset<Integer> closedParts() {
     if (tables.losses.sorted().isEmpty()) return ImmutableMultiset.of();
@@ -158,6 +163,14 @@ public final class Topology implements Exchange.AddressBook {
   @Override
   public void hearOf(int node, String address) {
     if (member(node) == null) hearsay.put(node, address);
+  }
+
+  /** The members and the strangers, with their addresses. */
+  public NavigableMap<Integer, String> acquaintances() {
+    var nodes = new TreeMap<Integer, String>();
+    strangers().forEach(node -> nodes.put(node, hearsay.get(node)));
+    members().forEach(member -> nodes.put(member.id(), member.peer()));
+    return nodes;
   }
 
   /** The nodes that have been heard of, and that the copy still does not know. */

@@ -1,15 +1,15 @@
 package com.tidewell.tideq.cluster.control;
 
-import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -22,16 +22,38 @@ final class Donors {
 
   private static final long ANSWER_MILLIS = 5_000;
 
-  private record Recommendation(Member node, long revision) implements Encodable {
+  private record Address(int node, String peer) implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.value(node).number(revision);
+      out.number(node).text(peer);
+    }
+
+    static Address decode(Decoder in) {
+      return new Address(in.smallNumber(), in.text());
+    }
+  }
+
+  private record Acquaintances(List<Address> nodes) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.list(nodes);
+    }
+  }
+
+  private record Recommendation(Address holder, long revision) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.value(holder).number(revision);
     }
 
     static Recommendation decode(Decoder in) {
-      return new Recommendation(Member.decode(in), in.number());
+      return new Recommendation(Address.decode(in), in.number());
     }
   }
+
+  private static final Exchange.Method<Encodable, Acquaintances> INTRODUCE =
+      new Exchange.Method<>(
+          21, _ -> Orders.NOTHING, in -> new Acquaintances(in.list(Address::decode)));
 
   private static final Exchange.Method<Recommendation, Encodable> RECOMMEND =
       new Exchange.Method<>(20, Recommendation::decode, _ -> Orders.NOTHING);
@@ -48,12 +70,54 @@ final class Donors {
 
   void serveOn(Exchange exchange) {
     exchange.serve(
+        INTRODUCE,
+        (_, _, answer) ->
+            answer.accept(
+                new Acquaintances(
+                    topology.acquaintances().entrySet().stream()
+                        .map(each -> new Address(each.getKey(), each.getValue()))
+                        .toList())));
+    exchange.serve(
         RECOMMEND,
         (_, order, answer) -> {
-          topology.hearOf(order.node.id(), order.node.peer());
+          topology.hearOf(order.holder.node, order.holder.peer);
           recommendedRevision = order.revision;
           recommendedMillis = control.home().nowMillis();
           answer.accept(Orders.NOTHING);
+        });
+  }
+
+  /**
+   * Surveys every node that any node in sight has heard of. This node's copy may be older than some
+   * joins, and only those nodes may have a newer one.
+   */
+  void surveyEveryone(Job<?> job, Consumer<Survey> next) {
+    var nodes = topology.acquaintances().keySet();
+    control.survey(
+        job,
+        nodes,
+        survey ->
+            Gather.<Integer, Boolean>all(
+                survey.up(),
+                (node, done) -> learnFrom(job, node, done),
+                answered -> {
+                  if (answered.contains(false)) job.refuse(Refusal.UNAVAILABLE);
+                  else if (nodes.containsAll(topology.acquaintances().keySet()))
+                    next.accept(survey);
+                  else surveyEveryone(job, next);
+                }));
+  }
+
+  private void learnFrom(Job<?> job, int node, Consumer<Boolean> answered) {
+    control.order(
+        job,
+        node,
+        INTRODUCE,
+        Orders.NOTHING,
+        ANSWER_MILLIS,
+        known -> {
+          if (known != null) known.nodes.forEach(each -> topology.hearOf(each.node, each.peer));
+          answered.accept(known != null);
         });
   }
 
@@ -62,12 +126,12 @@ final class Donors {
    * not gone must answer: those in sight may all have borrowed one old copy.
    */
   void recommendTo(Job<?> job, int survivor, Set<Integer> goneNodes, Runnable next) {
-    control.surveyAll(
+    surveyEveryone(
         job,
         survey -> {
+          var nodes = topology.acquaintances();
           var silent =
-              topology.members().stream()
-                  .map(Member::id)
+              nodes.keySet().stream()
                   .filter(node -> !survey.isUp(node) && !goneNodes.contains(node))
                   .toList();
           if (!silent.isEmpty()) {
@@ -77,8 +141,8 @@ final class Donors {
             return;
           }
           var best = survey.newestCopy().orElse(null);
-          var holder = best == null ? null : topology.member(best.node());
-          if (best == null || holder == null) {
+          var peer = best == null ? null : nodes.get(best.node());
+          if (best == null || peer == null) {
             next.run();
             return;
           }
@@ -86,7 +150,7 @@ final class Donors {
               job,
               survivor,
               RECOMMEND,
-              new Recommendation(holder, best.restorableRevision()),
+              new Recommendation(new Address(best.node(), peer), best.restorableRevision()),
               ANSWER_MILLIS,
               answer -> {
                 if (answer == null) job.refuse(Refusal.UNAVAILABLE);
@@ -102,11 +166,9 @@ final class Donors {
    * @param ownRevision that of the catalog as it has survived
    */
   void choose(Job<?> job, long ownRevision, Consumer<Report> chosen, Runnable none) {
-    var nodes = new TreeSet<>(topology.strangers());
-    topology.members().forEach(member -> nodes.add(member.id()));
     control.survey(
         job,
-        nodes,
+        topology.acquaintances().keySet(),
         survey -> {
           boolean insists = control.home().nowMillis() - recommendedMillis < INSIST_MILLIS;
           long least = Math.max(1, insists ? recommendedRevision : 0);

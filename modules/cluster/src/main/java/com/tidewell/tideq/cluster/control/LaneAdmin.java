@@ -189,14 +189,14 @@ public final class LaneAdmin implements Admin {
   @Override
   public CompletableFuture<List<Integer>> acceptLoss(
       int shard, Set<Integer> goneNodes, Set<String> keep) {
-    var knownLoss = catalog.tables().losses.get(shard);
+    var known = lastResort.history(shard);
     return Job.start(
         loop,
         job ->
             surveyShard(
                 job,
                 shard,
-                survey -> lastResort.accept(job, shard, goneNodes, keep, knownLoss, survey)));
+                survey -> lastResort.accept(job, shard, goneNodes, keep, known, survey)));
   }
 
   @Override

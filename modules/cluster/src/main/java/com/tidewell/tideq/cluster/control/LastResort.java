@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +54,28 @@ final class LastResort {
     return remnants;
   }
 
-  /** Takes the shard's latest loss as it was known before the survey, or null. */
+  /**
+   * The rows that say how far a shard's losses have come, as edits that would leave them so: when
+   * its subjects were last closed, and the eras in which its groups were reopened.
+   */
+  record History(@Nullable Long closedAt, List<Edit> eras) {}
+
+  History history(int shard) {
+    var tables = catalog.tables();
+    return new History(
+        tables.losses.get(shard),
+        Groups.of(shard).stream()
+            .map(group -> tables.eras.put(group, catalog.topology().era(group)))
+            .toList());
+  }
+
+  /** Takes the shard's history as it was known before the survey. */
   void accept(
       Job<List<Integer>> job,
       int shard,
       Set<Integer> goneNodes,
       Set<String> keep,
-      @Nullable Long knownLoss,
+      History known,
       Survey survey) {
     withLostGroups(
         job,
@@ -79,7 +94,7 @@ final class LastResort {
           Runnable crown = () -> crownSurvivors(job, lost, survey);
           if (shard == Groups.CATALOG_SHARD)
             control.donors().recommendTo(job, survivor(survey, Groups.CATALOG), goneNodes, crown);
-          else closeSubjects(job, shard, knownLoss, crown);
+          else closeSubjects(job, shard, known, crown);
         });
   }
 
@@ -100,11 +115,13 @@ final class LastResort {
       job.reject(
           "This node has lost its copy of the catalog. Ask another node, or wait until it has one.");
     } else if (shard == Groups.CATALOG_SHARD) {
-      control.surveyAll(
-          job,
-          all ->
-              findCatalog(
-                  job, all.newestCopy().map(Report::node).orElse(control.self()), ifCurrent));
+      control
+          .donors()
+          .surveyEveryone(
+              job,
+              all ->
+                  findCatalog(
+                      job, all.newestCopy().map(Report::node).orElse(control.self()), ifCurrent));
     } else {
       catalog.sync(job, () -> ifCurrent.accept(catalog.topology().placement(shard).hosts()));
     }
@@ -175,20 +192,22 @@ final class LastResort {
     return sound.stream().anyMatch(seen -> seen.status().hasMajority(nodes::contains));
   }
 
-  private void closeSubjects(Job<?> job, int shard, @Nullable Long knownLoss, Runnable next) {
+  private void closeSubjects(Job<?> job, int shard, History known, Runnable next) {
     long asOf = catalog.revision();
-    if (!Objects.equals(catalog.tables().losses.get(shard), knownLoss)) {
+    if (!history(shard).equals(known)) {
       // Another call may have reopened the shard since the survey.
       job.refuse(Refusal.UNAVAILABLE);
       return;
     }
+    var edits = new ArrayList<>(known.eras);
+    edits.add(catalog.tables().losses.put(shard, QueueEntry.THIS_REVISION));
     catalog.write(
         job,
         asOf,
-        List.of(catalog.tables().losses.put(shard, QueueEntry.THIS_REVISION)),
+        edits,
         revision -> {
           if (revision == 0) {
-            closeSubjects(job, shard, knownLoss, next);
+            closeSubjects(job, shard, known, next);
           } else {
             next.run();
           }

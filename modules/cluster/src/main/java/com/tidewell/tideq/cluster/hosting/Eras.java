@@ -6,7 +6,6 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.raft.Replica;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -41,6 +40,6 @@ final class Eras {
   }
 
   private long noted(int group) {
-    return Objects.requireNonNullElse(catalog.tables().eras.get(group), 0L);
+    return catalog.topology().era(group);
   }
 }

@@ -11,6 +11,7 @@ import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Salvage;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +69,10 @@ final class Salvager {
   private void round() {
     if (closed) return;
     var loss = tables.losses.get(local.shard());
-    if (loss == null || loss == salvagedLoss || !local.state().replica().isLeader()) {
+    if (loss == null
+        || loss == salvagedLoss
+        || !local.state().replica().isLeader()
+        || !areErasNoted()) {
       start();
       return;
     }
@@ -88,6 +92,13 @@ final class Salvager {
               (subject, done) -> step(job, subject, () -> done.accept(true)),
               _ -> job.succeed(true));
         });
+  }
+
+  /** Until then a slower acceptance of the same loss could still close the fresh subjects. */
+  private boolean areErasNoted() {
+    var topology = catalog.topology();
+    return topology.era(Groups.stream(local.shard())) >= local.stream().replica().era()
+        && topology.era(Groups.state(local.shard())) >= local.state().replica().era();
   }
 
   /** Those that have been begun come first. */

@@ -1,7 +1,10 @@
 package com.tidewell.tideq.server.cli;
 
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.client.ClusterFile;
+import com.tidewell.tideq.server.UserException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,6 +87,7 @@ final class ShardCommand extends Subcommand {
       @Mixin Output output) {
     List<Integer> goneNodes = Objects.requireNonNullElse(gone, List.of());
     var preview = tideq().admin("PreviewLoss", Map.of("shard", shard, "goneNodes", goneNodes));
+    if (shard.equals("catalog")) requireNoneForgotten(goneNodes);
     remnants(preview).toString().lines().forEach(output::note);
     var keep =
         preview
@@ -97,6 +101,22 @@ final class ShardCommand extends Subcommand {
         tideq().admin("AcceptLoss", Map.of("shard", shard, "goneNodes", goneNodes, "keep", keep)),
         answer ->
             "Going on from the replicas on nodes " + Table.joined(answer.path("keptNodes")) + ".");
+  }
+
+  /** The nodes that run cannot miss one that joined after their copies were made. */
+  private void requireNoneForgotten(List<Integer> goneNodes) {
+    var known = new HashSet<>(goneNodes);
+    for (var node : tideq().admin("ListNodes", Map.of()).path("nodes"))
+      known.add(node.path("id").asInt());
+    var forgotten =
+        tideq().cluster().nodes().stream()
+            .map(ClusterFile.Node::id)
+            .filter(id -> !known.contains(id))
+            .toList();
+    UserException.require(
+        forgotten.isEmpty(),
+        "Nodes %s are in the cluster file but not in this copy of the catalog, and may have a newer one. Start them and wait until 'tideq nodes list' shows them, or name them as gone."
+            .formatted(forgotten));
   }
 
   private static Table remnants(JsonNode preview) {
