@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.directory.NameRows;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,7 @@ class LatePurgeTest {
 
     assertThat(mayHavePurgedFormer(10)).isTrue();
 
+    cluster.simulation.runFor(320_000);
     for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
     assertThat(mayHavePurgedFormer(20)).isFalse();
   }
@@ -148,7 +150,6 @@ class LatePurgeTest {
   }
 
   @Test
-  @KnownBug("A late purge can empty a queue that was deleted and created again")
   void aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueWhoseShardIsDown() {
     cluster = new TestCluster(1, 5, 5);
     var queue = create(1);
@@ -168,6 +169,27 @@ class LatePurgeTest {
   }
 
   @Test
+  void aFloodOfDeletionsHidesNoPurgeOfADeletedQueueAndHoldsUpNoneOfAnOlderQueue() {
+    var names = NameRows.sharingARowWith(TestCluster.ACCOUNT, "jobs").limit(66).toList();
+    cluster.create(1, names.getFirst());
+    cluster.simulation.runFor(320_000);
+    var queue = create(1);
+    cluster.finish(purge(queue, new DedupKey(queue.parts().getFirst().subject(), 10, 0)));
+    delete("jobs");
+    for (var name : names.subList(1, names.size())) {
+      cluster.create(1, name);
+      delete(name);
+    }
+    cluster.create(3, "jobs");
+
+    assertThat(mayHavePurgedFormer(10)).isTrue();
+    assertThat(mayHavePurgedFormer(names.getFirst(), 20)).isFalse();
+
+    cluster.simulation.runFor(320_000);
+    assertThat(mayHavePurgedFormer(20)).isFalse();
+  }
+
+  @Test
   @KnownBug("With no invocation ID, a purge that is retried after a minute takes newer messages")
   void aRetryWithNoIdSparesNewerMessagesAfterItsLockOut() {
     var queue = create(1);
@@ -181,13 +203,21 @@ class LatePurgeTest {
     assertThat(visible(queue)).isOne();
   }
 
+  private void delete(String name) {
+    cluster.on(1, node -> node.directory().delete(TestCluster.ACCOUNT, name, null));
+  }
+
   private boolean mayHavePurgedFormer(long call) {
+    return mayHavePurgedFormer("jobs", call);
+  }
+
+  private boolean mayHavePurgedFormer(String name, long call) {
     return cluster.on(
         3,
         node ->
             node.directory()
                 .mayHavePurgedFormer(
-                    TestCluster.ACCOUNT, "jobs", subject -> new DedupKey(subject, call, 0)));
+                    TestCluster.ACCOUNT, name, subject -> new DedupKey(subject, call, 0)));
   }
 
   private Queue create(int width) {

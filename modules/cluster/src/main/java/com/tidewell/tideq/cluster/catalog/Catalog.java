@@ -50,6 +50,7 @@ public final class Catalog {
 
   private final Loop home;
   private final Tables tables = new Tables();
+  private final RevisionAges ages = new RevisionAges();
   private final Topology topology;
   private final Revocations revocations;
   private final int self;
@@ -106,6 +107,11 @@ public final class Catalog {
               }
             });
     restMillis = Math.max(5, founders.size() / 2);
+    tables.recentCalls.listen(
+        (row, _, _) -> ages.see(tables.recentCalls.revisionOf(row), home.nowMillis()));
+    tables.queues.listen((_, _, entry) -> {
+      if (entry != null) ages.see(entry.queue().version(), home.nowMillis());
+    });
   }
 
   /** Loads the copy, and keeps it current from then on. Call it first, on the home loop. */
@@ -150,6 +156,11 @@ public final class Catalog {
   /** A few seconds old. Safe for any thread. */
   public Usage usage() {
     return usage;
+  }
+
+  /** Those of the writes of queues and of notes of calls. */
+  public RevisionAges ages() {
+    return ages;
   }
 
   public Topology topology() {

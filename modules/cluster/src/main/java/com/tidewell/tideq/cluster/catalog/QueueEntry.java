@@ -72,7 +72,7 @@ public record QueueEntry(Phase phase, Queue queue) implements Encodable {
   }
 
   /** The revision of the write that made the subject. */
-  static long revisionOf(long subject) {
+  public static long revisionOf(long subject) {
     return subject & ((1L << REVISION_BITS) - 1);
   }
 }

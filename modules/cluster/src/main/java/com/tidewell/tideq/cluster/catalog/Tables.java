@@ -72,7 +72,8 @@ public final class Tables {
 
   /** Notes of the latest calls that made changes, in a fixed number of short rows. */
   public final Table<Integer, Bytes> recentCalls =
-      new Table<>(14, ID, new Codec<>(Encoder::raw, in -> in.rest().compact()));
+      new Table<>(14, ID, new Codec<Bytes>(Encoder::raw, in -> in.rest().compact()))
+          .keepingRevisions();
 
   /** By account, about how many parts of deleted queues have left their markers on shards. */
   public final Table<Long, Long> markers = new Table<>(21, NUMBER, NUMBER);

@@ -64,6 +64,10 @@ final class QueueCalls {
     return recent.formerQueues(name);
   }
 
+  boolean mayHaveForgottenFormer(QueueName name) {
+    return recent.mayHaveForgottenFormer(name);
+  }
+
   private <T> void run(
       Job<T> job,
       RecentCalls notes,

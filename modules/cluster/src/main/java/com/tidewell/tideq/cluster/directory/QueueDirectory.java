@@ -109,6 +109,7 @@ record QueueDirectory(
       long account, String name, LongFunction<DedupKey> keyFor) {
     var key = new QueueName(account, name);
     var queues = calls.possibleFormerQueues(key);
+    if (calls.mayHaveForgottenFormer(key)) return CompletableFuture.completedFuture(true);
     if (queues.isEmpty()) return CompletableFuture.completedFuture(false);
     return start(job -> routes.findPurge(job, queues, calls.formerQueues(key), keyFor));
   }

@@ -1,7 +1,5 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.CallStamp;
@@ -9,18 +7,15 @@ import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Encodable;
-import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
+import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
+import com.tidewell.tideq.cluster.directory.NoteRow.Note;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -32,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * The calls that have asked for changes of the catalog lately, so that no other {@link Attempt} at
  * one changes it again. Any thread may read the notes.
  *
- * <p>They lie in a fixed number of short rows, so they need no budget and no cleaning. A full row
- * drops the oldest note of the account that has the most there.
+ * <p>They lie in a fixed number of short {@linkplain NoteRow rows}, so they need no budget and no
+ * cleaning.
  */
 public final class RecentCalls {
   /** The rows that one kind of call has to itself. */
@@ -46,41 +41,6 @@ public final class RecentCalls {
 
   /** A client's clock may be 15 minutes ahead, and its signature lasts as long again. */
   private static final long KEPT_SECONDS = 1_800;
-
-  /**
-   * One attempt that has had its effect, or its answer.
-   *
-   * @param found false if it was refused, as when what it names was not there
-   * @param notedSeconds by a node's clock. A row ends with these, unless an older build wrote it.
-   * @param deleted in the note that is kept under a deleted queue's name. It follows the second.
-   */
-  record Note(
-      long account, CallStamp call, boolean found, long notedSeconds, @Nullable FormerQueue deleted)
-      implements Encodable {
-    void encodeEnd(Encoder out) {
-      out.number(notedSeconds).bool(deleted != null);
-      if (deleted != null) out.value(deleted);
-    }
-
-    Note withEnd(Decoder in) {
-      return new Note(account, call, found, in.number(), in.bool() ? FormerQueue.decode(in) : null);
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.number(account).fixed64(call.hash()).number(call.signedSeconds()).bool(found);
-      AttemptTag.encode(out, call.attempt());
-    }
-
-    static Note decode(Decoder in) {
-      long account = in.number();
-      long hash = in.fixed64();
-      long seconds = in.number();
-      boolean found = in.bool();
-      return new Note(
-          account, new CallStamp(hash, AttemptTag.decode(in), seconds), found, seconds, null);
-    }
-  }
 
   private final Loop loop;
   private final Table<Integer, Bytes> rows;
@@ -119,8 +79,8 @@ public final class RecentCalls {
   @Nullable Note find(@Nullable CallStamp call) {
     if (call == null) return null;
     return withId(call)
-        .filter(
-            note -> !AttemptTag.isDoubtful(call.attempt()) || note.call.attempt() == call.attempt())
+        .filter(note ->
+            !AttemptTag.isDoubtful(call.attempt()) || note.call().attempt() == call.attempt())
         .findAny()
         .orElse(null);
   }
@@ -131,12 +91,12 @@ public final class RecentCalls {
    */
   boolean mayBeRetry(@Nullable CallStamp call) {
     return call != null
-        && possible(call).anyMatch(note -> note.found || !AttemptTag.isAnonymous(call.attempt()));
+        && possible(call).anyMatch(note -> note.found() || !AttemptTag.isAnonymous(call.attempt()));
   }
 
   /** Whether a later attempt at what may be this call has been noted. */
   boolean isOvertaken(CallStamp call) {
-    return possible(call).anyMatch(note -> follows(note.call, call));
+    return possible(call).anyMatch(note -> follows(note.call(), call));
   }
 
   private static boolean follows(CallStamp later, CallStamp earlier) {
@@ -155,21 +115,22 @@ public final class RecentCalls {
         && possible(call)
             .filter(note ->
                 AttemptTag.isAnonymous(call.attempt())
-                    || AttemptTag.haveOneNumber(call.attempt(), note.call.attempt()))
+                    || AttemptTag.haveOneNumber(call.attempt(), note.call().attempt()))
             .anyMatch(note ->
-                (note.found || !found) && note.call.signedSeconds() == call.signedSeconds());
+                (note.found() || !found) && note.call().signedSeconds() == call.signedSeconds());
   }
 
   /** Whether it may be a later attempt at a call that found what it names. */
   boolean mayHaveFound(CallStamp call) {
     return possible(call)
-        .anyMatch(note -> note.found && AttemptTag.mayRepeat(call.attempt(), note.call.attempt()));
+        .anyMatch(
+            note -> note.found() && AttemptTag.mayRepeat(call.attempt(), note.call().attempt()));
   }
 
   private Stream<Note> possible(CallStamp call) {
     return withId(call)
         .filter(note ->
-            Math.abs(call.signedSeconds() - note.call.signedSeconds())
+            Math.abs(call.signedSeconds() - note.call().signedSeconds())
                 <= AttemptTag.lockOutSeconds(call.attempt()));
   }
 
@@ -177,34 +138,53 @@ public final class RecentCalls {
   @Nullable Note findSuccess(@Nullable CallStamp call) {
     if (call == null) return null;
     var sure = find(call);
-    if (sure != null) return sure.found ? sure : null;
+    if (sure != null) return sure.found() ? sure : null;
     return possible(call).filter(Note::found).reduce((_, newer) -> newer).orElse(null);
   }
 
   @Nullable Deletion lastDeletion(QueueName name) {
     return withHash(hashOf(name))
         .reduce((_, newer) -> newer)
-        .filter(note -> loop.wallMillis() / 1000 - note.notedSeconds <= KEPT_SECONDS)
-        .map(note -> new Deletion(note.notedSeconds, note.call.signedSeconds()))
+        .filter(note -> loop.wallMillis() / 1000 - note.notedSeconds() <= KEPT_SECONDS)
+        .map(note -> new Deletion(note.notedSeconds(), note.call().signedSeconds()))
         .orElse(null);
   }
 
-  /** The queues of that name that were deleted within a dedup window, by the nodes' wall clocks. */
+  /** The queues of that name that may have been deleted within a dedup window. */
   List<FormerQueue> formerQueues(QueueName name) {
-    return formerQueues(name, AttemptTag.LOCK_OUT_SECONDS);
+    return formerQueues(name, note -> note.isOfYoungDeletion(this::mayBeYoung));
   }
 
-  /** Those that can have been, if the clocks are as wrong as signatures allow. */
+  /** Those and the older ones that a request can have been meant for while its signature lasts. */
   List<FormerQueue> possibleFormerQueues(QueueName name) {
-    return formerQueues(name, AttemptTag.LOCK_OUT_SECONDS + KEPT_SECONDS);
+    return formerQueues(name, note -> isInReach(note.notedSeconds()));
   }
 
-  private List<FormerQueue> formerQueues(QueueName name, long withinSeconds) {
-    long sinceSeconds = loop.wallMillis() / 1000 - withinSeconds;
+  private List<FormerQueue> formerQueues(QueueName name, Predicate<Note> wanted) {
     return withHash(hashOf(name))
-        .filter(note -> note.notedSeconds >= sinceSeconds)
-        .flatMap(note -> Stream.ofNullable(note.deleted))
+        .filter(wanted)
+        .flatMap(note -> Stream.ofNullable(note.deleted()))
         .toList();
+  }
+
+  /** Whether {@link #formerQueues} may lack one that came before the name's present queue. */
+  boolean mayHaveForgottenFormer(QueueName name) {
+    if (!read(rowOf(hashOf(name))).mayHaveForgotten(name.account(), this::mayBeYoung)) return false;
+    var entry = catalog.tables().queues.get(name);
+    return entry == null
+        || mayBeYoung(
+            QueueEntry.revisionOf(entry.queue().parts().getFirst().subject()),
+            entry.queue().createdSeconds());
+  }
+
+  /** The wall clock only bounds the doubt of a node that has just started. */
+  private boolean mayBeYoung(long revision, long seconds) {
+    return isInReach(seconds) && catalog.ages().mayBeYoung(revision, loop.nowMillis());
+  }
+
+  /** A dedup window, if two clocks are as wrong as signatures allow. */
+  private boolean isInReach(long seconds) {
+    return loop.wallMillis() / 1000 - seconds <= AttemptTag.LOCK_OUT_SECONDS + KEPT_SECONDS;
   }
 
   /**
@@ -213,46 +193,27 @@ public final class RecentCalls {
   List<Edit> note(long account, @Nullable CallStamp call, boolean found, @Nullable Queue deleted) {
     long nowSeconds = loop.wallMillis() / 1000;
     var notes = new ArrayList<Note>();
-    if (call != null) notes.add(new Note(account, call, found, nowSeconds, null));
+    if (call != null)
+      notes.add(new Note(account, call, found, nowSeconds, null, NoteRow.THIS_REVISION));
     if (deleted != null) {
       long signedSeconds = call == null ? nowSeconds : call.signedSeconds();
       var byName = new CallStamp(hashOf(QueueName.of(deleted)), AttemptTag.ANY, signedSeconds);
-      notes.add(new Note(deleted.account(), byName, true, nowSeconds, FormerQueue.of(deleted)));
+      var former = FormerQueue.of(deleted);
+      notes.add(
+          new Note(deleted.account(), byName, true, nowSeconds, former, NoteRow.THIS_REVISION));
     }
     return add(notes);
   }
 
   private List<Edit> add(List<Note> notes) {
     long oldestSeconds = loop.wallMillis() / 1000 - KEPT_SECONDS;
-    var changed = new TreeMap<Integer, List<Note>>();
+    var changed = new TreeMap<Integer, NoteRow>();
     for (var note : notes) {
-      var row = changed.computeIfAbsent(rowOf(note.call.hash()), this::read);
-      row.removeIf(old -> old.notedSeconds < oldestSeconds);
-      row.add(note);
-      if (row.size() > shelf.notesPerRow) dropOne(row);
+      var row = changed.computeIfAbsent(rowOf(note.call().hash()), this::read);
+      row.expire(oldestSeconds, this::mayBeYoung);
+      row.add(note, shelf.notesPerRow, this::mayBeYoung);
     }
-    return rows.putAll(Maps.transformValues(changed, RecentCalls::encode));
-  }
-
-  private static Bytes encode(List<Note> row) {
-    var out = new Encoder(256).list(row);
-    row.forEach(note -> note.encodeEnd(out));
-    return out.toBytes();
-  }
-
-  /**
-   * The newest note is the last. Fresh notes of deleted names keep late purges from the next queue,
-   * so their account's other notes go first, unless they fill half of the row.
-   */
-  static void dropOne(List<Note> row) {
-    var held = HashMultiset.create(Lists.transform(row, Note::account));
-    long freshSeconds = row.getLast().notedSeconds - AttemptTag.LOCK_OUT_SECONDS;
-    Predicate<Note> guards = note -> note.deleted != null && note.notedSeconds >= freshSeconds;
-    boolean spares = row.stream().filter(guards).count() <= row.size() / 2;
-    var order =
-        Comparator.<Note>comparingInt(note -> held.count(note.account))
-            .thenComparing(note -> spares && !guards.test(note));
-    row.remove(Collections.max(row.subList(0, row.size() - 1), order));
+    return rows.putAll(Maps.transformValues(changed, NoteRow::encode));
   }
 
   /** Clones share even a trusted ID, but one call makes no first attempts in two seconds. */
@@ -260,28 +221,23 @@ public final class RecentCalls {
     return withHash(call.hash())
         .filter(note ->
             AttemptTag.isDoubtful(call.attempt())
-                || AttemptTag.mayRepeat(call.attempt(), note.call.attempt()));
+                || AttemptTag.mayRepeat(call.attempt(), note.call().attempt()));
   }
 
   private Stream<Note> withHash(long hash) {
-    return read(rowOf(hash)).stream().filter(note -> note.call.hash() == hash);
+    return read(rowOf(hash)).notes().filter(note -> note.call().hash() == hash);
   }
 
-  /** The oldest first. */
-  private List<Note> read(int number) {
+  private NoteRow read(int number) {
     var row = rows.get(number);
-    if (row == null) return new ArrayList<>();
-    var in = new Decoder(row);
-    var notes = new ArrayList<>(in.list(Note::decode));
-    if (in.remaining() > 0) notes.replaceAll(note -> note.withEnd(in));
-    return notes;
+    return row == null ? new NoteRow() : NoteRow.decode(row, rows.revisionOf(number));
   }
 
   private int rowOf(long hash) {
     return shelf.firstRow + Math.floorMod(hash, shelf.rows);
   }
 
-  private static long hashOf(QueueName name) {
+  static long hashOf(QueueName name) {
     return Hashing.farmHashFingerprint64().hashBytes(name.toBytes().toArray()).asLong();
   }
 }

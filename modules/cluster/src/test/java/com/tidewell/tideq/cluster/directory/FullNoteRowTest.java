@@ -5,49 +5,84 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.base.AttemptTag;
-import com.tidewell.tideq.cluster.directory.RecentCalls.Note;
-import com.tidewell.tideq.simkit.KnownBug;
-import java.util.ArrayList;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.directory.NoteRow.Note;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FullNoteRowTest {
-  private final List<Note> row = new ArrayList<>();
+  private static final FormerQueue FORMER = new FormerQueue(new Part(0, 1), List.of(1));
+
+  private NoteRow row = new NoteRow();
   private long calls;
+  private long nowSeconds;
+  private final NoteRow.Youth youth = (_, seconds) -> nowSeconds - seconds <= 315;
 
   @Test
   void aFloodOfChangesPushesOutNoDeletedNameWhileAPurgeMayBeRetried() {
-    add(0, true);
-    var deletion = row.getFirst();
+    add(1, true);
+    var deletion = notes().getFirst();
 
-    for (int i = 0; i < 1_000; i++) add(300, false);
-    assertThat(row).contains(deletion);
+    nowSeconds = 300;
+    for (int i = 0; i < 1_000; i++) add(1, false);
+    assertThat(notes()).contains(deletion);
 
-    add(400, false);
-    assertThat(row).doesNotContain(deletion);
+    nowSeconds = 400;
+    add(1, false);
+    assertThat(notes()).doesNotContain(deletion);
+    assertThat(row.mayHaveForgotten(1, youth)).isFalse();
   }
 
   @Test
   void aFloodOfDeletionsLeavesHalfOfTheRowToTheirCalls() {
-    for (int i = 0; i < 1_000; i++) add(0, i % 2 == 0);
+    for (int i = 0; i < 1_000; i++) add(1, i % 2 == 0);
 
-    assertThat(row).filteredOn(note -> note.deleted() == null).hasSizeBetween(30, 34);
+    assertThat(notes()).filteredOn(note -> note.deleted() == null).hasSizeBetween(30, 34);
   }
 
   @Test
-  @KnownBug("A late purge can empty a queue that was deleted and created again")
-  void aFloodOfDeletionsPushesOutNoDeletedNameWhileAPurgeMayBeRetried() {
-    add(0, true);
-    var deletion = row.getFirst();
+  void aFloodOfDeletionsLeavesOnlyItsOwnAccountInDoubtAndOnlyWhileAPurgeMayBeRetried() {
+    add(2, true);
+    for (int i = 0; i < 100; i++) add(1, i % 2 == 0);
 
-    for (int i = 0; i < 100; i++) add(300, i % 2 == 0);
-
-    assertThat(row).contains(deletion);
+    nowSeconds = 315;
+    assertThat(row.mayHaveForgotten(1, youth)).isTrue();
+    assertThat(row.mayHaveForgotten(2, youth)).isFalse();
+    nowSeconds = 316;
+    assertThat(row.mayHaveForgotten(1, youth)).isFalse();
   }
 
-  private void add(long seconds, boolean isOfAName) {
-    var former = isOfAName ? new FormerQueue(new Part(0, 1), List.of(1)) : null;
-    row.add(new Note(1, new CallStamp(++calls, AttemptTag.ANY, seconds), true, seconds, former));
-    if (row.size() > 64) RecentCalls.dropOne(row);
+  @Test
+  void deletionsInMoreAccountsThanTheRowHasNotesLeaveEachInDoubtWhoseNoteHasGone() {
+    for (int account = 1; account <= 70; account++) add(account, true);
+
+    for (int account = 1; account <= 6; account++)
+      assertThat(row.mayHaveForgotten(account, youth)).isTrue();
+  }
+
+  @Test
+  void aDeletionKeepsTheRevisionOfItsOwnWrite() {
+    for (int i = 0; i < 3; i++) add(1, true);
+
+    assertThat(notes()).extracting(Note::revision).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aDeletionInARowOfFormatFourIsAsYoungAsTheRow() {
+    var note = new Note(1, new CallStamp(5, AttemptTag.ANY, 7), true, 8, FORMER, 99);
+    var stored = new Encoder(64).list(List.of(note)).number(8).bool(true).value(FORMER);
+
+    assertThat(NoteRow.decode(stored.toBytes(), 99).notes()).containsExactly(note);
+  }
+
+  private List<Note> notes() {
+    return row.notes().toList();
+  }
+
+  private void add(long account, boolean isOfAName) {
+    var call = new CallStamp(++calls, AttemptTag.ANY, nowSeconds);
+    var former = isOfAName ? FORMER : null;
+    row.add(new Note(account, call, true, nowSeconds, former, NoteRow.THIS_REVISION), 64, youth);
+    row = NoteRow.decode(row.encode(), calls);
   }
 }

@@ -1,0 +1,183 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of {@link RecentCalls}. When it is full it drops the oldest note of the account that has
+ * the most there. If that was of a young deletion, the row remembers that it has forgotten one.
+ *
+ * <pre>
+ * | notes | each one's end | each deletion's revision | what was forgotten |
+ * </pre>
+ *
+ * <p>Rows of older builds stop after the first or the second of these.
+ */
+final class NoteRow {
+  /** Stands for the revision of the row's last write, as a writer cannot know its own. */
+  static final long THIS_REVISION = 0;
+
+  /** Whether a write, of which a node's wall clock said that second, may be of the last 315 s. */
+  @FunctionalInterface
+  interface Youth {
+    boolean test(long revision, long seconds);
+  }
+
+  /**
+   * One attempt that has had its effect, or its answer.
+   *
+   * @param found false if it was refused, as when what it names was not there
+   * @param notedSeconds by a node's clock
+   * @param deleted in the note that is kept under a deleted queue's name
+   * @param revision for such a note, that of its write or of a later one
+   */
+  record Note(
+      long account,
+      CallStamp call,
+      boolean found,
+      long notedSeconds,
+      @Nullable FormerQueue deleted,
+      long revision)
+      implements Encodable {
+    boolean isOfYoungDeletion(Youth youth) {
+      return deleted != null && (revision == THIS_REVISION || youth.test(revision, notedSeconds));
+    }
+
+    private void encodeEnd(Encoder out) {
+      out.number(notedSeconds).bool(deleted != null);
+      if (deleted != null) out.value(deleted);
+    }
+
+    private Note withEnd(Decoder in) {
+      long seconds = in.number();
+      return new Note(
+          account, call, found, seconds, in.bool() ? FormerQueue.decode(in) : null, revision);
+    }
+
+    private Note withRevision(Decoder in, long rowRevision) {
+      if (deleted == null) return this;
+      long stored = in.remaining() > 0 ? in.number() : THIS_REVISION;
+      return new Note(
+          account,
+          call,
+          found,
+          notedSeconds,
+          deleted,
+          stored == THIS_REVISION ? rowRevision : stored);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(account).fixed64(call.hash()).number(call.signedSeconds()).bool(found);
+      AttemptTag.encode(out, call.attempt());
+    }
+
+    private static Note decode(Decoder in) {
+      long account = in.number();
+      long hash = in.fixed64();
+      long seconds = in.number();
+      boolean found = in.bool();
+      var call = new CallStamp(hash, AttemptTag.decode(in), seconds);
+      return new Note(account, call, found, seconds, null, THIS_REVISION);
+    }
+  }
+
+  /**
+   * The young deletions that were dropped, with the revision and the second of the latest.
+   *
+   * @param ofOthers whether some were another account's
+   */
+  private record Forgotten(long account, boolean ofOthers, long revision, long seconds)
+      implements Encodable {
+    Forgotten and(Note note) {
+      return new Forgotten(
+          account,
+          ofOthers || note.account != account,
+          Math.max(revision, note.revision),
+          Math.max(seconds, note.notedSeconds));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(account).bool(ofOthers).number(revision).number(seconds);
+    }
+
+    static Forgotten decode(Decoder in) {
+      return new Forgotten(in.number(), in.bool(), in.number(), in.number());
+    }
+  }
+
+  /** The oldest first. */
+  private final List<Note> notes = new ArrayList<>();
+
+  private @Nullable Forgotten forgotten;
+
+  static NoteRow decode(Bytes stored, long revision) {
+    var in = new Decoder(stored);
+    var row = new NoteRow();
+    row.notes.addAll(in.list(Note::decode));
+    if (in.remaining() > 0) row.notes.replaceAll(note -> note.withEnd(in));
+    row.notes.replaceAll(note -> note.withRevision(in, revision));
+    if (in.remaining() > 0) row.forgotten = Forgotten.decode(in);
+    return row;
+  }
+
+  Bytes encode() {
+    var out = new Encoder(256).list(notes);
+    notes.forEach(note -> note.encodeEnd(out));
+    for (var note : notes) if (note.deleted != null) out.number(note.revision);
+    if (forgotten != null) out.value(forgotten);
+    return out.toBytes();
+  }
+
+  /** The oldest first. */
+  Stream<Note> notes() {
+    return notes.stream();
+  }
+
+  /** Whether it may lack the note of a young deletion in that account. */
+  boolean mayHaveForgotten(long account, Youth youth) {
+    return forgotten != null
+        && (forgotten.ofOthers || forgotten.account == account)
+        && youth.test(forgotten.revision, forgotten.seconds);
+  }
+
+  /** Drops the notes from before that second, but none of a young deletion. */
+  void expire(long oldestSeconds, Youth youth) {
+    notes.removeIf(note -> note.notedSeconds < oldestSeconds && !note.isOfYoungDeletion(youth));
+    if (forgotten != null && !youth.test(forgotten.revision, forgotten.seconds)) forgotten = null;
+  }
+
+  /**
+   * Notes of young deletions keep late purges from the name's next queue, so their account's other
+   * notes go first, unless they fill half of the row.
+   */
+  void add(Note added, int mostNotes, Youth youth) {
+    notes.add(added);
+    if (notes.size() <= mostNotes) return;
+    var held = HashMultiset.create(Lists.transform(notes, Note::account));
+    Predicate<Note> guards = note -> note.isOfYoungDeletion(youth);
+    boolean spares = notes.stream().filter(guards).count() <= notes.size() / 2;
+    var order =
+        Comparator.<Note>comparingInt(note -> held.count(note.account))
+            .thenComparing(note -> spares && !guards.test(note));
+    var dropped = Collections.max(notes.subList(0, notes.size() - 1), order);
+    notes.remove(dropped);
+    if (!guards.test(dropped)) return;
+    if (forgotten == null) forgotten = new Forgotten(dropped.account, false, 0, 0);
+    forgotten = forgotten.and(dropped);
+  }
+}
