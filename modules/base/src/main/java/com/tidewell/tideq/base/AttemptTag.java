@@ -61,6 +61,11 @@ public final class AttemptTag {
     return number(tag) == ANONYMOUS || number(tag) == ANONYMOUS_AND_SLOW;
   }
 
+  /** Whether it is of a marked retry under a doubtful ID. */
+  public static boolean isDoubtfulRetry(long tag) {
+    return number(tag) > 1 && !isAnonymous(tag);
+  }
+
   /** Whether an attempt with this tag can be a repeat of one that was stored with the other. */
   public static boolean mayRepeat(long tag, long stored) {
     if (isDoubtful(tag)) return tag == stored || number(tag) > number(stored);

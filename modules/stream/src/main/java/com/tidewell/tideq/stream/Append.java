@@ -24,6 +24,9 @@ final class Append implements Command {
   /** Whether it is an entry of format 1 or 2, and must apply as it did then. */
   boolean isFormer;
 
+  /** False in every entry of format 4 or older. */
+  boolean isDoubtfulRetry;
+
   long tag;
   int checksum;
 
@@ -36,6 +39,7 @@ final class Append implements Command {
     readKey(in);
     isProbe = kind == Kind.PROBE || kind == Kind.FORMER_PROBE;
     isFormer = kind == Kind.FORMER_APPEND || kind == Kind.FORMER_PROBE;
+    isDoubtfulRetry = kind == Kind.DOUBTFUL_RETRY_APPEND;
     if (!isProbe) {
       readTagAndChecksum(in);
       in.view(in.remaining(), body);
@@ -46,6 +50,7 @@ final class Append implements Command {
   /** Takes a caller's next message, and keeps the subject and the version. */
   void readMessage(Decoder in) {
     readKey(in);
+    isDoubtfulRetry = AttemptTag.isDoubtfulRetry(attempt);
     readTagAndChecksum(in);
     in.view(in.fixed32(), body);
   }
@@ -64,9 +69,14 @@ final class Append implements Command {
 
   @Override
   public void encode(Encoder out) {
-    out.choice(isProbe ? Kind.PROBE : Kind.APPEND).number(subject).number(version);
+    out.choice(kind()).number(subject).number(version);
     Stream.Key.encode(out, keyHigh, keyLow, attempt);
     if (!isProbe) out.signed(tag).fixed32(checksum).raw(body.array(), body.position(), bodyBytes());
+  }
+
+  private Kind kind() {
+    if (isProbe) return Kind.PROBE;
+    return isDoubtfulRetry ? Kind.DOUBTFUL_RETRY_APPEND : Kind.APPEND;
   }
 
   private void readKey(Decoder in) {

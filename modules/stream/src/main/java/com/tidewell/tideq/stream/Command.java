@@ -1,5 +1,6 @@
 package com.tidewell.tideq.stream;
 
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
@@ -30,7 +31,10 @@ sealed interface Command extends Encodable
     TICK,
     APPEND,
     PROBE,
-    MARK;
+    MARK,
+    /** From format 5, for a retry under a doubtful ID, whose key is kept for longer. */
+    DOUBTFUL_RETRY_APPEND,
+    DOUBTFUL_RETRY_MARK;
 
     private static final Kind[] ALL = values();
   }
@@ -58,12 +62,33 @@ sealed interface Command extends Encodable
     }
   }
 
-  /** See {@link Stream#mark}. */
-  record Mark(long subject, long version, Stream.Key key, boolean mayBegin, long arrivedMillis)
+  /**
+   * See {@link Stream#mark}.
+   *
+   * @param isDoubtfulRetry false in every entry of format 4 or older
+   */
+  record Mark(
+      long subject,
+      long version,
+      Stream.Key key,
+      boolean mayBegin,
+      long arrivedMillis,
+      boolean isDoubtfulRetry)
       implements Command {
+    Mark(long subject, long version, Stream.Key key, boolean mayBegin, long arrivedMillis) {
+      this(
+          subject,
+          version,
+          key,
+          mayBegin,
+          arrivedMillis,
+          AttemptTag.isDoubtfulRetry(key.attempt()));
+    }
+
     @Override
     public void encode(Encoder out) {
-      out.choice(Kind.MARK).number(subject).number(version).value(key);
+      out.choice(isDoubtfulRetry ? Kind.DOUBTFUL_RETRY_MARK : Kind.MARK);
+      out.number(subject).number(version).value(key);
       out.bool(mayBegin).signed(arrivedMillis);
     }
   }
@@ -112,10 +137,17 @@ sealed interface Command extends Encodable
   static Command decode(Decoder in, Append reused) {
     var kind = in.choice(Kind.ALL);
     return switch (kind) {
-      case APPEND, PROBE, FORMER_APPEND, FORMER_PROBE -> reused.readCommand(kind, in);
+      case APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
+          reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
-      case MARK ->
-          new Mark(in.number(), in.number(), Stream.Key.decode(in), in.bool(), in.signed());
+      case MARK, DOUBTFUL_RETRY_MARK ->
+          new Mark(
+              in.number(),
+              in.number(),
+              Stream.Key.decode(in),
+              in.bool(),
+              in.signed(),
+              kind != Kind.MARK);
       case FORMER_MARK -> new FormerMark(in.number(), in.number(), Stream.Key.decode(in));
       case FENCE -> new Fence(in.number(), in.number());
       case SEAL -> new Seal(in.number());

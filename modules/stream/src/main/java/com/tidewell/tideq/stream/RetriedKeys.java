@@ -10,13 +10,34 @@ import org.jspecify.annotations.Nullable;
 record RetriedKeys(DedupTable table) {
   @Nullable Done find(Use use, long subject, Stream.Key key, long nowMillis) {
     if (AttemptTag.isDoubtful(key.attempt())) return null;
-    var found = table.withHash(Scoped.of(use, subject, key), nowMillis);
-    return found.isEmpty() ? null : new Done(found.getFirst().sequence(), true);
+    for (var entry : table.withHash(Scoped.of(use, subject, key), nowMillis)) {
+      if (!AttemptTag.isDoubtful(entry.key().attempt())) return new Done(entry.sequence(), true);
+    }
+    return null;
   }
 
   /** Sends may fill only half of the table, since a late purge does more harm. */
   void keep(Use use, long subject, Stream.Key key, long sequence, long nowMillis) {
     keep(use, Scoped.of(use, subject, key), sequence, nowMillis);
+  }
+
+  /**
+   * For a retry under a doubtful ID. Many calls may share that, so one entry stands for all with no
+   * higher number in the next dedup window.
+   */
+  void keepInDoubt(Use use, long subject, Stream.Key key, long nowMillis) {
+    var scoped = Scoped.of(use, subject, key);
+    boolean isCovered =
+        table.withHash(scoped, nowMillis).stream()
+            .anyMatch(entry ->
+                nowMillis - entry.timeMillis() < Stream.DEDUP_WINDOW_MILLIS
+                    && !AttemptTag.mayPrecede(entry.key().attempt(), key.attempt()));
+    if (!isCovered) keep(use, scoped, 0, nowMillis);
+  }
+
+  /** Whether a retry that was {@linkplain #keepInDoubt kept} may have replaced this attempt. */
+  boolean isOvertaken(Use use, long subject, Stream.Key key, long nowMillis) {
+    return table.isOvertaken(Scoped.of(use, subject, key), nowMillis);
   }
 
   /** For a mark whose retry was locked out. */

@@ -140,7 +140,13 @@ final class StreamState {
     if (retry != null) return retry;
     if (retried.isBarred(mark.subject(), mark.key(), timeMillis)) return Refused.LOCKED_OUT;
     var subject = index.subject(mark.subject());
-    var outcome = marks.apply(mark, subject.last, obstacle(subject, mark.version()), timeMillis);
+    var obstacle =
+        retried.isOvertaken(DedupTable.Use.MARK, mark.subject(), mark.key(), timeMillis)
+            ? Refused.LOCKED_OUT
+            : obstacle(subject, mark.version());
+    var outcome = marks.apply(mark, subject.last, obstacle, timeMillis);
+    if (mark.isDoubtfulRetry() && (outcome == Refused.LOCKED_OUT || outcome instanceof Done))
+      retried.keepInDoubt(DedupTable.Use.MARK, mark.subject(), mark.key(), timeMillis);
     if (mark.key().attempt() != AttemptTag.RETRY) return outcome;
     if (outcome == Refused.LOCKED_OUT) retried.bar(mark.subject(), mark.key(), timeMillis);
     else if (outcome instanceof Done done)
@@ -153,14 +159,25 @@ final class StreamState {
     if (retried.table().mayHave(append)) {
       var retry = retried.find(DedupTable.Use.APPEND, append.subject, append.key(), timeMillis);
       if (retry != null) return retry;
+      if (!append.isFormer && isLongOvertaken(append, timeMillis)) return Refused.OVERTAKEN;
     }
     var outcome = append(append, timeMillis, address, length);
+    // Not if it was taken for a lone attempt: a fork's, once refused, would be taken for that too.
+    if (append.isDoubtfulRetry && outcome == null)
+      retried.keepInDoubt(DedupTable.Use.APPEND, append.subject, append.key(), timeMillis);
     if (append.attempt == AttemptTag.RETRY && (outcome == null || outcome instanceof Done)) {
       long sequence =
           outcome instanceof Done done ? done.sequence() : index.subject(append.subject).last;
       retried.keep(DedupTable.Use.APPEND, append.subject, append.key(), sequence, timeMillis);
     }
     return outcome;
+  }
+
+  /** One that is stored already keeps its answer. */
+  private boolean isLongOvertaken(Append append, long timeMillis) {
+    var key = DedupTable.Scoped.of(DedupTable.Use.APPEND, append.subject, append.key());
+    return retried.isOvertaken(DedupTable.Use.APPEND, append.subject, append.key(), timeMillis)
+        && dedup.find(key, timeMillis).isEmpty();
   }
 
   private @Nullable StreamOutcome append(Append append, long timeMillis, long address, int length) {

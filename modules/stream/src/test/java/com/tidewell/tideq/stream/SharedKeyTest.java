@@ -71,12 +71,52 @@ class SharedKeyTest {
   }
 
   @Test
-  @KnownBug("A request that is held back for over five minutes is taken for a new call")
   void aFirstAttemptUnderADoubtfulIdThatAProxyHeldBackForMinutesIsNotStoredAgain() {
-    append(attempt(2));
-    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 1_000);
+    long retry = append(attempt(2));
+    cluster.simulation.runFor(900_000);
+    cluster.nodes.ids().forEach(cluster.nodes::powerCut);
+    cluster.nodes.ids().forEach(cluster.nodes::restart);
+    cluster.simulation.runFor(900_000);
 
     assertThat(outcome(attempt(1))).isEqualTo(StreamOutcome.Refused.OVERTAKEN);
+    assertThat(append(attempt(2))).as("a fork's retry").isEqualTo(retry + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMarkUnderADoubtfulIdIsLockedOutForAsLongAsItsSignatureLasts(boolean retryMayBegin) {
+    var _ = mark(attempt(2), retryMayBegin, now());
+    cluster.simulation.runFor(1_800_000);
+    assertThat(mark(attempt(1))).isEqualTo(StreamOutcome.Refused.LOCKED_OUT);
+
+    cluster.simulation.runFor(400_000);
+    assertThat(mark(attempt(1))).isEqualTo(new Done(0, false));
+  }
+
+  @Test
+  void aForksFirstAttemptIsStoredAfterARetryThatWasTakenForALoneAttempt() {
+    long original = append(attempt(1));
+    append(attempt(2));
+
+    assertThat(append(attempt(1))).isEqualTo(original + 1);
+  }
+
+  @Test
+  void aDoubtfulRetryOfFormatFourIsForgottenWithItsWindow() {
+    long retry = propose(Command.Kind.APPEND, attempt(2));
+    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 1_000);
+
+    assertThat(append(attempt(1))).isEqualTo(retry + 1);
+  }
+
+  @Test
+  @KnownBug("A request that is held back for over five minutes is taken for a new call")
+  void anUnmarkedCopyThatAProxyHeldBackForMinutesIsNotStoredAgain() {
+    var key = new Stream.Key(1, 2, AttemptTag.first(1));
+    long original = append(key);
+    cluster.simulation.runFor(Stream.DEDUP_WINDOW_MILLIS + 1_000);
+
+    assertThat(append(key)).isEqualTo(original);
   }
 
   @Test
@@ -135,19 +175,8 @@ class SharedKeyTest {
   @Test
   void anEntryOfFormatTwoStillStoresAnOvertakenAttempt() {
     long retry = append(attempt(2));
-    var entry = new Encoder(64).u8(0).number(ORDERS).number(1).value(attempt(1));
-    entry.value(Command.Content.of(SimulatedStream.message(1).draft()));
 
-    var leader = cluster.on(cluster.leader());
-    cluster
-        .nodes
-        .get(cluster.leader())
-        .loop()
-        .execute(() ->
-            leader.replica().propose(out -> out.raw(entry.toBytes()), Replica.NO_DEADLINE, null));
-    cluster.simulation.runFor(1_000);
-
-    assertThat(leader.last(ORDERS)).isEqualTo(retry + 1);
+    assertThat(propose(Command.Kind.FORMER_APPEND, attempt(1))).isEqualTo(retry + 1);
   }
 
   @ParameterizedTest
@@ -198,6 +227,22 @@ class SharedKeyTest {
     assertThat(mark(attempt(number), true, arrivedMillis))
         .isEqualTo(StreamOutcome.Refused.LOCKED_OUT);
     assertThat(mark(attempt(number))).isEqualTo(new Done(0, false));
+  }
+
+  /** Commits an entry as an older build wrote it, and gives the last sequence number. */
+  private long propose(Command.Kind kind, Stream.Key key) {
+    var entry = new Encoder(64).choice(kind).number(ORDERS).number(1).value(key);
+    entry.value(Command.Content.of(SimulatedStream.message(1).draft()));
+
+    var leader = cluster.on(cluster.leader());
+    cluster
+        .nodes
+        .get(cluster.leader())
+        .loop()
+        .execute(() ->
+            leader.replica().propose(out -> out.raw(entry.toBytes()), Replica.NO_DEADLINE, null));
+    cluster.simulation.runFor(1_000);
+    return leader.last(ORDERS);
   }
 
   private Stream.Key attempt(int number) {
