@@ -170,7 +170,7 @@ class LatePurgeTest {
 
   @Test
   void aFloodOfDeletionsHidesNoPurgeOfADeletedQueueAndHoldsUpNoneOfAnOlderQueue() {
-    var names = NameRows.sharingARowWith(TestCluster.ACCOUNT, "jobs").limit(66).toList();
+    var names = NameRows.sharingARowWith(TestCluster.ACCOUNT, "jobs").limit(130).toList();
     cluster.create(1, names.getFirst());
     cluster.simulation.runFor(320_000);
     var queue = create(1);

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class NoteRow {
   /** Stands for the revision of the row's last write, as a writer cannot know its own. */
   static final long THIS_REVISION = 0;
+
+  /** One name has at most 105 young deletions, since it stays free for 3 s after each. */
+  private static final int MOST_NAMES = 128;
 
   /** Whether a write, of which a node's wall clock said that second, may be of the last 315 s. */
   @FunctionalInterface
@@ -161,22 +163,21 @@ final class NoteRow {
     if (forgotten != null && !youth.test(forgotten.revision, forgotten.seconds)) forgotten = null;
   }
 
-  /**
-   * Notes of young deletions keep late purges from the name's next queue, so their account's other
-   * notes go first, unless they fill half of the row.
-   */
-  void add(Note added, int mostNotes, Youth youth) {
+  /** The notes of calls and those of deleted names each have their own room. */
+  void add(Note added, int mostCalls, Youth youth) {
     notes.add(added);
-    if (notes.size() <= mostNotes) return;
-    var held = HashMultiset.create(Lists.transform(notes, Note::account));
-    Predicate<Note> guards = note -> note.isOfYoungDeletion(youth);
-    boolean spares = notes.stream().filter(guards).count() <= notes.size() / 2;
+    boolean isOfName = added.deleted != null;
+    var rivals = notes.stream().filter(note -> (note.deleted != null) == isOfName).toList();
+    if (rivals.size() <= (isOfName ? MOST_NAMES : mostCalls)) return;
+    var byAccount = HashMultiset.create(Lists.transform(rivals, Note::account));
+    var byHash = HashMultiset.create(Lists.transform(rivals, note -> note.call.hash()));
     var order =
-        Comparator.<Note>comparingInt(note -> held.count(note.account))
-            .thenComparing(note -> spares && !guards.test(note));
-    var dropped = Collections.max(notes.subList(0, notes.size() - 1), order);
+        Comparator.<Note>comparingInt(note -> byAccount.count(note.account))
+            .thenComparing(note -> !note.isOfYoungDeletion(youth))
+            .thenComparingInt(note -> isOfName ? byHash.count(note.call.hash()) : 0);
+    var dropped = Collections.max(rivals.subList(0, rivals.size() - 1), order);
     notes.remove(dropped);
-    if (!guards.test(dropped)) return;
+    if (!dropped.isOfYoungDeletion(youth)) return;
     if (forgotten == null) forgotten = new Forgotten(dropped.account, false, 0, 0);
     forgotten = forgotten.and(dropped);
   }

@@ -19,31 +19,33 @@ class FullNoteRowTest {
   private final NoteRow.Youth youth = (_, seconds) -> nowSeconds - seconds <= 315;
 
   @Test
-  void aFloodOfChangesPushesOutNoDeletedNameWhileAPurgeMayBeRetried() {
+  void aFloodOfChangesPushesOutNoDeletedName() {
     add(1, true);
     var deletion = notes().getFirst();
 
-    nowSeconds = 300;
     for (int i = 0; i < 1_000; i++) add(1, false);
-    assertThat(notes()).contains(deletion);
 
-    nowSeconds = 400;
-    add(1, false);
-    assertThat(notes()).doesNotContain(deletion);
-    assertThat(row.mayHaveForgotten(1, youth)).isFalse();
+    assertThat(notes()).contains(deletion).hasSize(65);
   }
 
   @Test
-  void aFloodOfDeletionsLeavesHalfOfTheRowToTheirCalls() {
-    for (int i = 0; i < 1_000; i++) add(1, i % 2 == 0);
+  void aNameThatIsDeletedAsOftenAsItCanBePushesOutNoOtherNoteAndLeavesNoDoubt() {
+    add(1, true);
+    add(1, false);
+    var others = notes();
 
-    assertThat(notes()).filteredOn(note -> note.deleted() == null).hasSizeBetween(30, 34);
+    for (; nowSeconds < 1_800; nowSeconds += 3) {
+      add(1, true, /* hash= */ -1);
+      assertThat(row.mayHaveForgotten(1, youth)).isFalse();
+    }
+
+    assertThat(notes()).containsAll(others).hasSize(129);
   }
 
   @Test
   void aFloodOfDeletionsLeavesOnlyItsOwnAccountInDoubtAndOnlyWhileAPurgeMayBeRetried() {
     add(2, true);
-    for (int i = 0; i < 100; i++) add(1, i % 2 == 0);
+    for (int i = 0; i < 200; i++) add(1, true);
 
     nowSeconds = 315;
     assertThat(row.mayHaveForgotten(1, youth)).isTrue();
@@ -54,7 +56,7 @@ class FullNoteRowTest {
 
   @Test
   void deletionsInMoreAccountsThanTheRowHasNotesLeaveEachInDoubtWhoseNoteHasGone() {
-    for (int account = 1; account <= 70; account++) add(account, true);
+    for (int account = 1; account <= 134; account++) add(account, true);
 
     for (int account = 1; account <= 6; account++)
       assertThat(row.mayHaveForgotten(account, youth)).isTrue();
@@ -80,9 +82,13 @@ class FullNoteRowTest {
   }
 
   private void add(long account, boolean isOfAName) {
-    var call = new CallStamp(++calls, AttemptTag.ANY, nowSeconds);
+    add(account, isOfAName, calls);
+  }
+
+  private void add(long account, boolean isOfAName, long hash) {
+    var call = new CallStamp(hash, AttemptTag.ANY, nowSeconds);
     var former = isOfAName ? FORMER : null;
     row.add(new Note(account, call, true, nowSeconds, former, NoteRow.THIS_REVISION), 64, youth);
-    row = NoteRow.decode(row.encode(), calls);
+    row = NoteRow.decode(row.encode(), ++calls);
   }
 }
