@@ -102,8 +102,9 @@ public record Redrive(
   }
 
   /** Stands for a task that was cancelled before it began on this part. */
-  public static Redrive barred(long id) {
-    return new Redrive(id, Status.CANCELLED, null, 0, 0, 0, 0, 0, Start.UNKNOWN, 0, UNBOUNDED);
+  public static Redrive barred(long id, long wallMillis) {
+    return new Redrive(
+        id, Status.CANCELLED, null, 0, 0, 0, 0, wallMillis, Start.UNKNOWN, 0, UNBOUNDED);
   }
 
   /** The call that begins this task, a first part's, on another part. */
@@ -143,7 +144,12 @@ public record Redrive(
     return status.isActive()
         || (start.leadsOthers()
             && next.start.follows != id
-            && Math.abs(next.startedWallMillis - startedWallMillis) < STARTING_MILLIS);
+            && isStartingAt(next.startedWallMillis));
+  }
+
+  /** Whether a call that was under way when this task began may still be. */
+  public boolean isStartingAt(long wallMillis) {
+    return Math.abs(wallMillis - startedWallMillis) < STARTING_MILLIS;
   }
 
   @Override

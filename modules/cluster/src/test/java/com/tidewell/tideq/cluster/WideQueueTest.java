@@ -13,7 +13,6 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.api.WideRedrives;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -338,7 +337,6 @@ class WideQueueTest {
   }
 
   @Test
-  @KnownBug("A wide move task can run again if ten more begin while its start is held up")
   void startThatIsHeldUpWhileTenMoreTasksBeginDoesNotRunAgain() {
     var resume = new CompletableFuture<Void>();
     var order = new WideRedrives.Order(1, 0, target, 0);
@@ -360,6 +358,35 @@ class WideQueueTest {
   }
 
   @Test
+  void retriedStartOfAnOldFailedTaskDoesNotRunAgainThoughANewOnePushesItOut() {
+    send(0, 1);
+    var toSources = new WideRedrives.Order(1, 0, null, 0);
+    assertThat(startRedrive(toSources)).isTrue();
+    cluster.simulation.runFor(60_000);
+    assertThat(latestRedrive().status()).isEqualTo(Redrive.Status.FAILED_NO_SOURCE);
+    for (long id = 2; id <= 10; id++) {
+      assertThat(startRedrive(id, 0)).isTrue();
+      cluster.simulation.runFor(60_000);
+    }
+    var resume = new CompletableFuture<Void>();
+    var retry =
+        cluster.begin(
+            1,
+            node -> WideRedrives.start(holdingStarts(node.queues(), 1, resume), wide, toSources));
+    cluster.simulation.runFor(500);
+    assertThat(startRedrive(11, 0)).isTrue();
+    cluster.simulation.runFor(2_000);
+
+    cluster.on(1, _ -> CompletableFuture.completedFuture(resume.complete(null)));
+    cluster.finish(retry);
+
+    assertThat(tasksOfPart(1).getFirst().id()).isEqualTo(11);
+    cluster.simulation.runFor(60_000);
+    assertThat(startRedrive(12, 0)).isTrue();
+    assertThat(tasksOfPart(1)).extracting(Redrive::id).doesNotContain(1L);
+  }
+
+  @Test
   void lateCancellationOfAnotherTaskLeavesAPartsRunningOneAlone() {
     send(1, 20);
     assertThat(startRedrive(7, 5)).isTrue();
@@ -371,6 +398,11 @@ class WideQueueTest {
     assertThat(latestRedrive())
         .returns(Redrive.Status.COMPLETED, Redrive::status)
         .returns(20L, Redrive::moved);
+  }
+
+  private List<Redrive> tasksOfPart(int index) {
+    var part = wide.parts().get(index);
+    return cluster.on(1, node -> node.queues().call(wide, part, new Call.ListRedrives())).tasks();
   }
 
   private void cancelRedrive(long id) {

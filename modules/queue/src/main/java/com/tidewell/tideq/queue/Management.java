@@ -127,7 +127,9 @@ final class Management {
         changeRedrives(
             exchange,
             profile ->
-                (call.barsStart() ? profile.withRedriveBarred(call.id()) : profile)
+                (call.barsStart()
+                        ? profile.withRedriveBarred(call.id(), stores.loop().wallMillis())
+                        : profile)
                     .withRedriveChanged(call.id(), Redrive.Status.CANCELLING, 0)));
   }
 

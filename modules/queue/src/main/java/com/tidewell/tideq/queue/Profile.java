@@ -33,6 +33,7 @@ record Profile(
       new Profile(0, false, new Rules(false, 0, 0, null), 0, 0, List.of(), false);
 
   private static final int KEPT_REDRIVES = 10;
+  private static final int MOST_REDRIVES = 256;
 
   boolean serves(long routeVersion) {
     return !dropped && routeVersion >= version;
@@ -75,18 +76,30 @@ record Profile(
                     || other.mayBeFrom(task.start().doubtfulCall(), task.startedWallMillis()));
     if (dropped || known || (!redrives.isEmpty() && redrives.getFirst().shutsOut(task)))
       return this;
-    return withRedriveAdded(0, task);
+    return withRedriveAdded(0, task, task.start().part() > 0);
   }
 
   /** Records the task as cancelled, unless it is known. An active one stays the first. */
-  Profile withRedriveBarred(long id) {
+  Profile withRedriveBarred(long id, long wallMillis) {
     if (dropped || redrives.stream().anyMatch(task -> task.id() == id)) return this;
-    return withRedriveAdded(activeRedrive() == null ? 0 : 1, Redrive.barred(id));
+    return withRedriveAdded(
+        activeRedrive() == null ? 0 : 1, Redrive.barred(id, wallMillis), /* isLaterPart= */ true);
   }
 
-  private Profile withRedriveAdded(int index, Redrive task) {
-    var tasks = new ArrayList<>(redrives.subList(0, Math.min(redrives.size(), KEPT_REDRIVES - 1)));
+  /**
+   * A later part is told of any task that the first has. So it keeps one until the first has long
+   * forgotten it, or a call that was held up would run it again. With no room it adds none, and the
+   * first part's leader asks again.
+   */
+  private Profile withRedriveAdded(int index, Redrive task, boolean isLaterPart) {
+    var tasks = new ArrayList<>(redrives);
     tasks.add(index, task);
+    while (tasks.size() > KEPT_REDRIVES) {
+      var tenthNewer = tasks.get(tasks.size() - 1 - KEPT_REDRIVES);
+      if (isLaterPart && tenthNewer.isStartingAt(task.startedWallMillis())) break;
+      tasks.removeLast();
+    }
+    if (tasks.size() > MOST_REDRIVES) return this;
     return new Profile(version, false, rules, delaysFrom, arrivalsFrom, tasks, held);
   }
 

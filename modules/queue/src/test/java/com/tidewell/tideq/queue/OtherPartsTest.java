@@ -40,7 +40,7 @@ class OtherPartsTest {
   @Test
   void aPartThatIsBusyWithAnotherTaskIsAskedAgain() {
     others.tell(1, TASK, 0);
-    replies.getLast().accept(new Reply.Redrives(List.of(Redrive.barred(6))));
+    replies.getLast().accept(new Reply.Redrives(List.of(Redrive.barred(6, 0))));
     assertThat(others.allHave(TASK)).isFalse();
 
     others.tell(1, TASK, 1_000);
