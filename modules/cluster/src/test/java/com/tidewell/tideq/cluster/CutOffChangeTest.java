@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
@@ -21,8 +22,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +160,26 @@ class CutOffChangeTest {
               scene.begin(node -> node.directory().queueToTakeFrom(ACCOUNT, scene.queue.name()));
           assertThat(scene.cluster.drain(scene.gateway, scene.cluster.finish(route))).isEmpty();
         });
+  }
+
+  @Test
+  void aChangeThatIsRefusedAfterItsHoldLeavesItsQueueRunning() {
+    var cluster = new TestCluster(1, 3, 3);
+    cluster.create(1, "jobs");
+    var looks = new AtomicInteger();
+    UnaryOperator<QueueSettings> change =
+        old -> {
+          if (looks.incrementAndGet() > 1) throw new IllegalArgumentException("refused");
+          return old.with(draft -> draft.retentionSeconds = 60);
+        };
+
+    var update = cluster.begin(1, node -> node.directory().update(ACCOUNT, "jobs", change));
+    cluster.simulation.runUntil(update::isDone);
+
+    assertThat(update.exceptionNow()).hasMessage("refused");
+    long refusedMillis = cluster.simulation.nowMillis();
+    cluster.send(1, cluster.lookUp(1, "jobs"), "job");
+    assertThat(cluster.simulation.nowMillis() - refusedMillis).isLessThan(500);
   }
 
   /** A node cannot tell an entry that will commit from one that will be replaced. */

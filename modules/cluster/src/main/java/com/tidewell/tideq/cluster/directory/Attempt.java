@@ -30,6 +30,8 @@ public final class Attempt {
   /** Whether a note is known to stop the other attempts. */
   private boolean noted;
 
+  private BiConsumer<Job<?>, Runnable> undo = (_, next) -> next.run();
+
   Attempt(Catalog catalog, RecentCalls recent, long account, @Nullable CallStamp call) {
     this.catalog = catalog;
     this.recent = recent;
@@ -42,8 +44,10 @@ public final class Attempt {
         job.part(
             result -> answer(job, true, () -> job.succeed(result)),
             failure -> {
-              if (isFinal(failure)) answer(job, false, () -> job.fail(failure));
-              else job.fail(failure);
+              Runnable fail = () -> job.fail(failure);
+              if (isFinal(failure)) undo.accept(job, () -> answer(job, false, fail));
+              else if (isLockOut(failure)) undo.accept(job, fail);
+              else fail.run();
             }),
         this);
   }
@@ -83,6 +87,11 @@ public final class Attempt {
   void prepare(Job<?> job, long asOf, Edit edit, Runnable next) {
     if (isLate()) job.refuse(Refusal.UNAVAILABLE);
     else catalog.write(job, asOf, List.of(edit), _ -> next.run());
+  }
+
+  /** Sets what takes back its {@linkplain #prepare steps}, before a refusal that ends its call. */
+  void beforeRefusal(BiConsumer<Job<?>, Runnable> takeBack) {
+    undo = takeBack;
   }
 
   /** Whether it may no longer change anything. */
@@ -125,6 +134,10 @@ public final class Attempt {
             noting.succeed(true);
           });
     }
+  }
+
+  private static boolean isLockOut(RuntimeException failure) {
+    return failure instanceof RefusedException refused && refused.refusal() == Refusal.MAY_BE_RETRY;
   }
 
   /** The other refusals invite a retry, or rest on a note. */

@@ -25,17 +25,24 @@ final class Housekeeping {
   private final QueueIndex queues;
   private final TenantIndex tenants;
   private final QueueChanges changes;
+  private final Holds holds;
 
   /** When this node ended each queue's hold. Its caller may only have been slow. */
   private final Map<QueueName, Long> holdEndedMillis = new HashMap<>();
 
   Housekeeping(
-      Loop home, Catalog catalog, QueueIndex queues, TenantIndex tenants, QueueChanges changes) {
+      Loop home,
+      Catalog catalog,
+      QueueIndex queues,
+      TenantIndex tenants,
+      QueueChanges changes,
+      Holds holds) {
     this.home = home;
     this.catalog = catalog;
     this.queues = queues;
     this.tenants = tenants;
     this.changes = changes;
+    this.holds = holds;
   }
 
   void start() {
@@ -63,7 +70,7 @@ final class Housekeeping {
   private void takeOver(Job<Queue> job, QueueEntry entry) {
     if (entry.phase() == QueueEntry.Phase.HELD)
       holdEndedMillis.put(QueueName.of(entry.queue()), home.nowMillis());
-    changes.takeOver(job, entry, () -> job.succeed(entry.queue()));
+    holds.takeOver(job, entry, () -> job.succeed(entry.queue()));
   }
 
   /** Those whose dead-letter queue has a new subject. */

@@ -25,6 +25,7 @@ public final class LaneDirectory {
   private final Router router;
   private final LaneTenants tenants;
   private final Routes routes;
+  private final Holds holds;
   private final QueueChanges changes;
   private final QueueCalls calls;
   private final Queues queues;
@@ -43,18 +44,20 @@ public final class LaneDirectory {
     this.catalog = catalog;
     this.index = index;
     routes = new Routes(loop, catalog, router, lobby);
+    var steps = new ChangeSteps(loop, catalog, routes, lobby);
+    holds = new Holds(loop, catalog, routes, steps);
     changes =
         new QueueChanges(
             loop,
             catalog,
             tenantIndex,
             index.deadLetterLinks(),
-            routes,
+            steps,
+            holds,
             new ShardPicker(loop, router, index, catalog.topology()),
-            disks,
-            lobby);
-    tenants = new LaneTenants(loop, catalog, tenantIndex, changes);
-    calls = new QueueCalls(loop, catalog, changes);
+            disks);
+    tenants = new LaneTenants(loop, catalog, tenantIndex, holds);
+    calls = new QueueCalls(loop, catalog, changes, steps);
     queues = new RoutedQueues(loop, router, "");
     router.refreshWith(this::refresh);
   }
@@ -77,7 +80,7 @@ public final class LaneDirectory {
 
   /** Call it once a node, on the home loop. */
   public void startChores() {
-    new Housekeeping(loop, catalog, index, tenantIndex, changes).start();
+    new Housekeeping(loop, catalog, index, tenantIndex, changes, holds).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }
 

@@ -39,12 +39,12 @@ public final class LaneTenants implements Tenants {
   private final Catalog catalog;
   private final Tables tables;
   private final TenantIndex index;
-  private final QueueChanges queues;
+  private final Holds holds;
   private final AdminKeys adminKeys;
   private final RecentCalls recent;
 
-  LaneTenants(Loop loop, Catalog catalog, TenantIndex index, QueueChanges queues) {
-    this.queues = queues;
+  LaneTenants(Loop loop, Catalog catalog, TenantIndex index, Holds holds) {
+    this.holds = holds;
     this.loop = loop;
     this.catalog = catalog;
     this.tables = catalog.tables();
@@ -249,7 +249,7 @@ public final class LaneTenants implements Tenants {
     }
     var edits = new ArrayList<>(List.of(tables.tenants.remove(tenant.name())));
     keysOf(tenant.account()).forEach(key -> edits.add(tables.keys.remove(key.id())));
-    queues.outdateRoutes(
+    holds.outdateRoutes(
         job,
         tenant.account(),
         () -> write(job, asOf, removed, edits, attempt, _ -> remove(job, tenant, attempt)));

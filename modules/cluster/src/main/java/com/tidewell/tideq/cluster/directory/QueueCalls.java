@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Takes clients' changes of queues on one loop: each is an {@link Attempt}, and waits its turn. */
 final class QueueCalls {
   private final QueueChanges changes;
+  private final ChangeSteps steps;
   private final RecentCalls recent;
   private final RecentCalls creations;
 
-  QueueCalls(Loop loop, Catalog catalog, QueueChanges changes) {
+  QueueCalls(Loop loop, Catalog catalog, QueueChanges changes, ChangeSteps steps) {
+    this.steps = steps;
     this.changes = changes;
     recent = new RecentCalls(loop, catalog);
     creations = RecentCalls.ofCreations(loop, catalog);
@@ -78,6 +80,6 @@ final class QueueCalls {
         job,
         name.account(),
         call,
-        (part, attempt) -> changes.inTurn(part, name, turn -> change.accept(turn, attempt)));
+        (part, attempt) -> steps.inTurn(part, name, turn -> change.accept(turn, attempt)));
   }
 }

@@ -5,10 +5,8 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.CallLimits;
-import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -16,88 +14,50 @@ import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.rpc.Job;
-import com.tidewell.tideq.cluster.rpc.Lobby;
-import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Carries changes of queues through, from one loop. Every change has the same three steps:
- *
- * <ol>
- *   <li>The catalog entry is written as pending. From here on the change will happen.
- *   <li>The queue's shards commit it, and refuse older routes.
- *   <li>The entry is settled or removed, and the caller is answered.
- * </ol>
- *
- * <p>Anyone who meets a pending entry may do the last two, any number of times. A newer change may
- * overwrite a pending one, because it is made from that one's settings.
- *
- * <p>The first step can commit long after its call was given up. So before a change that destroys
- * messages the queue is held, and takes no more. Only a live call goes on from a hold to such a
- * change. The write that ends an abandoned hold conflicts with that one.
- */
+/** Decides, on one loop, what a creation, change or deletion makes of a queue's entry. */
 final class QueueChanges {
   private static final Logger LOG = LoggerFactory.getLogger(QueueChanges.class);
 
   /** A tenant that has left fewer can make queues whatever the disks hold. */
   private static final long FREE_MARKERS = 1_000;
 
-  /** How many other queues one call changes at a time. */
-  private static final int QUEUES_AT_ONCE = 128;
-
   private final Loop loop;
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
   private final TenantIndex tenants;
-  private final Routes routes;
   private final DeadLetterLinks links;
   private final ShardPicker picker;
   private final DiskRoom disks;
   private final RecentCalls recent;
-  private final Turns turns;
-
-  /** For the queues that a call changes on the way to its own change. */
-  private final Turns sideTurns;
+  private final ChangeSteps steps;
+  private final Holds holds;
 
   QueueChanges(
       Loop loop,
       Catalog catalog,
       TenantIndex tenants,
       DeadLetterLinks links,
-      Routes routes,
+      ChangeSteps steps,
+      Holds holds,
       ShardPicker picker,
-      DiskRoom disks,
-      Lobby lobby) {
+      DiskRoom disks) {
     this.disks = disks;
     this.links = links;
     this.tenants = tenants;
     this.loop = loop;
     this.catalog = catalog;
     this.queues = catalog.tables().queues;
-    this.routes = routes;
+    this.steps = steps;
+    this.holds = holds;
     this.picker = picker;
     recent = new RecentCalls(loop, catalog);
-    turns = new Turns(loop, lobby);
-    sideTurns = new Turns(loop, lobby);
-  }
-
-  /** Runs a client's change when its turn has come. */
-  <T> void inTurn(Job<T> job, QueueName name, Consumer<Job<T>> change) {
-    turns.take(job, name, textBytesOf(name), change, job::succeed);
-  }
-
-  /** What the queue's tags and policies weigh. */
-  private long textBytesOf(QueueName name) {
-    var entry = queues.get(name);
-    return entry == null ? 0 : entry.queue().settings().textBytes();
   }
 
   void create(Job<Queue> job, QueueName name, QueueSettings settings) {
@@ -133,7 +93,7 @@ final class QueueChanges {
     var deletion = recent.lastDeletion(name);
     Runnable again = () -> create(job, name, settings, checkExisting, attempt, waitedOut);
     if (entry != null && entry.phase() != QueueEntry.Phase.SETTLED) {
-      finish(job, entry, again);
+      steps.finish(job, entry, again);
     } else if (attempt.hasSucceeded()) {
       link(job, entry == null ? newQueue(name, List.of(), settings) : entry.queue());
     } else if (entry != null) {
@@ -151,7 +111,7 @@ final class QueueChanges {
           settings.width(),
           parts -> {
             var queue = newQueue(name, parts, settings);
-            begin(
+            steps.begin(
                 job,
                 asOf,
                 QueueEntry.Phase.CONFIGURING,
@@ -161,7 +121,8 @@ final class QueueChanges {
                   // The caller gets the queue that it made, whatever has become of it since.
                   if (revision == 0) again.run();
                   else
-                    finish(job, queues.get(name), () -> link(job, QueueEntry.at(revision, queue)));
+                    steps.finish(
+                        job, queues.get(name), () -> link(job, QueueEntry.at(revision, queue)));
                 });
           });
     }
@@ -210,33 +171,12 @@ final class QueueChanges {
 
   /** Ends a creation, once the queues that name this one for their dead letters point at it. */
   private void link(Job<Queue> job, Queue queue) {
-    turns.stepAsideSoon(job);
-    forEach(
+    steps.stepAsideSoon(job);
+    ChangeSteps.forEach(
         job,
         links.misdirectedTo(QueueName.of(queue)),
         (source, next) -> redirect(job, source, next),
         () -> job.succeed(queue));
-  }
-
-  private static void forEach(
-      Job<?> job,
-      Collection<QueueName> names,
-      BiConsumer<QueueName, Runnable> step,
-      Runnable next) {
-    var left = new ArrayDeque<>(names);
-    int hands = Math.min(QUEUES_AT_ONCE, left.size());
-    var done = new Gather<Boolean>(hands, _ -> next.run());
-    for (int hand = 0; hand < hands; hand++) takeEach(job, left, step, done.slot(hand));
-  }
-
-  private static void takeEach(
-      Job<?> job,
-      ArrayDeque<QueueName> left,
-      BiConsumer<QueueName, Runnable> step,
-      Consumer<Boolean> done) {
-    var name = left.poll();
-    if (name == null) done.accept(true);
-    else step.accept(name, () -> job.resume(() -> takeEach(job, left, step, done)));
   }
 
   /** Creations that race each other can pass the quota, since no counter is contended for. */
@@ -252,12 +192,12 @@ final class QueueChanges {
     long asOf = catalog.revision();
     var entry = queues.get(name);
     if (entry == null || entry.phase() == QueueEntry.Phase.DELETING) {
-      finish(job, entry, () -> job.refuse(Refusal.NO_SUCH_QUEUE));
+      steps.finish(job, entry, () -> job.refuse(Refusal.NO_SUCH_QUEUE));
       return;
     }
     var old = entry.queue();
     if (attempt.hasSucceeded()) {
-      finish(job, entry, () -> job.succeed(old));
+      steps.finish(job, entry, () -> job.succeed(old));
       return;
     }
     QueueSettings settings;
@@ -268,7 +208,7 @@ final class QueueChanges {
       return;
     }
     if (attempt.isLate() && settings.equals(old.settings())) {
-      finish(job, entry, () -> job.succeed(old));
+      steps.finish(job, entry, () -> job.succeed(old));
       return;
     }
     // No other change destroys messages, so in doubt the others are made again.
@@ -281,84 +221,16 @@ final class QueueChanges {
     Invariant.check(settings.width() >= old.settings().width(), "queue %s would lose parts", name);
     var changed = old.withSettings(settings, loop.wallMillis() / 1000);
     Runnable again = () -> update(job, name, change, attempt);
-    Consumer<Job<Queue>> write =
-        step ->
+    Runnable write =
+        () ->
             picker.extend(
-                step,
+                job,
                 old.parts(),
                 settings.width(),
-                parts -> replace(step, asOf, changed.widenedTo(parts), attempt, again));
-    if (destroys)
-      whileHeld(job, asOf, entry, attempt, () -> write.accept(endingHoldIfFull(job, entry)), again);
-    else if (entry.phase() == QueueEntry.Phase.HELD) finish(job, entry, again);
-    else write.accept(job);
-  }
-
-  /** The rest of the job. A refusal for want of room would leave the queue stopped for seconds. */
-  private Job<Queue> endingHoldIfFull(Job<Queue> job, QueueEntry held) {
-    return job.part(
-        job::succeed,
-        failure -> {
-          if (failure instanceof RefusedException refused
-              && refused.refusal() == Refusal.CATALOG_FULL)
-            takeOver(job, held, () -> job.fail(failure));
-          else job.fail(failure);
-        });
-  }
-
-  /**
-   * Runs the write if all the queue's shards have this entry's hold, whoever began it. Otherwise
-   * the change must look at the queue again.
-   */
-  private void whileHeld(
-      Job<?> job, long asOf, QueueEntry entry, Attempt attempt, Runnable write, Runnable again) {
-    if (entry.phase() == QueueEntry.Phase.HELD) {
-      turns.stepAsideSoon(job);
-      routes.enact(job, entry, write, again);
-    } else {
-      var held = QueueEntry.begin(QueueEntry.Phase.HELD, entry.queue());
-      attempt.prepare(job, asOf, queues.put(QueueName.of(entry.queue()), held), again);
-    }
-  }
-
-  /**
-   * Goes on once the account's queues refuse every route from before its tenant's last change. A
-   * node that has not heard of that change can then use none of them.
-   */
-  void outdateRoutes(Job<?> job, long account, Runnable next) {
-    long revision = catalog.tables().accounts.revisionOf(account);
-    var names = catalog.tables().queuesOf(account, "").keySet();
-    forEach(job, names, (name, done) -> outdateRoute(job, name, revision, done), next);
-  }
-
-  private void outdateRoute(Job<?> job, QueueName name, long revision, Runnable next) {
-    var entry = queues.get(name);
-    Runnable again = () -> outdateRoute(job, name, revision, next);
-    if (entry == null) {
-      next.run();
-    } else if (needsHold(entry, revision)) {
-      sideTurns.<Boolean>take(
-          job, name, textBytesOf(name), turn -> hold(turn, name, revision), _ -> again.run());
-    } else {
-      routes.enact(job, entry, next, again);
-    }
-  }
-
-  /** Unlike another pending change, a hold does not wait for parts that a loss has closed. */
-  private static boolean needsHold(QueueEntry entry, long revision) {
-    return switch (entry.phase()) {
-      case DELETING -> false;
-      case CONFIGURING -> true;
-      case SETTLED, HELD -> entry.queue().version() <= revision;
-    };
-  }
-
-  private void hold(Job<Boolean> turn, QueueName name, long revision) {
-    long asOf = catalog.revision();
-    var entry = queues.get(name);
-    LongConsumer done = _ -> turn.succeed(true);
-    if (entry == null || !needsHold(entry, revision)) turn.succeed(true);
-    else begin(turn, asOf, QueueEntry.Phase.HELD, entry.queue(), recent.unnoted(), done);
+                parts -> replace(job, asOf, changed.widenedTo(parts), attempt, again));
+    if (destroys) holds.whileHeld(job, asOf, entry, attempt, write, again);
+    else if (entry.phase() == QueueEntry.Phase.HELD) steps.finish(job, entry, again);
+    else write.run();
   }
 
   /** Adds parts unasked, so the queue's settings and its time of change stay as they are. */
@@ -400,7 +272,7 @@ final class QueueChanges {
   /** The queue still has the version that it was made from. */
   private void replace(Job<Queue> job, long asOf, Queue queue, Attempt attempt, Runnable ifRaced) {
     var name = QueueName.of(queue);
-    begin(
+    steps.begin(
         job,
         asOf,
         QueueEntry.Phase.CONFIGURING,
@@ -409,7 +281,7 @@ final class QueueChanges {
         revision -> {
           var now = queues.get(name);
           if (revision != 0) {
-            finish(job, now, () -> job.succeed(QueueEntry.at(revision, queue)));
+            steps.finish(job, now, () -> job.succeed(QueueEntry.at(revision, queue)));
           } else if (attempt.call() == null
               && now != null
               && now.phase() != QueueEntry.Phase.DELETING
@@ -417,7 +289,7 @@ final class QueueChanges {
               && now.queue().settings().equals(queue.settings())) {
             // A write whose answer was lost conflicts with itself, and must not be made twice. A
             // noted one is known by its note.
-            finish(job, now, () -> job.succeed(now.queue()));
+            steps.finish(job, now, () -> job.succeed(now.queue()));
           } else {
             ifRaced.run();
           }
@@ -430,12 +302,11 @@ final class QueueChanges {
       next.run();
       return;
     }
-    sideTurns.<Boolean>take(
+    steps.inSideTurn(
         job,
         source,
-        textBytesOf(source),
         turn -> beginRedirection(turn, source),
-        _ -> finish(job, queues.get(source), () -> redirect(job, source, next)));
+        () -> steps.finish(job, queues.get(source), () -> redirect(job, source, next)));
   }
 
   /** Its turn ends with the write, so that a source whose shard is down holds up no other. */
@@ -444,7 +315,7 @@ final class QueueChanges {
     var queue = links.redirected(source);
     if (queue == null) turn.succeed(true);
     else
-      begin(
+      steps.begin(
           turn,
           asOf,
           QueueEntry.Phase.CONFIGURING,
@@ -482,9 +353,10 @@ final class QueueChanges {
       Runnable again = () -> delete(job, name, target, attempt);
       Runnable write =
           () ->
-              begin(job, asOf, QueueEntry.Phase.DELETING, entry.queue(), attempt, _ -> again.run());
+              steps.begin(
+                  job, asOf, QueueEntry.Phase.DELETING, entry.queue(), attempt, _ -> again.run());
       if (isRemoved(name.account())) write.run();
-      else whileHeld(job, asOf, entry, attempt, write, again);
+      else holds.whileHeld(job, asOf, entry, attempt, write, again);
     }
   }
 
@@ -497,7 +369,7 @@ final class QueueChanges {
     var entry = queues.get(name);
     if (!found) job.refuse(Refusal.NO_SUCH_QUEUE);
     else if (entry == null || entry.phase() != QueueEntry.Phase.DELETING) job.succeed(true);
-    else finish(job, entry, () -> endDeletion(job, name, true));
+    else steps.finish(job, entry, () -> endDeletion(job, name, true));
   }
 
   /** A queue keeps its subjects for life, unless a loss has closed them. */
@@ -505,58 +377,5 @@ final class QueueChanges {
     return earlier.createdSeconds() == later.createdSeconds()
         && earlier.parts().stream()
             .anyMatch(part -> later.parts().contains(part) || catalog.topology().isClosed(part));
-  }
-
-  /**
-   * For a change whose caller has gone. A hold is ended, and what it was for is not done. That
-   * needs no word from the queue's shards, which only other nodes may be able to reach.
-   */
-  void takeOver(Job<?> job, QueueEntry entry, Runnable next) {
-    if (entry.phase() != QueueEntry.Phase.HELD) {
-      finish(job, entry, next);
-      return;
-    }
-    var queue = entry.queue();
-    LongConsumer settle = _ -> finish(job, queues.get(QueueName.of(queue)), next);
-    begin(job, queue.version(), QueueEntry.Phase.CONFIGURING, queue, recent.unnoted(), settle);
-  }
-
-  /** Goes on once the entry's change, or one that has overwritten it, has been carried through. */
-  private void finish(Job<?> job, @Nullable QueueEntry entry, Runnable next) {
-    if (entry == null || entry.phase() == QueueEntry.Phase.SETTLED) {
-      next.run();
-      return;
-    }
-    var queue = entry.queue();
-    var name = QueueName.of(queue);
-    Runnable again = () -> finish(job, queues.get(name), next);
-    turns.stepAsideSoon(job);
-    if (entry.phase() == QueueEntry.Phase.HELD) {
-      routes.awaitEndOfHold(job, entry, again);
-      return;
-    }
-    routes.enact(
-        job,
-        entry,
-        () -> {
-          var edit =
-              entry.phase() == QueueEntry.Phase.DELETING
-                  ? queues.remove(name)
-                  : queues.put(name, new QueueEntry(QueueEntry.Phase.SETTLED, queue));
-          catalog.write(job, queue.version(), List.of(edit), _ -> next.run());
-        },
-        again);
-  }
-
-  private void begin(
-      Job<?> job,
-      long asOf,
-      QueueEntry.Phase phase,
-      Queue queue,
-      Attempt attempt,
-      LongConsumer next) {
-    var name = QueueName.of(queue);
-    var edits = List.of(queues.put(name, QueueEntry.begin(phase, queue)));
-    attempt.write(job, asOf, edits, phase == QueueEntry.Phase.DELETING ? queue : null, next);
   }
 }
