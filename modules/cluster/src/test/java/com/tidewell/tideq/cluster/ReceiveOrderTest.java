@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,20 @@ class ReceiveOrderTest {
     var prompt = askWhetherRetried(20, 1);
     cluster.simulation.runFor(100);
     assertThat(prompt).isCompletedWithValue(false);
+  }
+
+  @Test
+  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
+  void aQueueThatWasDeletedNineTimesAgoTellsWhichReceivesWereRetried() {
+    var queue = cluster.create(1, "jobs");
+    long attempt = queue.parts().getFirst().subject() + 10;
+    cluster.finish(cluster.call(1, queue, receive(attempt, 2, 0)));
+    for (int i = 0; i < 9; i++) {
+      cluster.on(1, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", null));
+      cluster.create(3, "jobs");
+    }
+
+    assertThat(wasRetried(10, 1)).isTrue();
   }
 
   @ParameterizedTest

@@ -144,7 +144,6 @@ class RetriedReceiveTest {
   }
 
   @Test
-  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
   void lateAttemptClaimsNothingFromALeaderThatWasDownAtTheRetry() {
     start(1);
     int next = leader % 3 + 1;
@@ -154,6 +153,56 @@ class RetriedReceiveTest {
     cluster.awaitReady();
     cluster.simulation.runFor(3_000);
     cluster.passLead(0, next);
+    cluster.send(leader, queue, "job");
+
+    assertThatALateAttemptLeavesTheJob(1);
+  }
+
+  @Test
+  void lateAttemptClaimsNothingAfterTheReplicasWereKilledInTurn() {
+    start(1);
+    cluster.finish(numbered(7, 2));
+    for (int id : List.of(leader % 3 + 1, (leader + 1) % 3 + 1, leader)) {
+      cluster.kill(id);
+      cluster.start(id);
+      cluster.awaitReady();
+      cluster.simulation.runFor(3_000);
+    }
+    cluster.send(leader, queue, "job");
+
+    assertThatALateAttemptLeavesTheJob(1);
+  }
+
+  @Test
+  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
+  void lateAttemptClaimsNothingFromAPartThatWasAddedSince() {
+    start(2);
+    cluster.finish(numbered(7, 2));
+    queue =
+        cluster.on(
+            1,
+            node ->
+                node.directory()
+                    .update(TestCluster.ACCOUNT, queue.name(), old -> old.withWidth(2)));
+    var added = queue.parts().getLast();
+    cluster.on(1, node -> node.queues().call(queue, added, cluster.sendOf("job")));
+
+    var late = new Call.Receive(1, 600, 0, 7, false);
+    cluster.simulation.runUntil(
+        cluster.begin(1, node -> node.queues().call(queue, added, late))::isDone);
+
+    assertThat(cluster.on(1, node -> node.queues().call(queue, added, new Call.Count())).visible())
+        .isOne();
+  }
+
+  @Test
+  @KnownBug("A receive that arrives after its own retry can hide messages for one timeout")
+  void lateAttemptClaimsNothingAfterAllReplicasHaveRestartedAtOnce() {
+    start(1);
+    cluster.finish(numbered(7, 2));
+    cluster.kill(1, 2, 3);
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
     cluster.send(leader, queue, "job");
 
     assertThatALateAttemptLeavesTheJob(1);

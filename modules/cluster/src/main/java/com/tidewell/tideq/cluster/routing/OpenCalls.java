@@ -10,7 +10,6 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.queue.Engine;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -23,7 +22,7 @@ import java.util.function.Supplier;
  * is with the engine at a time, or both could take effect.
  */
 final class OpenCalls {
-  /** Hears of each retry of a receive, as {@link #noteRetry} takes it. */
+  /** Hears of each retry of a receive, as {@link RetriedReceives#note} takes it. */
   interface RetryListener {
     void retried(long callKey, int number);
   }
@@ -31,7 +30,6 @@ final class OpenCalls {
   private static final Reply UNAVAILABLE = new Reply.Refused(Refusal.UNAVAILABLE);
   private static final Reply OVERLOADED = new Reply.Refused(Refusal.OVERLOADED);
   private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
-  private static final int MOST_RETRIED = 1_024;
 
   /** A map never shrinks below this, so it is not rebuilt whenever a burst has passed. */
   private static final int USUAL_CALLS = 96;
@@ -53,8 +51,7 @@ final class OpenCalls {
   /** The receives among them, by their attempt keys. */
   private final Long2ObjectMap<OpenCall> receives = new Long2ObjectOpenHashMap<>(USUAL_CALLS);
 
-  /** The highest numbers of the receives that clients have retried lately, the oldest first. */
-  private final Long2IntLinkedOpenHashMap retried = new Long2IntLinkedOpenHashMap();
+  private final RetriedReceives retried;
 
   OpenCalls(
       Engine engine,
@@ -63,7 +60,9 @@ final class OpenCalls {
       CreditPolicy credit,
       BiConsumer<Attempt, Encodable> answers,
       Supplier<Reply> retry,
+      RetriedReceives retried,
       RetryListener onRetry) {
+    this.retried = retried;
     this.onRetry = onRetry;
     this.engine = engine;
     this.transport = transport;
@@ -176,25 +175,19 @@ final class OpenCalls {
   }
 
   private boolean isOvertaken(long key, long stamp) {
-    return !retried.isEmpty()
-        && AttemptStamp.number(stamp) < retried.get(key ^ AttemptStamp.call(stamp));
+    return AttemptStamp.number(stamp) < retried.numberOf(key ^ AttemptStamp.call(stamp));
   }
 
   /** A wide queue's retry may claim in one part only, but its earlier attempts could in any. */
   private void endEarlier(long key, long stamp) {
     int number = AttemptStamp.number(stamp);
     long callKey = key ^ AttemptStamp.call(stamp);
-    if (number <= 1 || number <= retried.get(callKey)) return;
-    noteRetry(callKey, number);
+    if (number <= 1 || number <= retried.numberOf(callKey)) return;
+    retried.note(callKey, number, nowMillis());
     onRetry.retried(callKey, number);
     var earlier = receives.get(key);
     if (earlier != null && AttemptStamp.precedes(earlier.clientsStamp, stamp))
       dismiss(earlier, UNAVAILABLE);
-  }
-
-  void noteRetry(long callKey, int number) {
-    retried.put(callKey, Math.max(number, retried.get(callKey)));
-    if (retried.size() > MOST_RETRIED) retried.removeFirstInt();
   }
 
   private static long keyOf(long subject, CallHead head) {

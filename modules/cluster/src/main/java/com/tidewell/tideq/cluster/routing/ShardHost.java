@@ -46,6 +46,7 @@ public final class ShardHost {
   private final Int2IntOpenHashMap dismissals = new Int2IntOpenHashMap();
 
   private final Repeats repeats = new Repeats();
+  private final RetriedReceives retried = new RetriedReceives();
 
   private Runnable stopWatchingLinks = () -> {};
   private Runnable stopWatchingKeys = () -> {};
@@ -70,11 +71,18 @@ public final class ShardHost {
     contention = flow.contention;
     calls =
         new OpenCalls(
-            engine, transport, backlog, credit, this::answer, this::retry, this::tellOfRetry);
+            engine,
+            transport,
+            backlog,
+            credit,
+            this::answer,
+            this::retry,
+            retried,
+            this::tellOfRetry);
   }
 
   public void start() {
-    transport.peers().listen(Ports.shard(shard), (_, message) -> receive(message));
+    transport.peers().listen(Ports.shard(shard), this::receive);
     state.onLeaderChange(this::leaderChanged);
     stopWatchingLinks = transport.peers().onLinkLost(this::linkLost);
     stopWatchingKeys =
@@ -97,7 +105,7 @@ public final class ShardHost {
     calls.returnWaiting();
   }
 
-  private void receive(Decoder message) {
+  private void receive(int from, Decoder message) {
     switch (message.choice(ToShard.ALL)) {
       case ASK -> {
         ask(message);
@@ -105,7 +113,14 @@ public final class ShardHost {
         ask.call.forget();
       }
       case CANCEL -> calls.cancel(message.fixed64());
-      case RETRIED -> calls.noteRetry(message.fixed64(), message.smallNumber());
+      case RETRIED ->
+          retried.note(message.fixed64(), message.smallNumber(), transport.loop().nowMillis());
+      case FOLLOWERS_RETRIES -> {
+        var known = retried.recent(transport.loop().nowMillis());
+        if (!known.isEmpty()) transport.earlierRetries(from, shard, ToShard.LEADERS_RETRIES, known);
+        mergeRetries(message);
+      }
+      case LEADERS_RETRIES -> mergeRetries(message);
       case PROBE -> {
         var caller = Caller.decode(message);
         forgetOldWatchers();
@@ -183,6 +198,18 @@ public final class ShardHost {
       if (node != transport.peers().self()) transport.retried(node, shard, callKey, number);
   }
 
+  /** Either of the two may have been down or cut off at a retry, or have restarted since. */
+  private void swapRetriesWithLeader() {
+    int leader = state.leader();
+    if (leader == 0 || leader == transport.peers().self()) return;
+    var known = retried.recent(transport.loop().nowMillis());
+    transport.earlierRetries(leader, shard, ToShard.FOLLOWERS_RETRIES, known);
+  }
+
+  private void mergeRetries(Decoder message) {
+    retried.merge(message.list(RetriedReceives.Retry::decode), transport.loop().nowMillis());
+  }
+
   /**
    * The polls of a dead gateway would claim messages that nobody gets. A live one asks again when
    * it gets the answer or, if that is lost too, the next beacon.
@@ -213,6 +240,7 @@ public final class ShardHost {
   private void leaderChanged() {
     term = state.status().term();
     calls.returnWaiting();
+    swapRetriesWithLeader();
     if (!state.isLeader()) return;
     forgetOldWatchers();
     // All of them are about to send what they have held through the outage.

@@ -7,6 +7,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.base.Ports;
+import java.util.List;
 
 /**
  * One loop's way to and from shards. Messages for this node take the same way as all others, so
@@ -77,6 +78,10 @@ public final class ShardTransport {
         Ports.shard(shard),
         out -> out.choice(ToShard.RETRIED).fixed64(callKey).number(number),
         false);
+  }
+
+  void earlierRetries(int node, int shard, ToShard kind, List<RetriedReceives.Retry> retries) {
+    send(node, 0, Ports.shard(shard), out -> out.choice(kind).list(retries), false);
   }
 
   void probe(int node, int via, int shard) {

@@ -13,7 +13,13 @@ enum ToShard {
    */
   PROBE,
   /** From the leader: a client has retried a receive. Its call's key and its number follow. */
-  RETRIED;
+  RETRIED,
+
+  /** To a leader that is new to the sender: its list of {@link RetriedReceives.Retry}. */
+  FOLLOWERS_RETRIES,
+
+  /** The answer to that, with the leader's list. */
+  LEADERS_RETRIES;
 
   static final ToShard[] ALL = values();
 }
