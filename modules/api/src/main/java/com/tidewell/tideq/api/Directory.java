@@ -129,6 +129,15 @@ public interface Directory {
   CompletableFuture<Boolean> wasRetriedOnFormer(
       long account, String name, LongUnaryOperator attemptFor, long stamp);
 
+  /**
+   * Whether the name's last queue, if it was deleted lately, is found to have stored one of these
+   * sends. Only its first part is asked, briefly, and only by a few callers at a time.
+   *
+   * @param keysFor gives their keys in the queue with that first subject, during this call
+   */
+  CompletableFuture<Boolean> wasSentToFormer(
+      long account, String name, LongFunction<List<DedupKey>> keysFor);
+
   /** The account's queues whose names have the prefix and sort after {@code afterName}. */
   CompletableFuture<List<Queue>> list(long account, String prefix, String afterName, int max);
 }

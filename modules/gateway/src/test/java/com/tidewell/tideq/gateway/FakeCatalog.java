@@ -45,6 +45,9 @@ final class FakeCatalog implements Directory, Admin {
   private final Map<QueueName, Queue> staleCopy = new HashMap<>();
   private long lastSubject;
 
+  /** The keys of the sends that the deleted queue with subject 1 has stored. */
+  List<DedupKey> formerSends = List.of();
+
   /** How much memory the latest call was said to pin. */
   long pinnedBytes;
 
@@ -183,6 +186,12 @@ final class FakeCatalog implements Directory, Admin {
                 made.high() == key.high()
                     && (AttemptTag.isDoubtful(key.attempt())
                         || AttemptTag.mayRepeat(key.attempt(), made.attempt()))));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> wasSentToFormer(
+      long account, String name, LongFunction<List<DedupKey>> keysFor) {
+    return completedFuture(keysFor.apply(1).stream().anyMatch(formerSends::contains));
   }
 
   @Override

@@ -184,13 +184,35 @@ class RetriesTest {
   }
 
   @Test
-  @KnownBug("A retry that is not marked can be refused though its first attempt took effect")
   void anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue() {
     String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
     assertThat(node.exchange(send).status()).isEqualTo(200);
-    node.call("DeleteQueue", JOBS);
+    deleteWithItsSends();
 
     assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(
+            node.call("SendMessage", "{'QueueUrl':'jobs','MessageBody':'new'}", attempt(BOTO, 1))
+                .status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  @KnownBug("A retry that is not marked can be refused though its first attempt took effect")
+  void norIsOneWithNoId() {
+    String send = node.request("SendMessage", SEND);
+    assertThat(node.exchange(send).status()).isEqualTo(200);
+    deleteWithItsSends();
+
+    assertThat(node.exchange(send).status()).isEqualTo(503);
+  }
+
+  private void deleteWithItsSends() {
+    node.catalog.formerSends =
+        node.shards.callsOf(Call.Send.class).stream()
+            .flatMap(send -> send.messages().stream())
+            .map(Call.Outgoing::key)
+            .toList();
+    node.call("DeleteQueue", JOBS);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.google.common.collect.Lists;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Reply;
@@ -32,18 +33,24 @@ final class LookUps {
     return new Stream.Key(key.high(), key.low(), key.attempt());
   }
 
+  /** A deleted queue answers only a caller that has no route, and so knows that it is gone. */
   void findSends(Exchange exchange, Call.FindSends call) {
     var keys =
         call.keys().stream().map(key -> new Stream.Keyed(streamKey(key), NO_MESSAGE)).toList();
-    onceFenced(
-        exchange,
+    boolean isOfFormer = exchange.version() == 0 && stream.isSealed(exchange.subject());
+    LongConsumer lookUp =
         deadlineMillis ->
             stream.append(
                 exchange.subject(),
                 BELOW_EVERY_FENCE,
                 keys,
                 deadlineMillis,
-                outcomes -> answer(exchange, outcomes)));
+                outcomes ->
+                    answer(
+                        exchange,
+                        isOfFormer ? Lists.transform(outcomes, LookUps::asLookUp) : outcomes));
+    if (isOfFormer) lookUp.accept(exchange.streamDeadlineMillis());
+    else onceFenced(exchange, lookUp);
   }
 
   /** A deleted queue can be asked too. */
@@ -62,9 +69,9 @@ final class LookUps {
     else onceFenced(exchange, lookUp);
   }
 
-  private static StreamOutcome asLookUp(StreamOutcome mark) {
-    if (mark == StreamOutcome.Refused.LOCKED_OUT) return BARRED;
-    return mark == StreamOutcome.Refused.SEALED ? StreamOutcome.Refused.STALE_VERSION : mark;
+  private static StreamOutcome asLookUp(StreamOutcome write) {
+    if (write == StreamOutcome.Refused.LOCKED_OUT) return BARRED;
+    return write == StreamOutcome.Refused.SEALED ? StreamOutcome.Refused.STALE_VERSION : write;
   }
 
   /** A write, since a barrier would not wait for an earlier move that is still uncommitted. */

@@ -25,6 +25,7 @@ public final class LaneDirectory {
   private final Router router;
   private final LaneTenants tenants;
   private final Routes routes;
+  private final FormerQueues former;
   private final Holds holds;
   private final QueueChanges changes;
   private final QueueCalls calls;
@@ -44,6 +45,7 @@ public final class LaneDirectory {
     this.catalog = catalog;
     this.index = index;
     routes = new Routes(loop, catalog, router, lobby);
+    former = new FormerQueues(router);
     var steps = new ChangeSteps(loop, catalog, routes, lobby);
     holds = new Holds(loop, catalog, routes, steps);
     changes =
@@ -63,7 +65,7 @@ public final class LaneDirectory {
   }
 
   public Directory directory() {
-    return new QueueDirectory(loop, catalog, index, routes, calls, 0);
+    return new QueueDirectory(loop, catalog, index, routes, former, calls, 0);
   }
 
   public Queues queues() {

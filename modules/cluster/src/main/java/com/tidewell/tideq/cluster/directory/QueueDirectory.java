@@ -21,11 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog's queues, for a caller on that loop that pins so much memory while it waits. */
 record QueueDirectory(
-    Loop loop, Catalog catalog, QueueIndex index, Routes routes, QueueCalls calls, long pinnedBytes)
+    Loop loop,
+    Catalog catalog,
+    QueueIndex index,
+    Routes routes,
+    FormerQueues former,
+    QueueCalls calls,
+    long pinnedBytes)
     implements Directory {
   @Override
   public Directory pinning(long bytes) {
-    return new QueueDirectory(loop, catalog, index, routes, calls, bytes);
+    return new QueueDirectory(loop, catalog, index, routes, former, calls, bytes);
   }
 
   @Override
@@ -111,13 +117,19 @@ record QueueDirectory(
     var queues = calls.possibleFormerQueues(key);
     if (calls.mayHaveForgottenFormer(key)) return CompletableFuture.completedFuture(true);
     if (queues.isEmpty()) return CompletableFuture.completedFuture(false);
-    return start(job -> routes.findPurge(job, queues, calls.formerQueues(key), keyFor));
+    return start(job -> former.findPurge(job, queues, calls.formerQueues(key), keyFor));
   }
 
   @Override
   public CompletableFuture<Boolean> wasRetriedOnFormer(
       long account, String name, LongUnaryOperator attemptFor, long stamp) {
-    return routes.findRetry(calls.formerQueues(new QueueName(account, name)), attemptFor, stamp);
+    return former.findRetry(calls.formerQueues(new QueueName(account, name)), attemptFor, stamp);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> wasSentToFormer(
+      long account, String name, LongFunction<List<DedupKey>> keysFor) {
+    return former.findSend(calls.formerQueues(new QueueName(account, name)), keysFor);
   }
 
   @Override

@@ -1,12 +1,10 @@
 package com.tidewell.tideq.cluster.directory;
 
 import com.tidewell.tideq.api.Call;
-import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -22,23 +20,13 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives routes that their shards know of, from one loop, and mends those that they refuse. */
 final class Routes {
-  private static final long BRIEF_MILLIS = 1_000;
-  private static final Reply NO_PURGE = new Reply.Found(List.of(Reply.Found.NOTHING));
-  private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
-
-  /** How many of a name's last queues a receive asks, which bounds the work that it makes. */
-  private static final int ASKED_FOR_A_RETRY = 8;
-
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final int REMEMBERED_VERSIONS = 1024;
 
@@ -175,70 +163,6 @@ final class Routes {
                 job, asOf, List.of(queues.put(QueueName.of(stale), entry)), _ -> next.run());
           }
         });
-  }
-
-  /**
-   * Gives false only if no deleted queue has the mark. One whose shard was lost cannot say.
-   *
-   * @param needed those that must answer. The others matter only if a clock is wrong, and are not
-   *     waited for long.
-   */
-  void findPurge(
-      Job<Boolean> job,
-      List<FormerQueue> former,
-      List<FormerQueue> needed,
-      LongFunction<DedupKey> keyFor) {
-    record LookUp(Part part, Call.FindPurge call, boolean isNeeded) {}
-    var lookUps = new ArrayList<LookUp>();
-    for (var queue : former) {
-      var key = keyFor.apply(queue.first().subject());
-      for (int width : queue.widths())
-        lookUps.add(
-            new LookUp(
-                queue.first(),
-                new Call.FindPurge(WideCalls.atWidth(key, width)),
-                needed.contains(queue)));
-    }
-    Gather.<LookUp, Reply>all(
-        lookUps,
-        (each, done) ->
-            router.call(
-                each.part,
-                0,
-                each.call,
-                each.isNeeded ? Job.PATIENCE_MILLIS : BRIEF_MILLIS,
-                reply ->
-                    done.accept(each.isNeeded || reply instanceof Reply.Found ? reply : NO_PURGE)),
-        replies -> {
-          if (replies.stream()
-              .anyMatch(
-                  reply -> reply instanceof Reply.Refused(var why) && why != Refusal.STALE_ROUTE))
-            job.refuse(Refusal.UNAVAILABLE);
-          else
-            job.succeed(
-                !replies.stream()
-                    .allMatch(reply -> reply instanceof Reply.Found found && !found.has(0)));
-        });
-  }
-
-  /** Every part hears of a receive's retry, so the first can speak for a wide queue. */
-  CompletableFuture<Boolean> findRetry(
-      List<FormerQueue> former, LongUnaryOperator attemptFor, long stamp) {
-    var parts =
-        former.reversed().stream()
-            .limit(ASKED_FOR_A_RETRY)
-            .map(FormerQueue::first)
-            .filter(part -> !router.hasStalled(part))
-            .toList();
-    var found = new CompletableFuture<Boolean>();
-    Gather.<Part, Reply>all(
-        parts,
-        (part, done) -> {
-          var call = new Call.FindClaim(attemptFor.applyAsLong(part.subject()), stamp);
-          router.call(part, 0, call, BRIEF_MILLIS, done);
-        },
-        replies -> found.complete(replies.contains(OVERTAKEN)));
-    return found;
   }
 
   private static void refuseUnenacted(Job<?> job, QueueEntry entry) {

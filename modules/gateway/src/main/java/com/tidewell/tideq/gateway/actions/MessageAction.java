@@ -57,6 +57,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   /** Ends in {@link #call} or {@link #await}, or throws a refusal that rests on the route alone. */
   abstract void run(QueueRoute route);
 
+  /** Whether an attempt that it may repeat, unmarked, took effect in a queue that is gone now. */
+  CompletableFuture<Boolean> metFormerQueue(QueueName name) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /** How long its call may wait for messages. */
   int waitMillis() {
     return 0;
@@ -80,12 +85,8 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
       read(params);
       if (!readsForEachRoute()) request.dropBody();
       if (known != null && tryRun(known)) return;
-      follow(
-          Routes.shared(
-              request,
-              name != null ? name : QueueName.of(queue()),
-              type.permission,
-              this::runStep));
+      var named = name != null ? name : QueueName.of(queue());
+      follow(named, Routes.shared(request, named, type.permission, this::runStep));
     } catch (RuntimeException e) {
       end(e, false);
     }
@@ -247,15 +248,24 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     }
     try {
       var name = QueueName.of(queue());
-      follow(Routes.resume(exchange(), name, type.permission, this::runStep, failure));
+      follow(name, Routes.resume(exchange(), name, type.permission, this::runStep, failure));
     } catch (RuntimeException e) {
       end(e, true);
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
-  private void follow(CompletableFuture<Result> routes) {
-    routes.whenComplete((_, failure) -> end(failure, true));
+  private void follow(QueueName name, CompletableFuture<Result> routes) {
+    routes.whenComplete((_, failure) -> {
+      if (failure == null || !Refusals.is(failure, Refusal.NO_SUCH_QUEUE)) end(failure, true);
+      else
+        CompletableFuture.completedFuture(name)
+            .thenCompose(this::metFormerQueue)
+            .whenComplete((met, unknown) -> {
+              if (unknown == null && met) exchange().attempts().markInDoubt();
+              end(unknown == null ? failure : unknown, true);
+            });
+    });
   }
 
   /** The client has gone, or its key has stopped working. */

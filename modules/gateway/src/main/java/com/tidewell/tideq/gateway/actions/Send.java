@@ -14,6 +14,7 @@ import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.message.SendKey;
 import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueAttributes;
+import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Output;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Slice;
@@ -79,19 +80,50 @@ final class Send extends EntryAction<SendEntry> {
     payload.sentWallMillis = exchange.wallMillis();
     payload.sender = exchange.account();
     draft.settleDedupId(dedupsByContent(route));
-    if (payload.dedupId.isEmpty()) {
-      keys.unnamedSend(
-          route.subject(0),
-          exchange.invocation(),
-          type().isBatch ? entry.id() : NO_ID,
-          payload,
-          entry.attributesMd5,
-          draft.delaySeconds,
-          draft.key);
-    } else {
-      keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
-    }
+    if (payload.dedupId.isEmpty()) setUnnamedKey(entry, route.subject(0));
+    else keys.namedSend(route.subject(0), payload, dedupsPerGroup(route), draft.key);
     return route.partFor(draft.key.low());
+  }
+
+  private void setUnnamedKey(SendEntry entry, long firstSubject) {
+    var draft = draft(entry);
+    exchange()
+        .context()
+        .keys()
+        .unnamedSend(
+            firstSubject,
+            exchange().invocation(),
+            type().isBatch ? entry.id() : NO_ID,
+            draft.payload,
+            entry.attributesMd5,
+            draft.delaySeconds,
+            draft.key);
+  }
+
+  /** Only a key that is made from a unique ID tells a repeat from a new call. */
+  @Override
+  CompletableFuture<Boolean> metFormerQueue(QueueName name) {
+    var exchange = exchange();
+    if (exchange.mayHaveActed()
+        || !exchange.invocation().unique()
+        || name.account() != exchange.account()) return CompletableFuture.completedFuture(false);
+    return exchange.directory().wasSentToFormer(name.account(), name.name(), this::unnamedKeysIn);
+  }
+
+  private List<DedupKey> unnamedKeysIn(long firstSubject) {
+    var keys = new ArrayList<DedupKey>();
+    try {
+      read(exchange().parse());
+      for (int i = 0; i < count(); i++) {
+        var entry = entry(i);
+        if (entry.unreadable != null || draft(entry).hasGivenDedupId) continue;
+        setUnnamedKey(entry, firstSubject);
+        keys.add(draft(entry).key.toRecord());
+      }
+    } finally {
+      workspace.finishRequest();
+    }
+    return keys;
   }
 
   /** Otherwise an original may lie in another part or under another key, or is only looked for. */

@@ -1,0 +1,126 @@
+package com.tidewell.tideq.cluster.directory;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.cluster.routing.Router;
+import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
+
+/** Asks the shards of deleted queues, from one loop, whether a call has been there. */
+final class FormerQueues {
+  private static final long BRIEF_MILLIS = 1_000;
+  private static final Reply NO_PURGE = new Reply.Found(List.of(Reply.Found.NOTHING));
+  private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
+
+  /** How many of a name's last queues a receive asks, which bounds the work that it makes. */
+  private static final int ASKED_FOR_A_RETRY = 8;
+
+  /** Each is a write that no tenant is charged for, and a producer may send on for minutes. */
+  private static final int MOST_ASKING_FOR_SENDS = 8;
+
+  private final Router router;
+  private int askingForSends;
+
+  FormerQueues(Router router) {
+    this.router = router;
+  }
+
+  /**
+   * Gives false only if no deleted queue has the mark. One whose shard was lost cannot say.
+   *
+   * @param needed those that must answer. The others matter only if a clock is wrong, and are not
+   *     waited for long.
+   */
+  void findPurge(
+      Job<Boolean> job,
+      List<FormerQueue> former,
+      List<FormerQueue> needed,
+      LongFunction<DedupKey> keyFor) {
+    record LookUp(Part part, Call.FindPurge call, boolean isNeeded) {}
+    var lookUps = new ArrayList<LookUp>();
+    for (var queue : former) {
+      var key = keyFor.apply(queue.first().subject());
+      for (int width : queue.widths())
+        lookUps.add(
+            new LookUp(
+                queue.first(),
+                new Call.FindPurge(WideCalls.atWidth(key, width)),
+                needed.contains(queue)));
+    }
+    Gather.<LookUp, Reply>all(
+        lookUps,
+        (each, done) ->
+            router.call(
+                each.part,
+                0,
+                each.call,
+                each.isNeeded ? Job.PATIENCE_MILLIS : BRIEF_MILLIS,
+                reply ->
+                    done.accept(each.isNeeded || reply instanceof Reply.Found ? reply : NO_PURGE)),
+        replies -> {
+          if (replies.stream()
+              .anyMatch(
+                  reply -> reply instanceof Reply.Refused(var why) && why != Refusal.STALE_ROUTE))
+            job.refuse(Refusal.UNAVAILABLE);
+          else
+            job.succeed(
+                !replies.stream()
+                    .allMatch(reply -> reply instanceof Reply.Found found && !found.has(0)));
+        });
+  }
+
+  /** Every part hears of a receive's retry, so the first can speak for a wide queue. */
+  CompletableFuture<Boolean> findRetry(
+      List<FormerQueue> former, LongUnaryOperator attemptFor, long stamp) {
+    var parts =
+        former.reversed().stream()
+            .limit(ASKED_FOR_A_RETRY)
+            .map(FormerQueue::first)
+            .filter(part -> !router.hasStalled(part))
+            .toList();
+    var found = new CompletableFuture<Boolean>();
+    Gather.<Part, Reply>all(
+        parts,
+        (part, done) -> {
+          var call = new Call.FindClaim(attemptFor.applyAsLong(part.subject()), stamp);
+          router.call(part, 0, call, BRIEF_MILLIS, done);
+        },
+        replies -> found.complete(replies.contains(OVERTAKEN)));
+    return found;
+  }
+
+  /** False if the last of them does not say otherwise at once. */
+  CompletableFuture<Boolean> findSend(
+      List<FormerQueue> former, LongFunction<List<DedupKey>> keysFor) {
+    if (former.isEmpty()
+        || askingForSends == MOST_ASKING_FOR_SENDS
+        || router.hasStalled(former.getLast().first()))
+      return CompletableFuture.completedFuture(false);
+    var part = former.getLast().first();
+    var keys = keysFor.apply(part.subject());
+    if (keys.isEmpty()) return CompletableFuture.completedFuture(false);
+    var found = new CompletableFuture<Boolean>();
+    askingForSends++;
+    router.call(
+        part,
+        0,
+        new Call.FindSends(keys),
+        BRIEF_MILLIS,
+        reply -> {
+          askingForSends--;
+          found.complete(
+              reply instanceof Reply.Found sent
+                  && sent.sequences().stream().anyMatch(each -> each != Reply.Found.NOTHING));
+        });
+    return found;
+  }
+}

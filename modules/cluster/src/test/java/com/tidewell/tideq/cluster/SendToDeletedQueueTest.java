@@ -1,0 +1,55 @@
+package com.tidewell.tideq.cluster;
+
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SendToDeletedQueueTest {
+  private static final DedupKey UNSENT = new DedupKey(77, 78, 0);
+
+  private final TestCluster cluster = new TestCluster(1, 5, 5);
+  private final Queue queue = cluster.create(1, "jobs");
+  private final Call.Send send = cluster.sendOf("job");
+  private final DedupKey sent = send.messages().getFirst().key();
+
+  @BeforeEach
+  void sendAndDelete() {
+    cluster.finish(cluster.call(1, queue, send));
+    cluster.on(3, node -> node.directory().delete(ACCOUNT, "jobs", null));
+  }
+
+  @Test
+  void itTellsWhichSendsItStoredButNotToACallerWithItsRoute() {
+    assertThat(cluster.finish(ask(UNSENT, sent))).isTrue();
+    assertThat(cluster.finish(ask(UNSENT))).isFalse();
+
+    assertThat(cluster.refusal(cluster.call(1, queue, new Call.FindSends(List.of(sent)))))
+        .isEqualTo(Refusal.STALE_ROUTE);
+  }
+
+  @Test
+  void itsShardIsNotWaitedForLongAndByFewCallers() {
+    for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
+
+    var questions = Stream.generate(() -> ask(sent)).limit(20).toList();
+    cluster.simulation.runFor(100);
+    assertThat(questions).filteredOn(question -> !question.isDone()).hasSizeLessThanOrEqualTo(8);
+
+    cluster.simulation.runFor(2_000);
+    assertThat(questions).allMatch(question -> !question.getNow(true));
+  }
+
+  private CompletableFuture<Boolean> ask(DedupKey... keys) {
+    return cluster.begin(
+        3, node -> node.directory().wasSentToFormer(ACCOUNT, "jobs", _ -> List.of(keys)));
+  }
+}
