@@ -1,15 +1,21 @@
 # A flood of changes let a retried purge empty the name's next queue
 
-**Fixed in part.** It is open past about 32,000 deletions in five minutes. It loses messages.
+**Fixed.** It lost messages.
 
 **Found by** an independent tester of our fixes. After 75,000 `TagQueue` calls, 33 of 40 retried purges emptied queues that had been created again.
+Another did it with 4,260 deletions, since all notes of one name share a row: 10 of 150 retried purges and 10 of 150 retried deletions destroyed new queues.
 
 **Cause.** A purge finds the deleted queue through a note under its name. A full row dropped that like any other note.
 
-**Fix.** For 315 s its account's other notes go first, as long as such notes are no more than half of their row.
+**First fix.** For 315 s its account's other notes went first, as long as such notes were no more than half of their row. That left 32,000 deletions, or 33 of one name.
 
-**Test.** `FullNoteRowTest.aFloodOfChangesPushesOutNoDeletedNameWhileAPurgeMayBeRetried` fails with the old order.
+**Fix.** Deleted names have their own 128 places in a row, which one name cannot fill in 315 s. A row that must still drop a young one notes that it has, and for which account.
+A purge of a young queue of that account and row is then taken for one that may have been meant for a deleted queue.
 
-**What remains.** Beyond that many deletions, or with about 64 accounts in one row, the oldest still goes. The rows have a fixed size, so the alternative is to refuse deletions. `aFloodOfDeletionsPushesOutNoDeletedNameWhileAPurgeMayBeRetried` is expected to fail.
+**Wrong guess.** That the only alternative to forgetting was to refuse deletions. And our first form of this kept the shared 64 places: a test suite that reuses one name every 4 s would have had its purges refused.
 
-**Cost.** In such a flood, other changes are remembered for up to half as long.
+**Tests.** `LatePurgeTest.aFloodOfDeletionsHidesNoPurgeOfADeletedQueueAndHoldsUpNoneOfAnOlderQueue` fails without the doubt. `FullNoteRowTest` has the rows.
+
+**What remains.** A deletion of over 315 s ago can be dropped with no trace. That matters only to [a request that is held as long](bug-held-past-its-key.md).
+
+**Cost.** In such a flood, new purges of the flooding account's young queues get `PurgeQueueInProgress`, and of anybody's in a row that two accounts have flooded. Full rows take some 6 MB more. Storage format 5.

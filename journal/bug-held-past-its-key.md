@@ -1,6 +1,7 @@
 # A request that was held for over five minutes was taken for a new call
 
-**Fixed** for sends and purges under a unique ID. **Open** for the rest.
+**Fixed** for sends and purges that their SDK has retried, under a unique or a doubtful ID. **Impossible** with no ID or with a dedup ID: a held request and a new call from a client with a slow clock are then the same bytes, and meet the same state.
+**Open** for the other rows of the table below.
 
 **Found by** ourselves, in [suspended machines](suspended-machines.md). A proxy, or machines that sleep in turns, can deliver a first attempt after its retry's key has expired. A send is then stored twice, and a purge takes newer messages.
 
@@ -15,14 +16,20 @@
 **What that missed.** An independent tester lost 20 of 20 messages to a held purge whose retry had succeeded on an empty queue, soon after a deletion of its name. Such a retry makes no mark but a bar, and only marks were kept for longer.
 Bars now are too. `HeldPurgeTest` failed before.
 
-**What is open.** `aFirstAttemptUnderADoubtfulIdThatAProxyHeldBackForMinutesIsNotStoredAgain` is expected to fail.
+**Doubtful IDs.** Their retries have entry kinds of their own, which leave the key in the second table. An attempt with a lower number is then refused, as it was within five minutes.
+A retry that was only matched with a lone attempt leaves nothing. We saw that in time by reading: a fork's new send would have been refused, and its retry merged with the other's.
+`aFirstAttemptUnderADoubtfulIdThatAProxyHeldBackForMinutesIsNotStoredAgain` and `aMarkUnderADoubtfulIdIsLockedOutForAsLongAsItsSignatureLasts` failed before.
+
+**What is left.** `anUnmarkedCopyThatAProxyHeldBackForMinutesIsNotStoredAgain` is expected to fail.
 
 | Case | Why |
 |---|---|
 | No ID, or a retry that is not marked | Nothing says that an attempt is still out. With no ID, the held one is the same bytes as a new call. |
-| A doubtful ID | Its forks would refuse each other's calls for 35 minutes. We did not build it. |
+| A doubtful send of three attempts: the first stored, the second held | The third is matched, and leaves nothing, as above. |
+| Kotlin | Its clones share IDs, and its tags have no numbers to refuse by. |
 | A dedup ID | Its window is promised to end. |
 | Over 8,192 retries at a shard in 35 minutes | The table is bounded, so that a client which marks every send cannot fill the memory. Purges have as many again. |
 | A queue that is widened in between | Its former widths are dropped after 315 s. |
 
 **Cost.** Up to about 250 KB of the memory for dedup keys, for each replica of a shard that has had retries. Its sends then probe one more index, and if it is quiet it writes a tick every 10 to 20 s for 35 minutes, not five. The effect on speed was not measured.
+After a retry under a doubtful ID, a fork's equal send takes a second attempt, and its purge of that queue is refused, for 35 minutes and not five.

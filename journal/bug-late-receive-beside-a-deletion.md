@@ -12,5 +12,6 @@ We did not go by the signed time, which would have spared most calls the questio
 **Tests.** `LateReceiveTest` failed before. `ReceiveOrderTest.aDeletedQueueTellsWhichReceivesWereRetriedAndIsNotNeededOnceItsShardIsDown` has the shard's side.
 
 **What remains.** If the deleted queue's shard is down, a late attempt is the same bytes as a new call, which a healthy shard must serve. The order is kept only in memory, and only the name's last eight queues are asked.
+To ask all would cost each receive up to 105 calls. `aQueueThatWasDeletedNineTimesAgoTellsWhichReceivesWereRetried` is expected to fail.
 
 **Cost.** For 315 s after a deletion, such a receive takes one more round trip, or up to a second until the former shard is known to be silent.

@@ -1,6 +1,6 @@
 # Late calls for an ended wide move task spoiled a newer one's count, or ran it again
 
-**Fixed in part.** It is open for a call that is held up while ten more tasks begin.
+**Fixed.**
 
 **Found by** an independent tester of moves: once in 1,873 rounds of racing starts and cancellations, the tasks listed 84 messages as moved where 85 were. The tester guessed this cause, and a simulated cluster shows it every time. We did not repeat the race itself.
 
@@ -12,7 +12,8 @@ A search for the same mistake found a worse one. A retried start of the oldest l
 
 **Tests.** In `WideQueueTest`, `repeatedCancellationsOfOldTasksPushNoTaskOutOfANewPart` (31 listed for 34) and `retriedStartOfAnEndedTaskBeginsNoPartThatHasForgottenItMeanwhile` failed before.
 
-**What is left.** A part also forgets a task if ten more begin within the 15 s for which a call for it can be held up. `startThatIsHeldUpWhileTenMoreTasksBeginDoesNotRunAgain` is expected to fail.
-And by the code, a retried start of a failed task still goes to all its parts, which may not have it yet.
+**What that missed.** A part also forgot a task if ten more began within the 15 s for which a call for it can be held up. And a retried start of a failed task goes to all its parts, so one more task was enough.
+Now a later part keeps a task until the tenth newer one is 30 s old. By then the first part has long forgotten it, and nobody is on the way with it. Those 30 s go by the nodes' wall clocks, as a task's other times do.
+`startThatIsHeldUpWhileTenMoreTasksBeginDoesNotRunAgain` and `retriedStartOfAnOldFailedTaskDoesNotRunAgainThoughANewOnePushesItOut` failed before.
 
-**Cost.** None.
+**Cost.** A later part keeps at least 11 tasks, and up to 256 after a burst. Past that many in 30 s, the next waits to begin there.

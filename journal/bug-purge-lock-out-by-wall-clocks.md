@@ -1,6 +1,6 @@
 # A jump of the wall clock let a late purge reach the name's next queue
 
-**Fixed in part.** It is open while the deleted queue's shard is down too. It can lose messages.
+**Fixed.** It could lose messages.
 
 **Found by** reading, and then shown in simulation. It was not shown on real processes.
 
@@ -10,6 +10,8 @@
 
 **Tests.** `LatePurgeTest.aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueAndAnOldOnesShardIsNotNeeded` and `RetriesTest.aPurgeWithNoIdThatTheDeletedQueueLocksOutIsRefusedWhateverTheWallClockSays` failed before.
 
-**What remains.** Past 315 s by the wall clock, a deleted queue that does not answer within a second is passed over, or its shard would stop purges for 35 minutes. So a wrong clock together with that outage still lets one through. `aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueWhoseShardIsDown` is expected to fail.
+**What that missed.** Past 315 s by the wall clock, a deleted queue that did not answer within a second was passed over, or its shard would have stopped purges for 35 minutes. So a wrong clock together with that outage let one through.
+Now a deletion's note has its revision, and it counts as old only once the node has known that for 315 s by its monotonic clock. `aJumpOfTheWallClockHidesNoPurgeOfADeletedQueueWhoseShardIsDown` failed before.
+The first test above now lets those 315 s pass before it kills the shard, since it had asked for the very answer that was wrong.
 
-**Cost.** One more commit for each such queue, and a second's wait if its shard is down.
+**Cost.** One more commit for each such queue, and a second's wait if its shard is down. For 315 s after a node's start, its purges need the shards of all their name's queues of the last 35 minutes.

@@ -1,13 +1,15 @@
 # A refusal can follow an unmarked attempt that took effect
 
-**Fixed in part.** With no ID no fix is possible. The rest is open.
+**Fixed** for visibility changes, and for a send under a unique ID to a narrow queue that was deleted. **Impossible** with no ID, a dedup ID or a lost key, and for other calls to a deleted queue: a repeat and a new call meet the same state.
+**Open** for a send to a deleted wide queue, or after a lost right.
 
-**Found by** ourselves, in [refusals after a repeat](refusals-after-a-repeat.md). It has not been seen on real processes.
+**Found by** ourselves, in [refusals after a repeat](refusals-after-a-repeat.md). We later showed it for a send on real processes.
 
 **Cause.** A proxy, or the SDK for .NET, repeats a request as attempt 1, so its refusal is given plainly.
 
 **Fix.** A message keeps the calls of its last four changes of visibility, also past its next claim and its delete. Their repeats get 503 for a void receipt.
 A delete's outcome was always exact. [A resend](bug-resend-refused.md) now looks for its original before a limit refuses it.
+Before a send is told that there is no queue, the name's last queue is asked for its key. That is a write which no tenant is charged for, and a producer may send on for minutes. So only 8 ask at a time on a loop, for a second at most, and the rest get the plain refusal.
 
 **What cannot be fixed.** With no ID, a repeat and a new call are the same bytes, and only the new call may be refused.
 
@@ -17,8 +19,10 @@ A delete's outcome was always exact. [A resend](bug-resend-refused.md) now looks
 |---|---|
 | The key | Not one that a node may use. Without the secret it cannot tell the caller from a stranger, and a different answer would tell a stranger what was sent. |
 | The queue, for a receive, delete or change | No. Their only trace is in the messages' records, which a deletion must remove. The repeat and a new call then meet the same state. |
-| The queue or a right, for a send | Yes: its dedup key, for 315 s. A fix would look that up before refusing, for a deleted queue in every former part. A deletion's note names only the first part, and no settings, which the key depends on. **Not built.** |
+| The queue, for a send with a dedup ID or a doubtful ID | No. A new call with that dedup ID, or a fork's, finds the same key. |
+| A wide queue, for a send | Yes, but a deletion's note names only the first part. With all parts, one row of notes could grow tenfold. |
+| A right, for a send | Yes. But any stranger could then make the owner's shard write, and tell from the time that the queue exists. |
 
-**Tests.** `LateChangeTest.unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused` failed before. `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue` is expected to fail.
+**Tests.** `LateChangeTest.unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused` and `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue` failed before. `SendToDeletedQueueTest` has the shard's side. `RetriesTest.norIsOneWithNoId` is expected to fail.
 
-**Cost.** Up to 23 bytes stay in the record of a message whose visibility was changed.
+**Cost.** Up to 23 bytes stay in the record of a message whose visibility was changed. For 315 s after a deletion, a send's refusal can take one more commit.

@@ -1,6 +1,6 @@
 # A late receive claimed for nobody after a failover
 
-**Fixed in part.** It is open for a replica that did not hear from its leader at the retry.
+**Fixed** while one replica that heard of the retry still runs. **Open** after all restart at once, and on a part that was added since. Nothing is lost.
 
 **Found by** reading, and then shown in simulation: a retry is answered, the leader dies, and the first attempt claims a job from the next. It was not shown on real processes.
 
@@ -12,6 +12,16 @@
 
 **Test.** `RetriedReceiveTest.lateAttemptClaimsNothingFromTheNextLeader` failed before.
 
-**What remains.** A replica that was down or cut off at the retry, and leads when the first attempt arrives, does not know. The job then stays hidden for one timeout. `lateAttemptClaimsNothingFromALeaderThatWasDownAtTheRetry` is expected to fail.
+**What that missed.** A replica that was down or cut off at the retry, or had restarted since, did not know. An independent tester's recorded runs had ten such claims.
+We read eight of them against their faults: four followed a restart of all nodes, and four a node's restart or isolation. Another tester showed it with a rolling restart, in 12 of 12 receives.
+Now a replica swaps its list with each leader that is new to it. `lateAttemptClaimsNothingFromALeaderThatWasDownAtTheRetry` and `lateAttemptClaimsNothingAfterTheReplicasWereKilledInTurn` failed before.
 
-**Cost.** A message of about 12 bytes to each other replica, for each retried receive.
+**What remains.** The job stays hidden for one timeout in these cases. The first two have tests that are expected to fail.
+
+| Case | Why |
+|---|---|
+| All replicas restart at once | The retry of an empty poll writes nothing, so the disks are as if there had been none. Only the rejected write would tell. |
+| The queue is widened in between, as that tester also showed | A new part has not heard of the retry. Every receive could ask the first part for 315 s, but that is the overloaded shard which the widening is meant to relieve. Not built. |
+| The attempt arrives in a new leader's first round trip | It does not wait for the lists. |
+
+**Cost.** A message of about 12 bytes to each other replica, for each retried receive. At a change of leader, up to 12 KB each way for each follower. Peer protocol 7.
