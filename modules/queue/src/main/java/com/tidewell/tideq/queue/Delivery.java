@@ -100,6 +100,7 @@ final class Delivery implements Encodable {
     var shard = shard();
     var reservedIn = view();
     reservedIn.reserve(sequence);
+    shard.redriver().noticeUnreadable(reservedIn, sequence);
     shard.stores().loop().schedule(ASIDE_MILLIS, () -> shard.unreserve(reservedIn, sequence));
   }
 

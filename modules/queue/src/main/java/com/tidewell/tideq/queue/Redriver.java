@@ -297,6 +297,16 @@ final class Redriver {
     stores.state().endTogether();
   }
 
+  /**
+   * Has the queue's task take over a message that a receive could not read, if it is one of its
+   * own. Waiting polls would otherwise hold it in turns, and the task would wait for it for ever.
+   */
+  void noticeUnreadable(QueueView view, long sequence) {
+    var task = view.profile().activeRedrive();
+    if (task != null && sequence <= task.lastSequence() && running.containsKey(view.subject()))
+      setAside(view, sequence);
+  }
+
   private void setAside(QueueView view, long sequence) {
     view.reserve(sequence);
     running.get(view.subject()).unreadable.add(() -> view.unreserve(sequence));

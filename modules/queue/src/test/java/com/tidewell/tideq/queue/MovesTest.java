@@ -363,6 +363,40 @@ class MovesTest {
     assertThat((isBack ? destination : dead).drain()).containsExactly("unreadable");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void redriveEndsThoughPollsKeepTryingAnUnreadableMessage(boolean isBack) {
+    shards = new SimulatedShards(1);
+    dead = shards.queueOn(0, STANDARD);
+    var destination = shards.queueOn(1, STANDARD);
+    dead.send("unreadable");
+    shards.unreadable.add(1L);
+    shards.restartAll();
+    var received = new ArrayList<Reply>();
+    keepPolling(received);
+    keepPolling(received);
+    shards.simulation.runFor(1_000);
+    dead.call(new Call.StartRedrive(7, destination.part, 0, 0));
+    shards.simulation.runFor(5_000);
+
+    if (isBack) shards.unreadable.clear();
+    shards.simulation.runFor(40_000);
+
+    var task = dead.call(new Call.ListRedrives()).tasks().getFirst();
+    assertThat(task.status()).isEqualTo(isBack ? Status.COMPLETED : Status.FAILED_UNREADABLE);
+    assertThat(received.size() + task.moved()).isEqualTo(isBack ? 1 : 0);
+  }
+
+  private void keepPolling(List<Reply> received) {
+    dead.start(
+        dead.receiveCall(1, 600, 20_000),
+        reply -> {
+          if (reply instanceof Reply.Messages found && !found.messages().isEmpty())
+            received.add(reply);
+          shards.simulation.afterMicros(1_000, () -> keepPolling(received));
+        });
+  }
+
   @Test
   void anAnswerThatOutlivesItsReplicaStopsNoNode() {
     createQueues(1, STANDARD, 1);
