@@ -2,8 +2,12 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.tidewell.tideq.api.AttemptStamp;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.WideRedrives;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -100,13 +104,37 @@ final class MoveTasks {
                   var keys = exchange.context().keys();
                   var order =
                       new WideRedrives.Order(
-                          keys.moveTask(queue, exchange.invocation()),
+                          keys.moveTask(queue.parts().getFirst().subject(), exchange.invocation()),
                           keys.doubtfulMoveTask(queue, exchange.invocation()),
                           destination,
                           perSecond);
-                  return WideRedrives.start(exchange, queue, order)
+                  return checkOrder(exchange, queue, order)
+                      .thenCompose(_ -> WideRedrives.start(exchange, queue, order))
                       .thenApply(tasks -> started(exchange, queue, order, tasks));
                 }));
+  }
+
+  /**
+   * A task goes with its queue. So a retry leaves its number with the shard, as a receive's does,
+   * and an attempt that it has overtaken starts nothing on the name's next queue.
+   */
+  private static CompletableFuture<?> checkOrder(
+      Exchange exchange, Queue queue, WideRedrives.Order order) {
+    var call = exchange.invocation();
+    if (!call.unique()) return completedFuture(false);
+    long stamp = AttemptStamp.of(0, call.attempt());
+    var keys = exchange.context().keys();
+    return exchange
+        .directory()
+        .wasRetriedOnFormer(
+            queue.account(), queue.name(), subject -> keys.moveTask(subject, call), stamp)
+        .thenCompose(overtaken -> {
+          if (overtaken) throw new RefusedException(Refusal.OVERTAKEN, /* inDoubt= */ false);
+          if (!call.isRetry()) return CompletableFuture.allOf();
+          return exchange
+              .call(queue, queue.parts().getFirst(), new Call.FindClaim(order.id(), stamp))
+              .thenAccept(_ -> {});
+        });
   }
 
   /** Only the catalog can say no. If it is silent, this node's copy can say yes. */

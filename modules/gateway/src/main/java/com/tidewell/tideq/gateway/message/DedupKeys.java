@@ -109,8 +109,8 @@ public final class DedupKeys {
     return notZero();
   }
 
-  public long moveTask(Queue queue, Invocation invocation) {
-    start(Purpose.MOVE_TASK, queue.parts().getFirst().subject(), invocation, invocation.unique());
+  public long moveTask(long firstSubject, Invocation invocation) {
+    start(Purpose.MOVE_TASK, firstSubject, invocation, invocation.unique());
     return notZero();
   }
 
