@@ -12,6 +12,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.Ports;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -90,6 +91,20 @@ class WideningTest {
     cluster.simulation.runFor(315_000);
     assertThat(cluster.lookUp(2, "jobs").formerWidths()).containsExactly(1);
 
+    cluster.simulation.runFor(30_000);
+    assertThat(cluster.lookUp(2, "jobs").formerWidths()).isEmpty();
+  }
+
+  @Test
+  void theEndOfLookUpsWaitsForAPartThatIsDownAndStopsNoOther() {
+    var wide = widen(2);
+    int port = Ports.shard(wide.parts().getLast().shard());
+    cluster.running().forEach(id -> cluster.starvePort(id, port));
+
+    cluster.simulation.runFor(345_000);
+    cluster.send(2, cluster.lookUp(2, "jobs"), "job");
+
+    cluster.feedAll();
     cluster.simulation.runFor(30_000);
     assertThat(cluster.lookUp(2, "jobs").formerWidths()).isEmpty();
   }
