@@ -72,17 +72,23 @@ public final class WideCalls {
    * Sends messages to a narrow queue, unless their originals were sent under other keys.
    *
    * @param formerKeys one for each message. Calls that use them must be refused by now.
+   * @param formerGoFirst whether those name the original if both keys are found
    */
   public static CompletableFuture<Places> sendUnlessFound(
-      Queues via, Queue queue, List<Call.Outgoing> messages, List<DedupKey> formerKeys) {
+      Queues via,
+      Queue queue,
+      List<Call.Outgoing> messages,
+      List<DedupKey> formerKeys,
+      boolean formerGoFirst) {
     var part = queue.parts().getFirst();
     var keys = Stream.concat(formerKeys.stream(), messages.stream().map(Call.Outgoing::key));
     return via.call(queue, part, new Call.FindSends(keys.toList()))
         .thenCompose(found -> {
           var places = new HashMap<Integer, Place>();
           for (int i = 0; i < found.sequences().size(); i++) {
-            if (found.has(i))
-              places.put(i % messages.size(), new Place(part, found.sequences().get(i)));
+            int index = i % messages.size();
+            if (found.has(i) && !(formerGoFirst && places.containsKey(index)))
+              places.put(index, new Place(part, found.sequences().get(i)));
           }
           return sendTheRest(via, queue, part, messages, places);
         });

@@ -418,6 +418,23 @@ class RetriesTest {
         .doesNotContain("Changed");
   }
 
+  @Test
+  void aResendKeepsItsIdThoughAnotherGroupHasUsedItsDedupIdInTheWiderScope() {
+    String send =
+        "{'QueueUrl':'a.fifo','MessageBody':'x','MessageGroupId':'g','MessageDeduplicationId':'17'}";
+    node.catalog.nowSeconds = node.loop.wallMillis() / 1000;
+    node.call(
+        "CreateQueue",
+        "{'QueueName':'a.fifo','Attributes':{'FifoQueue':'true','DeduplicationScope':'messageGroup'}}");
+    String original = node.call("SendMessage", send).text("/MessageId");
+    node.call(
+        "SetQueueAttributes", "{'QueueUrl':'a.fifo','Attributes':{'DeduplicationScope':'queue'}}");
+    assertThat(node.call("SendMessage", send.replace("'g'", "'h'")).text("/MessageId"))
+        .isNotEqualTo(original);
+
+    assertThat(node.call("SendMessage", send).text("/MessageId")).isEqualTo(original);
+  }
+
   private boolean lastSendRepeatsTheFirst() {
     var first = node.shards.sentKeys().getFirst();
     var last = node.shards.sentKeys().getLast();

@@ -22,6 +22,7 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -209,20 +210,23 @@ final class Send extends EntryAction<SendEntry> {
     var owners = new ArrayList<SendEntry>();
     for (var entry : some) {
       var carried = Invariant.present(entry.carried, "a message");
+      int start = keys.size();
       keys.add(carried.message().key());
-      if (carried.otherKey() != null) keys.add(carried.otherKey());
+      if (carried.otherKey() != null)
+        keys.add(otherKeyGoesFirst() ? start : start + 1, carried.otherKey());
       while (owners.size() < keys.size()) owners.add(entry);
     }
     return WideCalls.findSends(exchange(), queue, part, keys)
         .thenCompose(places -> exchange().confirmed(queue, places))
         .thenAccept(places -> {
           var absent = new ArrayList<>(some);
-          places.forEach((index, place) -> {
-            var entry = owners.get(index);
-            entry.subject = place.part().subject();
-            entry.serial = place.sequence();
-            absent.remove(entry);
-          });
+          new TreeMap<>(places)
+              .forEach((index, place) -> {
+                var entry = owners.get(index);
+                if (!absent.remove(entry)) return;
+                entry.subject = place.part().subject();
+                entry.serial = place.sequence();
+              });
           for (var entry : absent)
             failAlone(entry, Invariant.present(entry.obstacle, "an obstacle"));
         });
@@ -239,7 +243,8 @@ final class Send extends EntryAction<SendEntry> {
                 exchange(),
                 queue,
                 messages,
-                carried.stream().map(each -> Invariant.present(each.otherKey(), "a key")).toList())
+                carried.stream().map(each -> Invariant.present(each.otherKey(), "a key")).toList(),
+                otherKeyGoesFirst())
             : WideCalls.send(exchange(), queue, part, messages);
     return sent.thenAccept(places -> {
       for (int i = 0; i < some.size(); i++) {
@@ -279,6 +284,11 @@ final class Send extends EntryAction<SendEntry> {
         "MessageBody",
         "Message must be shorter than %d bytes, or just as long, with its attributes."
             .formatted(route.maxMessageBytes()));
+  }
+
+  /** If both are found, the key of the whole queue is that of another group's message. */
+  private boolean otherKeyGoesFirst() {
+    return !dedupsPerGroup(route());
   }
 
   private DedupKey keyInOtherScope(Draft draft) {
