@@ -2,11 +2,6 @@
 
 Suspicions that nobody has followed to an end. Most come from reading, or were seen once. None has a test.
 
-## Loss and wrong answers
-
-- A count was once 18 where at most 17 were live. It may have been a dead letter that was deleted in its target and still counted in its source.
-- Around faults, a held first attempt at a receive claimed messages 10 s or more after its retry was answered, 10 times in four recorded runs.
-
 ## Stalls and refusals
 
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](separate-machines.md).
