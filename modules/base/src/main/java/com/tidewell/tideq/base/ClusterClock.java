@@ -1,5 +1,6 @@
 package com.tidewell.tideq.base;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
 /**
@@ -79,6 +80,8 @@ public final class ClusterClock {
 
   private volatile long disagreementMillis = NEVER;
 
+  private final AtomicInteger breaks = new AtomicInteger();
+
   /** About when the last frame came, by the monotonic clock. */
   private volatile long heardMillis;
 
@@ -121,6 +124,11 @@ public final class ClusterClock {
    */
   public long disagreementMillis() {
     return disagreementMillis;
+  }
+
+  /** How often it has turned out that this node has missed a second or more, or may have. */
+  public int breaks() {
+    return breaks.get();
   }
 
   /** Take it after the frame's messages were made. */
@@ -196,6 +204,7 @@ public final class ClusterClock {
     long behindMillis = peer.millis - known.at(own);
     long leapMillis = behindMillis > TOLERANCE_MILLIS ? behindMillis : 0;
     offsetMillis += leapMillis;
+    if (leapMillis >= CallLimits.SLACK_MILLIS) breaks.incrementAndGet();
     timeOfDay.settle(leapMillis);
     return new Count(
         known.origin, known.zeroMillis - leapMillis, Math.max(known.gapMillis, peer.gapMillis));
@@ -227,6 +236,8 @@ public final class ClusterClock {
   }
 
   private void markGap(long ownMillis) {
-    gapMillis = Math.max(gapMillis, ownMillis + offsetMillis);
+    if (ownMillis + offsetMillis <= gapMillis) return;
+    gapMillis = ownMillis + offsetMillis;
+    breaks.incrementAndGet();
   }
 }

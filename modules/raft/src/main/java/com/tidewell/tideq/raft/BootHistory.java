@@ -39,11 +39,16 @@ final class BootHistory implements Encodable {
   /** Ends the last saved run at the address that recovery reached, and begins a new one. */
   BootHistory(
       @Nullable Decoder saved, long recoveredAddress, long wallMillis, RandomGenerator random) {
+    if (saved != null) runs.addAll(saved.list(Run::decode));
+    beginRun(recoveredAddress, wallMillis, random);
+  }
+
+  /** Ends the last run, which has promised nothing past that address. */
+  void beginRun(long endAddress, long wallMillis, RandomGenerator random) {
     long floor = Math.max(1, wallMillis << RANDOM_BITS);
-    if (saved != null) {
-      runs.addAll(saved.list(Run::decode));
+    if (!runs.isEmpty()) {
       var last = runs.removeLast();
-      runs.add(new Run(last.boot, last.rank, recoveredAddress));
+      runs.add(new Run(last.boot, last.rank, endAddress));
       floor = Math.max(floor, last.rank + 1);
     }
     long boot = floor + random.nextLong(1L << RANDOM_BITS);

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A greeting is the sender's boot ID and loss mark, then its sightings of the receiver. A
  * sighting that is not in the receiver's own history proves that its disk went back in time.
+ *
+ * <p>A machine that seems to have been suspended may have been restored with its memory. So it
+ * begins a new run, and what it writes from then on cannot pass for what it has forgotten.
  */
 final class Witness implements Greeter {
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
@@ -47,7 +50,7 @@ final class Witness implements Greeter {
   private final Storage storage;
   private final Loop loop;
   private final Notebook notebook;
-  private final long boot;
+  private volatile long boot;
   private final BootHistory history;
   private final long bootRecordAddress;
   private final Sightings sightings;
@@ -57,6 +60,11 @@ final class Witness implements Greeter {
    * saved sighting, and two idle witnesses would keep each other writing for ever.
    */
   private final AtomicLong promisedAddress = new AtomicLong();
+
+  /** The clock's breaks before this run. After another, it promises no more. */
+  private int breaks;
+
+  private boolean isEnding;
 
   private volatile Doubts doubts;
 
@@ -83,6 +91,7 @@ final class Witness implements Greeter {
         new BootHistory(notebook.read(HISTORY), recoveredAddress, loop.wallMillis(), loop.random());
     history.rankAtLeast(doubts.soundFrom());
     boot = history.boot();
+    breaks = loop.clusterClock().breaks();
     var condition = storage.condition();
     if (condition != Storage.Condition.SOUND) {
       LOG.warn(
@@ -125,9 +134,32 @@ final class Witness implements Greeter {
   void promise() {
     long synced = storage.syncedAddress();
     // A run that a crash could still erase from the history must not be sighted.
-    if (synced > bootRecordAddress && synced > promisedAddress.get()) {
-      promisedAddress.accumulateAndGet(synced, Math::max);
+    if (synced > bootRecordAddress && synced > promisedAddress.get()) promise(synced);
+  }
+
+  private synchronized void promise(long address) {
+    if (isEnding) return;
+    if (loop.clusterClock().breaks() == breaks) {
+      promisedAddress.accumulateAndGet(address, Math::max);
+    } else {
+      isEnding = true;
+      loop.execute(this::endRun);
     }
+  }
+
+  private void endRun() {
+    long end = Math.max(promisedAddress.get(), forgottenAddress);
+    history.beginRun(end, loop.wallMillis(), loop.random());
+    notebook.write(HISTORY, history);
+    notebook.whenSynced(this::beginRun);
+  }
+
+  /** Meetings of the old run turn stale before the stamp rises. */
+  private synchronized void beginRun() {
+    boot = history.boot();
+    breaks = loop.clusterClock().breaks();
+    isEnding = false;
+    promise();
   }
 
   @Override
@@ -154,7 +186,19 @@ final class Witness implements Greeter {
   @Override
   public Meeting meet(int peer, Bytes said, Bytes heard) {
     var other = Greeting.decode(heard);
-    return sightings.meet(peer, other.boot(), other.lossMark(), Greeting.decode(said).seen());
+    var own = Greeting.decode(said);
+    var meeting = sightings.meet(peer, other.boot(), other.lossMark(), own.seen());
+    return new Meeting() {
+      @Override
+      public void stamped(long stamp) {
+        meeting.stamped(stamp);
+      }
+
+      @Override
+      public boolean isStale() {
+        return own.boot() != boot || meeting.isStale();
+      }
+    };
   }
 
   private void check(int peer, Sighting sighting, List<Rebuild> rebuilds) {
@@ -173,7 +217,7 @@ final class Witness implements Greeter {
     doubtAll(peer, rank);
   }
 
-  /** A machine that is restored with its memory goes on in the same run. */
+  /** A machine that is restored with its memory is in the same run until it writes. */
   private void checkOwnRun(int peer, long address) {
     if (address <= Math.max(promisedAddress.get(), forgottenAddress)) return;
     forgottenAddress = address;

@@ -19,7 +19,7 @@ class ReturningDiskTest {
 
   @Story
   void groupThatWasClosedMeanwhileOpensAgain(long seed) {
-    var nodes = start(seed);
+    var nodes = start(seed, 4);
     var disks = Map.of(2, takeDisk(nodes, 2), 3, takeDisk(nodes, 3));
     runWithoutDisks(nodes, 2, 3);
     assertThat(nodes.currentLeader(SHARED)).isZero();
@@ -36,7 +36,7 @@ class ReturningDiskTest {
 
   @Story
   void groupInWhichBothWereRebuiltStaysClosed(long seed) {
-    var nodes = start(seed);
+    var nodes = start(seed, 4);
     var second = takeDisk(nodes, 2);
     runWithoutDisks(nodes, 2);
     var third = takeDisk(nodes, 3);
@@ -88,7 +88,8 @@ class ReturningDiskTest {
     trio.write(1, 5);
     int restored = trio.follower(0);
     var own = trio.nodes.greeter(restored);
-    var greeting = greetingOfOneThatSaw(trio, restored, own.stamp() + 1_000_000);
+    var greeting =
+        greetingOfOneThatSaw(trio.nodes, trio.leader(), restored, own.stamp() + 1_000_000);
 
     own.greeted(trio.leader(), greeting, () -> {});
 
@@ -100,33 +101,85 @@ class ReturningDiskTest {
     trio.simulation.runFor(2_000);
   }
 
-  @Test
-  @KnownBug("A machine that is restored with its memory can lose sends")
-  void runThatWasRestoredWithItsMemoryIsSuspectThoughItHasWrittenSince() {
-    var trio = new Trio(1);
-    trio.write(1, 5);
-    int restored = trio.follower(0);
-    var own = trio.nodes.greeter(restored);
-    var greeting = greetingOfOneThatSaw(trio, restored, own.stamp() + 1);
-    trio.write(6, 10);
+  /** Node 5 shares no group, so it greets only when the test says. */
+  @Story
+  void runThatWasRestoredWithItsMemoryIsSuspectThoughItHasWrittenSince(long seed) {
+    var nodes = start(seed, 5);
+    int restored = nodes.followers(SHARED).getFirst();
+    var own = nodes.greeter(restored);
+    var greeting = greetingOfOneThatSaw(nodes, 5, restored, own.stamp() + 1);
+    sleepAndWrite(nodes, restored);
+    assertThat(nodes.replica(restored, SHARED).status().suspect()).isFalse();
 
-    own.greeted(trio.leader(), greeting, () -> {});
+    own.greeted(5, greeting, () -> {});
 
-    trio.simulation.runUntil(() -> trio.replica(restored).status().suspect());
+    nodes.simulation().runUntil(() -> nodes.replica(restored, SHARED).status().suspect());
   }
 
-  private static Bytes greetingOfOneThatSaw(Trio trio, int node, long stamp) {
-    var witness = trio.nodes.greeter(trio.leader());
-    var heard = trio.nodes.greeter(node).greeting(trio.leader());
+  @Story
+  void suspensionsAndRestartsMakeNoSuspect(long seed) {
+    var nodes = start(seed, 4);
+    nodes
+        .simulation()
+        .checkAlways(() -> {
+          for (int node : FOUNDERS.get(SHARED))
+            assertThat(nodes.replica(node, SHARED).status().suspect()).isFalse();
+        });
+
+    for (int node : List.of(1, 2, 3, 1, 1, 1, 1, 1)) sleepAndWrite(nodes, node);
+    FOUNDERS.get(SHARED).forEach(nodes::restart);
+
+    nodes.simulation().runFor(2_000);
+    write(nodes, 9);
+  }
+
+  /**
+   * The sleeper's history is also that of a machine that ran on with the leader, and was restored.
+   */
+  @Test
+  @KnownBug("A machine that is restored with its memory can lose sends")
+  void machineThatMayHaveBeenRestoredElectsNobodyWithALaggingPeer() {
+    var trio = new Trio(1);
+    trio.write(1, 5);
+    int leader = trio.leader();
+    int sleeper = trio.follower(0);
+    trio.nodes.isolate(trio.follower(1));
+    trio.nodes.process(sleeper).suspend();
+    trio.simulation.runFor(60_000);
+    trio.nodes.crash(leader);
+
+    trio.nodes.heal();
+    trio.nodes.resume(sleeper);
+    trio.simulation.runFor(30_000);
+
+    assertThat(trio.hasLeader()).isFalse();
+  }
+
+  private static void sleepAndWrite(SimulatedNodes<Map<Integer, Ledger>> nodes, int sleeper) {
+    // A restored machine finds none of the frames that were sent to it meanwhile.
+    nodes.isolate(sleeper);
+    nodes.process(sleeper).suspend();
+    nodes.simulation().runFor(5_000);
+    nodes.heal();
+    nodes.resume(sleeper);
+    nodes.simulation().runFor(2_000);
+    write(nodes, 8);
+    nodes.simulation().runFor(2_000);
+  }
+
+  private static Bytes greetingOfOneThatSaw(
+      SimulatedNodes<?> nodes, int peer, int node, long stamp) {
+    var witness = nodes.greeter(peer);
+    var heard = nodes.greeter(node).greeting(peer);
     witness.meet(node, witness.greeting(node), heard).stamped(stamp);
     return witness.greeting(node);
   }
 
-  private static SimulatedNodes<Map<Integer, Ledger>> start(long seed) {
+  private static SimulatedNodes<Map<Integer, Ledger>> start(long seed, int count) {
     var nodes =
         new SimulatedNodes<Map<Integer, Ledger>>(
             seed,
-            4,
+            count,
             node -> {
               var ledgers = new TreeMap<Integer, Ledger>();
               for (int group = 0; group < FOUNDERS.size(); group++) {

@@ -147,16 +147,14 @@ final class OutboundLink {
   private void flush() {
     var link = open;
     if (link == null || batch.size() == 0) return;
+    // Taken first, so that the stamp of a new run never goes out in the name of the old one.
+    long stamp = mesh.greeter().stamp();
     if (link.meeting().isStale() || link.handler().isParted()) {
       hangUp(link.channel(), link.handler());
       return;
     }
     usedLately = true;
-    Batch.finish(
-        batch,
-        mesh.greeter().stamp(),
-        mesh.group().activeThreads(),
-        mesh.group().clusterClock().reading());
+    Batch.finish(batch, stamp, mesh.group().activeThreads(), mesh.group().clusterClock().reading());
     link.handler().write(link.channel(), batch);
     usualBytes = Math.min(batch.size(), Batch.FULL_BYTES);
     batch.release();
