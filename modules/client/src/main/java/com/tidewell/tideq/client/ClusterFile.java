@@ -87,6 +87,7 @@ public record ClusterFile(
     String text = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";
     Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Folders.syncNameOf(file);
   }
 
   public ClusterFile withTenant(Credentials tenant, String tenantAccountId) {

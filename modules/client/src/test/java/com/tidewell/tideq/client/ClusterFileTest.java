@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +32,23 @@ class ClusterFileTest {
     assertThat(ClusterFile.read(file)).isEqualTo(withTenant);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void renamedFileOutlastsAPowerCut(@TempDir Path dir) throws IOException {
+    Path events = dir.resolve("events.jfr");
+
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      NEW_CLUSTER.write(dir.resolve("cluster.json"));
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .filteredOn(event -> event.hasField("path"))
+        .extracting(event -> event.getString("path"))
+        .contains(dir.toString());
   }
 
   @Test

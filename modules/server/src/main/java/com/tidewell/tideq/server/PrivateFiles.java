@@ -2,6 +2,7 @@ package com.tidewell.tideq.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.tidewell.tideq.client.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,5 +19,6 @@ public final class PrivateFiles {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(file, text, StandardOpenOption.SYNC);
+    Folders.syncNameOf(file);
   }
 }
