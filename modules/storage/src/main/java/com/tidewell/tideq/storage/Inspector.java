@@ -46,7 +46,10 @@ public final class Inspector {
     this.logId = identity != null ? identity.logId() : Identity.logIdOfSegments(disk).orElse(0);
   }
 
-  /** Reads the checkpoint and the log after it. Older segments are checked by {@link #scan}. */
+  /**
+   * Reads the checkpoint and the log after it. Older segments are checked by {@link #scan}. A read
+   * that fails stops it, as it would a start.
+   */
   public Report report() {
     if (Recovery.isBlank(disk)) return withoutPages(Condition.EMPTY, List.of());
     var problems = new ArrayList<String>();
@@ -88,6 +91,7 @@ public final class Inspector {
     var saved = SavedGroup.loadAll(pages);
     var tail = LogTail.read(disk, logId, head, saved);
     String damage = tail.damage();
+    tail.checkReadable();
     if (damage != null) problems.add(damage);
     var condition =
         identity == null || damage != null ? Condition.DAMAGED : identity.currentCondition();

@@ -77,6 +77,16 @@ class DamageTest {
   }
 
   @Test
+  void inspectorPromisesNoRepairOfWhatStopsAStart() {
+    var last = node.commit(1, "a");
+    node.disk.failReadsOf(TestNode.file(last), Addresses.offset(last.address()));
+
+    var inspector = new Inspector(node.mount());
+
+    assertThatThrownBy(inspector::report).isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
   @KnownBug("A bad sector at the end of log/ stops its node at every start")
   void unreadableLastBatchIsDamageThatTheNodeLeavesBehind() {
     node.commit(1, "a");

@@ -3,7 +3,10 @@ package com.tidewell.tideq.storage.local;
 import com.tidewell.tideq.base.disk.NoSpaceException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the checked exceptions of files into the unchecked ones that a disk promises. */
@@ -55,6 +58,18 @@ final class Io {
       return call.call();
     } catch (IOException e) {
       throw failure(subject, e);
+    }
+  }
+
+  /** Unlike {@link Files#exists}, it takes no error for the file's absence. */
+  static boolean exists(Path path) {
+    try {
+      var _ = Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw failure(path, e);
     }
   }
 

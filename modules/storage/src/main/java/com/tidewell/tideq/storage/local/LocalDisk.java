@@ -18,6 +18,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -104,12 +105,13 @@ public final class LocalDisk implements Disk {
   @Override
   public List<String> list(String directory) {
     var path = root.resolve(directory);
-    if (!Files.isDirectory(path)) return List.of();
     return Io.get(
         path,
         () -> {
           try (var files = Files.list(path)) {
             return files.map(file -> directory + "/" + file.getFileName()).sorted().toList();
+          } catch (NoSuchFileException | NotDirectoryException _) {
+            return List.of();
           }
         });
   }
@@ -167,10 +169,10 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void setAside(String name) {
-    if (!Files.exists(root.resolve(name))) return;
+    if (!Io.exists(root.resolve(name))) return;
     createDirectory(root.resolve(DAMAGED));
     int number = 1;
-    while (Files.exists(root.resolve(DAMAGED, name + "-" + number))) number++;
+    while (Io.exists(root.resolve(DAMAGED, name + "-" + number))) number++;
     move(root.resolve(name), root.resolve(DAMAGED, name + "-" + number));
     syncDirectory(DAMAGED);
     syncDirectory("");

@@ -127,7 +127,7 @@ final class RocksPages implements PageDatabase {
 
   /** RocksDB reports a lost manifest like a lack of permission, which is no reason to rebuild. */
   private static void checkFiles(Path directory) {
-    if (Files.exists(directory.resolve(CORRUPT_MARK))) {
+    if (Io.exists(directory.resolve(CORRUPT_MARK))) {
       throw new CorruptPagesException("an earlier run met a bad checksum", null);
     }
     var current = directory.resolve("CURRENT");
