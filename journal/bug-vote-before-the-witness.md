@@ -19,7 +19,7 @@ The node that exited used to stay up at its next start, since `RaftLog.contains`
 
 **What cannot be fixed.** [Two replicas that were given up](bug-gone-replicas-served.md), and that hear from nobody who knows, must serve.
 
-A machine that is restored with its memory keeps its run, so no sighting shows that rollback. That was only read, and is not handled.
+So must [a machine that is restored with its memory](bug-restored-with-memory.md).
 
 **Tests.** `RollCallTest`, and `ScriptedPeersTest.replicaWhoseAppliedEntriesTheOthersForgotStopsAndAgreesToNothing`.
 
