@@ -24,6 +24,11 @@ final class Terms {
     return term >>> ERA_SHIFT << ERA_SHIFT;
   }
 
+  /** One that nobody leads, after all with as many losses, and before any with more. */
+  static long firstOfInterregnum(long term) {
+    return firstOfEra(term) | ((1L << NODE_BITS) - 1) << ERA_SHIFT;
+  }
+
   static long firstOfNextEra(long term, int node) {
     long era = ((lossesAccepted(term) + 1) << NODE_BITS) | (node & ((1 << NODE_BITS) - 1));
     return era << ERA_SHIFT;

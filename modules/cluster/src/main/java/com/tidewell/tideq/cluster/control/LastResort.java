@@ -94,7 +94,7 @@ final class LastResort {
           Runnable crown = () -> crownSurvivors(job, lost, survey);
           if (shard == Groups.CATALOG_SHARD)
             control.donors().recommendTo(job, survivor(survey, Groups.CATALOG), goneNodes, crown);
-          else closeSubjects(job, shard, known, crown);
+          else closeSubjects(job, shard, known, fence(shard, lost, goneNodes, survey), crown);
         });
   }
 
@@ -192,14 +192,31 @@ final class LastResort {
     return sound.stream().anyMatch(seen -> seen.status().hasMajority(nodes::contains));
   }
 
-  private void closeSubjects(Job<?> job, int shard, History known, Runnable next) {
+  /**
+   * The shard's eras, raised where replicas that are named as gone could still elect each other.
+   * The survivor may begin its era, and die before it can tell anyone.
+   */
+  private List<Edit> fence(int shard, List<Integer> lost, Set<Integer> goneNodes, Survey survey) {
+    var topology = catalog.topology();
+    boolean anyIsGone = !Collections.disjoint(topology.placement(shard).hosts(), goneNodes);
+    var edits = new ArrayList<Edit>();
+    for (int group : Groups.of(shard)) {
+      var kept =
+          anyIsGone && lost.contains(group) ? survey.view(group, survivor(survey, group)) : null;
+      long era = Math.max(topology.era(group), kept == null ? 0 : kept.status().interregnum());
+      edits.add(catalog.tables().eras.put(group, era));
+    }
+    return edits;
+  }
+
+  private void closeSubjects(Job<?> job, int shard, History known, List<Edit> eras, Runnable next) {
     long asOf = catalog.revision();
     if (!history(shard).equals(known)) {
       // Another call may have reopened the shard since the survey.
       job.refuse(Refusal.UNAVAILABLE);
       return;
     }
-    var edits = new ArrayList<>(known.eras);
+    var edits = new ArrayList<>(eras);
     edits.add(catalog.tables().losses.put(shard, QueueEntry.THIS_REVISION));
     catalog.write(
         job,
@@ -207,7 +224,7 @@ final class LastResort {
         edits,
         revision -> {
           if (revision == 0) {
-            closeSubjects(job, shard, known, next);
+            closeSubjects(job, shard, known, eras, next);
           } else {
             next.run();
           }
