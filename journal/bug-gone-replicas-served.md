@@ -16,8 +16,13 @@ In simulation the two elected a leader beside a working catalog. Two former repl
 **Fix.** The leader of a new era notes it in the catalog. Every replica takes that up as it would the survivor's term, and so turns suspect. The entry spreads like a revoked key, also without the catalog.
 A starting node that has heard of a newer copy opens its port only once it has that, even if a catalog has answered.
 
-**Not taken.** The catalog's older note of a loss is written before the survivor is told, which can fail. It would close a shard whose replicas then came back whole.
+**A second case that it left out.** The survivor could begin its era and die before it had noted it. The command had succeeded, and the two then elected a leader beside a catalog that knew of the loss.
+We had declined to act on the catalog's earlier note, since the order to the survivor can fail, and that would close a shard whose replicas came back whole. But that costs a second command, and this cost sends.
+The write that closes the subjects now also notes an era that nobody leads, above the present one and below the survivor's. It does so only if a replica's node is named as gone. `GoneNodesTest` failed on every seed before.
+
+**What is left is the proof's case.** No node that they reach has that write in its copy, or they have not yet fetched it from one that has. For the catalog's own loss, which has no such write, none has the survivor's note.
+It is the same if they were only cut off, and never stopped.
 
 **Tests.** `LossTest.nodesNamedAsGoneThatReturnWithoutTheSurvivorLearnOfTheLossFromTheCatalog`, and the next one there for the catalog. Both failed on every seed before.
 
-**Cost.** Table 41 of the catalog, with a row for each such group. If the survivor is then lost for good, the loss must be accepted again, even though the other two are back.
+**Cost.** Table 41 of the catalog, with a row for each such group. If the survivor is then lost for good, the loss must be accepted again, even though the other two are back. So must it if the command failed after its write.
