@@ -70,6 +70,7 @@ public final class ClusterClock {
 
   private final LongSupplier monotonicMillis;
   private final TimeOfDay timeOfDay;
+  private final long startMillis;
   private volatile Count count;
 
   /** What the monotonic clock lacks: the time of day at the start, and what it has left out. */
@@ -87,7 +88,7 @@ public final class ClusterClock {
 
   public ClusterClock(LongSupplier monotonicMillis, LongSupplier wallMillis) {
     this.monotonicMillis = monotonicMillis;
-    long startMillis = wallMillis.getAsLong();
+    startMillis = wallMillis.getAsLong();
     count = new Count(startMillis, NEVER, 0);
     offsetMillis = startMillis - monotonicMillis.getAsLong();
     timeOfDay = new TimeOfDay(wallMillis, offsetMillis);
@@ -238,6 +239,6 @@ public final class ClusterClock {
   private void markGap(long ownMillis) {
     if (ownMillis + offsetMillis <= gapMillis) return;
     gapMillis = ownMillis + offsetMillis;
-    breaks.incrementAndGet();
+    if (gapMillis >= startMillis) breaks.incrementAndGet();
   }
 }

@@ -204,6 +204,22 @@ class ClusterClockTest {
     assertThat(leader.clock.isOlderThan(latest, 0)).isEqualTo(counts);
   }
 
+  @Test
+  void onlyThoseThatMayHaveSleptCountABreak() {
+    talk(5_000, gateway, leader);
+    sleep(gateway, leader);
+    talk(1_000, gateway, leader);
+    assertThat(gateway.clock.breaks()).isPositive();
+    talk(1_000, new Machine(600_000), gateway, leader);
+    int breaks = leader.clock.breaks();
+    var restarted = new Machine(0);
+
+    talk(5_000, restarted, leader);
+
+    assertThat(restarted.clock.breaks()).isZero();
+    assertThat(leader.clock.breaks()).isEqualTo(breaks);
+  }
+
   private void stepAllClocks(long stepMillis) {
     talk(700_000, gateway, leader);
     trueMillis += stepMillis;
