@@ -4,11 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -119,7 +120,6 @@ class SlowShardTest {
   }
 
   @Test
-  @KnownBug("A stalled shard can fail large receives on its leader's other shards")
   void receivesOnAStalledShardLeaveRoomForLargeRepliesOfASoundOne() {
     assertThat(largeReceiveBesideAStalledShard(10)).isCompleted();
   }
@@ -129,26 +129,14 @@ class SlowShardTest {
     var queues = cluster.queueOnEachShard(1);
     cluster.simulation.runFor(15_000);
     int leader = cluster.leader(0);
-    int other =
-        IntStream.range(1, queues.size())
-            .filter(shard -> cluster.hosts(shard).contains(leader))
-            .filter(shard -> !cluster.hosts(shard).equals(cluster.hosts(0)))
-            .findFirst()
-            .orElseThrow();
+    int other = besideShardZero(cluster);
     var sound = queues.get(other);
-    var busy =
-        Stream.iterate(0, i -> i + 1)
-            .map(i -> cluster.create(leader, "busy-" + i))
-            .filter(queue -> TestCluster.shardOf(queue) == 0)
-            .limit(workers)
-            .toList();
+    var busy = queuesOn(cluster, leader, 0, workers);
     String large = "x".repeat(100_000);
     cluster.send(leader, sound, large);
     for (var queue : busy) for (int i = 0; i < 10; i++) cluster.send(leader, queue, large);
     cluster.passLead(other, leader);
-    for (int node : cluster.hosts(0)) {
-      if (node != leader) cluster.disk(node).setLatency(8_000_000, 8_100_000);
-    }
+    stallFollowersOfShardZero(cluster);
     for (var queue : busy) {
       var _ = cluster.poll(leader, queue, 0);
       cluster.simulation.runFor(50);
@@ -157,6 +145,59 @@ class SlowShardTest {
     var received = cluster.poll(leader, sound, 0);
     cluster.simulation.runFor(3_000);
     return received;
+  }
+
+  private static List<Queue> queuesOn(TestCluster cluster, int via, int shard, int count) {
+    return Stream.iterate(0, i -> i + 1)
+        .map(i -> cluster.create(via, "busy-" + i))
+        .filter(queue -> TestCluster.shardOf(queue) == shard)
+        .limit(count)
+        .toList();
+  }
+
+  /** Of five shards, one on the leader of shard 0 that does not have both its followers. */
+  private static int besideShardZero(TestCluster cluster) {
+    return IntStream.range(1, 5)
+        .filter(shard -> cluster.hosts(shard).contains(cluster.leader(0)))
+        .filter(shard -> !cluster.hosts(shard).equals(cluster.hosts(0)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void stallFollowersOfShardZero(TestCluster cluster) {
+    int leader = cluster.leader(0);
+    for (int node : cluster.hosts(0)) {
+      if (node != leader) cluster.disk(node).setLatency(8_000_000, 8_100_000);
+    }
+  }
+
+  @Test
+  void moveThatAStalledShardCannotFinishHoldsUpNoMoveOfASoundOne() {
+    var cluster = new TestCluster(3, 5, 5);
+    var queues = cluster.queueOnEachShard(1);
+    cluster.simulation.runFor(15_000);
+    int other = besideShardZero(cluster);
+    var stalled = queues.getFirst();
+    var sound = queues.get(other);
+    var next = queuesOn(cluster, 1, other, 1).getFirst();
+    cluster.send(1, stalled, "x".repeat(1 << 20));
+    int leader = cluster.leader(0);
+    cluster.passLead(other, leader);
+    cluster.hosts(other).forEach(node -> cluster.starve(node, Groups.stream(other)));
+    cluster.finish(
+        cluster.call(1, stalled, new Call.StartRedrive(7, sound.parts().getFirst(), 0, 0)));
+    cluster.simulation.runFor(300);
+    cluster.feedAll();
+    stallFollowersOfShardZero(cluster);
+    cluster.simulation.runFor(500);
+    cluster.passLead(other, leader);
+
+    cluster.finish(
+        cluster.call(leader, sound, new Call.StartRedrive(8, next.parts().getFirst(), 0, 0)));
+    cluster.simulation.runFor(500);
+
+    var tasks = cluster.finish(cluster.call(leader, sound, new Call.ListRedrives(0)));
+    assertThat(tasks.tasks()).map(Redrive::status).containsExactly(Redrive.Status.COMPLETED);
   }
 
   @Test

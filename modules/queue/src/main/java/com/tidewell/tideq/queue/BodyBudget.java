@@ -4,18 +4,18 @@ import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.base.Loop;
 
 /**
- * The bodies that one shard holds for replies. Large replies have a budget of their own, shared by
- * queue, so that they hold up neither small ones nor other queues'. The last taker may overshoot.
+ * The bodies that one shard holds for replies. Large replies have a budget of their own, so that
+ * they hold up no small ones. The last taker may overshoot.
  */
 final class BodyBudget {
   private final Loop loop;
   private final Quota small;
-  private final BodyMemory.Shared large;
+  private final LargeReplies.Part large;
 
   BodyBudget(Loop loop, BodyMemory memory) {
     this.loop = loop;
     small = memory.smallReplies.newPart();
-    large = memory.largeReplies;
+    large = memory.largeReplies.newPart();
   }
 
   /** Whether even a small reply must wait. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Delivery implements Encodable {
   /** No message is added past this size, so a reply stays far below a peer message's limit. */
-  private static final int REPLY_BYTES = 4 << 20;
+  static final int REPLY_BYTES = 4 << 20;
 
   /** How long a message that cannot be read is left out, so that it holds up no others. */
   private static final long ASIDE_MILLIS = 1000;

@@ -263,6 +263,8 @@ final class Mover {
                 lane,
                 new Call.Admit(lane.subject, messages),
                 reply -> {
+                  // The write that ends the moves takes as long as this shard is stalled.
+                  lane.memory.set(0);
                   lane.probing = reply.equals(new Reply.Refused(Refusal.DISK_FULL));
                   if (reply instanceof Reply.Admitted(int count))
                     end(lane, moves.subList(0, messages.size()), count);
