@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.directory;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -10,6 +11,10 @@ import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On the catalog's leader, adds up the bytes of each tenant that has a limit on them, and writes to
@@ -24,12 +29,32 @@ final class StorageMeter {
 
   private static final long PAGE_GAP_MILLIS = 20;
 
-  /** Bytes so far, and whether every shard has answered. */
-  private record Total(long bytes, boolean whole) {
-    Total plus(Reply reply) {
-      return reply instanceof Reply.Counts counts
-          ? new Total(bytes + counts.storedBytes(), whole)
-          : new Total(bytes, false);
+  /** One tenant's bytes in one round. A part that gives no count has what it had last. */
+  private static final class Tally {
+    /** Null unless this node has found the tenant full in the last round. */
+    private final @Nullable Map<Part, Long> earlier;
+
+    private final Map<Part, Long> byPart = new HashMap<>();
+    private boolean hasGap;
+
+    Tally(@Nullable Map<Part, Long> earlier) {
+      this.earlier = earlier;
+    }
+
+    void add(Part part, long bytes) {
+      if (bytes > 0) byPart.put(part, bytes);
+    }
+
+    void addSilent(Part part) {
+      if (earlier == null) hasGap = true;
+      else add(part, earlier.getOrDefault(part, 0L));
+    }
+
+    /** A new leader's first round may fall into a failover, so its gaps clear no mark. */
+    boolean fills(Tenant tenant) {
+      long limitBytes = (long) tenant.quotas().storedMb() << 20;
+      long bytes = byPart.values().stream().mapToLong(Long::longValue).sum();
+      return limitBytes > 0 && (bytes >= limitBytes || (tenant.full() && hasGap));
     }
   }
 
@@ -38,6 +63,9 @@ final class StorageMeter {
   private final TenantIndex index;
   private final LaneTenants tenants;
   private final Router router;
+
+  /** By account, the bytes of the parts that held any. */
+  private final Map<Long, Map<Part, Long>> ofFullTenants = new HashMap<>();
 
   StorageMeter(Loop home, Catalog catalog, TenantIndex index, LaneTenants tenants, Router router) {
     this.home = home;
@@ -48,6 +76,7 @@ final class StorageMeter {
   }
 
   void round() {
+    ofFullTenants.keySet().retainAll(catalog.isLeader() ? index.metered() : Set.of());
     measureAfter(-1);
   }
 
@@ -56,11 +85,11 @@ final class StorageMeter {
     if (account == null) {
       home.schedule(REST_MILLIS, this::round);
     } else {
-      measure(account, "", new Total(0, true));
+      measure(account, "", new Tally(ofFullTenants.get(account)));
     }
   }
 
-  private void measure(long account, String afterName, Total before) {
+  private void measure(long account, String afterName, Tally tally) {
     var page =
         catalog.tables().queuesOf(account, afterName).values().stream()
             .filter(entry -> entry.phase() != QueueEntry.Phase.DELETING)
@@ -68,31 +97,39 @@ final class StorageMeter {
             .limit(PAGE_QUEUES)
             .toList();
     if (page.isEmpty()) {
-      judge(account, before);
+      judge(account, tally);
       home.execute(() -> measureAfter(account));
       return;
     }
-    Gather.<Part, Reply>all(
+    Gather.<Part, Boolean>all(
         page.stream().flatMap(queue -> queue.parts().stream()).toList(),
-        (part, done) ->
-            router.call(part, Engine.ANY_VERSION, new Call.Count(), PATIENCE_MILLIS, done),
-        replies -> {
-          var total = before;
-          for (var reply : replies) total = total.plus(reply);
-          var soFar = total;
-          home.schedule(PAGE_GAP_MILLIS, () -> measure(account, page.getLast().name(), soFar));
+        (part, done) -> count(part, tally, () -> done.accept(true)),
+        _ -> home.schedule(PAGE_GAP_MILLIS, () -> measure(account, page.getLast().name(), tally)));
+  }
+
+  /** Tenants are measured in turn, so to wait for a shard that is down would hold up all. */
+  private void count(Part part, Tally tally, Runnable done) {
+    if (router.hasStalled(part)) {
+      tally.addSilent(part);
+      done.run();
+      return;
+    }
+    router.call(
+        part,
+        Engine.ANY_VERSION,
+        new Call.Count(),
+        PATIENCE_MILLIS,
+        reply -> {
+          if (reply instanceof Reply.Counts counts) tally.add(part, counts.storedBytes());
+          else tally.addSilent(part);
+          done.run();
         });
   }
 
-  /** A part of the total can show that a tenant is full, but not that it has room. */
-  private void judge(long account, Total total) {
-    tenants.update(
-        Job.detached(home),
-        account,
-        tenant -> {
-          long limitBytes = (long) tenant.quotas().storedMb() << 20;
-          return tenant.withFull(
-              limitBytes > 0 && (total.bytes >= limitBytes || (tenant.full() && !total.whole)));
-        });
+  private void judge(long account, Tally tally) {
+    var known = tenants.withAccount(account);
+    if (known != null && tally.fills(known)) ofFullTenants.put(account, tally.byPart);
+    else ofFullTenants.remove(account);
+    tenants.update(Job.detached(home), account, tenant -> tenant.withFull(tally.fills(tenant)));
   }
 }
