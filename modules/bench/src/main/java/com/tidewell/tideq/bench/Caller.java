@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,20 +61,27 @@ final class Caller {
   /** Needs room. {@code done} gets a success or a refusal, and has room for one call again. */
   void call(Call call, Consumer<Outcome.Answered> done) {
     active++;
-    attempt(call, nodes.take(NodePool.NO_NODE), System.nanoTime(), done);
+    attempt(call, nodes.take(NodePool.NO_NODE), System.nanoTime(), Call::nextAttempt, done);
   }
 
   /** The same for a call on a queue, which goes to the queue's leader if leaders are followed. */
   void call(BenchQueue queue, Call call, Consumer<Outcome.Answered> done) {
+    call(queue, call, Call::nextAttempt, done);
+  }
+
+  /** After a failed attempt, {@code again} makes the next. */
+  void call(
+      BenchQueue queue, Call call, UnaryOperator<Call> again, Consumer<Outcome.Answered> done) {
+    active++;
     if (leaders == null) {
-      call(call, done);
+      attempt(call, nodes.take(NodePool.NO_NODE), System.nanoTime(), again, done);
       return;
     }
-    active++;
     attempt(
         call,
         nodes.takeAt(leaders.nodeFor(queue.url(), System.nanoTime())),
         System.nanoTime(),
+        again,
         answer -> {
           if (answer.leaderId() != Outcome.Answered.NO_ID)
             leaders.named(queue.url(), answer.leaderId());
@@ -82,7 +90,11 @@ final class Caller {
   }
 
   private void attempt(
-      Call call, NodePool.Lease lease, long startNanos, Consumer<Outcome.Answered> done) {
+      Call call,
+      NodePool.Lease lease,
+      long startNanos,
+      UnaryOperator<Call> again,
+      Consumer<Outcome.Answered> done) {
     lease
         .connection()
         .call(
@@ -101,7 +113,9 @@ final class Caller {
                 retryLater(
                     call,
                     outcome,
-                    () -> attempt(call.nextAttempt(), nodes.take(lease.node()), startNanos, done));
+                    () ->
+                        attempt(
+                            again.apply(call), nodes.take(lease.node()), startNanos, again, done));
               }
             });
   }

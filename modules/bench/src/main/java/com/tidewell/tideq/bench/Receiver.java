@@ -139,9 +139,25 @@ final class Receiver {
         && queues.sourceOf(queue) == queue;
   }
 
-  /** It takes one more receive from the queue to move a released message to the dead letters. */
+  /**
+   * It takes one more receive from the queue to move a released message to the dead letters. That
+   * voids the receipt, and a marked retry would get 503 for ever. So each attempt is a new call.
+   */
   private void fail(int queue, Delivery delivery) {
-    require(queue, requests.release(queues.get(queue), delivery), _ -> receiveOnceMore(queue));
+    var release = requests.release(queues.get(queue), delivery);
+    boolean[] repeated = {false};
+    caller.call(
+        queues.get(queue),
+        release,
+        _ -> {
+          repeated[0] = true;
+          return requests.release(queues.get(queue), delivery);
+        },
+        answer -> {
+          if (answer.isSuccess() || (repeated[0] && STALE_RECEIPT.equals(answer.errorCode())))
+            receiveOnceMore(queue);
+          else session.troubles.abandon(release, answer);
+        });
   }
 
   private void receiveOnceMore(int queue) {

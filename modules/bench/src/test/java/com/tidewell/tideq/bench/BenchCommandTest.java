@@ -129,6 +129,18 @@ class BenchCommandTest {
   }
 
   @Test
+  void releaseWhoseAnswerIsLostDoesNotEndTheRun() {
+    var releases = new AtomicInteger();
+    cluster.losesAnswer =
+        action -> action.equals("ChangeMessageVisibility") && releases.incrementAndGet() == 1;
+
+    var result = bench("--json --window 8 --dead-letter 10" + BRIEFLY);
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.number("/failedAttempts/outcome unknown")).isPositive();
+  }
+
+  @Test
   void followingLeadersLeavesOnlyTheFirstCallsToBeForwarded() {
     cluster.leader = 2;
 

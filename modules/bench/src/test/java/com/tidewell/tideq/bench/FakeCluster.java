@@ -96,6 +96,10 @@ final class FakeCluster implements AutoCloseable {
         if (losesAnswer.test(action)) {
           return;
         }
+      } else if (action.equals("ChangeMessageVisibility")) {
+        // The receipt is void by now, and a retry cannot be told that it did nothing.
+        exchange.sendResponseHeaders(503, -1);
+        return;
       }
       Map<String, ?> answer = answers.get(invocation).join();
       byte[] body = Json.MAPPER.writeValueAsBytes(answer);

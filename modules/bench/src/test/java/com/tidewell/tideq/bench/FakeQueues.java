@@ -34,6 +34,7 @@ final class FakeQueues {
 
   private final Map<String, LinkedBlockingDeque<Message>> queues = new ConcurrentHashMap<>();
   private final Map<String, Claim> claims = new ConcurrentHashMap<>();
+  private final Map<String, String> deadLetterUrls = new ConcurrentHashMap<>();
   private final Set<String> staleReceipts = ConcurrentHashMap.newKeySet();
   final AtomicInteger sent = new AtomicInteger();
   final AtomicInteger tenants = new AtomicInteger();
@@ -48,7 +49,8 @@ final class FakeQueues {
       case "NodeInfo" -> Map.of("cpuMillis", System.nanoTime() / 1_000_000);
       case "CreateTenant" ->
           Map.of("accessKey", "key" + tenants.incrementAndGet(), "secretKey", "secret");
-      case "CreateQueue", "GetQueueUrl" -> create(request.required("QueueName").asString());
+      case "CreateQueue", "GetQueueUrl" -> create(request);
+      case "ChangeMessageVisibility" -> changeVisibility(request);
       case "SendMessage" -> send(url, List.of(request));
       case "SendMessageBatch" -> send(url, request.required("Entries"));
       case "ReceiveMessage" -> receive(url, request.path("MaxNumberOfMessages").asInt(1));
@@ -58,7 +60,7 @@ final class FakeQueues {
       case "GetQueueAttributes" -> Map.of("Attributes", counts(url));
       case "PurgeQueue" -> purge(url);
       case "ListMessages" -> Map.of("Messages", List.of(Map.of("MessageId", "any")));
-      case "ListQueues", "DeleteQueue", "GetMessage", "ChangeMessageVisibility" -> Map.of();
+      case "ListQueues", "DeleteQueue", "GetMessage" -> Map.of();
       default -> Map.of("__type", "sqs#InvalidAction");
     };
   }
@@ -67,10 +69,24 @@ final class FakeQueues {
     return claims.size() + queues.values().stream().mapToInt(LinkedBlockingDeque::size).sum();
   }
 
-  private Map<String, ?> create(String name) {
-    String url = "http://fake/" + name;
+  private Map<String, ?> create(JsonNode request) {
+    String url = "http://fake/" + request.required("QueueName").asString();
+    var policy = request.at("/Attributes/RedrivePolicy");
+    if (policy.isString()) {
+      var arn = Json.MAPPER.readTree(policy.asString()).required("deadLetterTargetArn").asString();
+      deadLetterUrls.put(url, "http://fake/" + arn.substring(arn.lastIndexOf(':') + 1));
+    }
     queues.putIfAbsent(url, new LinkedBlockingDeque<>());
     return Map.of("QueueUrl", url);
+  }
+
+  /** A message that is released is a dead letter at once. */
+  private Map<String, ?> changeVisibility(JsonNode request) {
+    if (request.required("VisibilityTimeout").asInt() > 0) return Map.of();
+    var claim = claims.remove(request.required("ReceiptHandle").asString());
+    if (claim == null) return Map.of("__type", "sqs#ReceiptHandleIsInvalid");
+    queues.get(deadLetterUrls.get(claim.url())).add(claim.message());
+    return Map.of();
   }
 
   private Map<String, ?> purge(String url) {
