@@ -8,12 +8,8 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bug-long-walks.md), so past some 45 million it should get 503.
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.
 - In a tester's recorded run, a FIFO receive's third attempt got messages of its first two, and seven stayed hidden. Two ways for both to claim are fixed since: [a named receive](bug-named-receive-has-no-order.md), and [a failover](bug-retries-forgotten-at-a-failover.md). A live retry of a receive also got 503 once.
-- One source whose shard is down holds up a move task that returns messages to several.
 - A node just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
-- `CreateQueue` got 503 in 6 of 7 calls just after two nodes paused (by reading, a shard that answered within the last half second is taken on trust).
-- `join --replaces` cannot reuse the dead node's address in a cluster of three. `status` does not say that a shard fits on no node.
 - With syncs of 1.5 s on all disks, a heartbeat once took over 10 s.
-- `bench` once ended on a 503.
-- A slow shard once delayed a sound shard's dead letters by 7 s, probably through `MoveMemory`. Beside a flood of sends to a stalled shard, 5 to 8% of a neighbour's 100 KB sends got 503, with no control run.
+- Beside a flood of sends to a stalled shard, 5 to 8% of a neighbour's 100 KB sends got 503, with no control run.
 - With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.

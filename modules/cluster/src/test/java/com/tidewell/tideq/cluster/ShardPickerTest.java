@@ -65,6 +65,21 @@ class ShardPickerTest {
           .noneMatch(shard -> cluster.hosts(shard).containsAll(List.of(4, 5)));
   }
 
+  @Test
+  void notOnThoseThatServedUntilTwoNodesPausedASecondAgo() {
+    var cluster = new TestCluster(1, 5, 32);
+    for (int node = 1; node <= 3; node++) create(cluster, node, 32);
+    cluster.process(4).pause();
+    cluster.process(5).pause();
+    cluster.simulation.runFor(1_000);
+    var settings = SETTINGS.with(draft -> draft.width = 8);
+
+    Queue queue = cluster.on(3, node -> node.directory().create(ACCOUNT, "next", settings));
+
+    assertThat(queue.parts())
+        .noneMatch(part -> cluster.hosts(part.shard()).containsAll(List.of(4, 5)));
+  }
+
   private static void slowDown(TestCluster cluster, long millis) {
     for (int from : cluster.running())
       for (int to : cluster.running()) if (from != to) cluster.network.delay(from, to, millis);

@@ -11,6 +11,7 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.queue.TestQueue.Tally;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -109,6 +110,23 @@ class MoveTargetsTest {
         .extracting(Redrive::status, Redrive::moved)
         .containsExactly(Status.FAILED_DESTINATION_GONE, 0L);
     assertThat(dead.tally()).isEqualTo(new Tally(2, 0, 0));
+  }
+
+  @Test
+  @KnownBug("A source whose shard is down holds up a move task that returns messages to several")
+  void redriveGoesOnToOneSourceWhileAnothersShardIsDown() {
+    var dead = shards.queue(STANDARD);
+    for (var queue : List.of(shards.queueOn(1, STANDARD), source)) {
+      queue.deadLetterTo(dead.part, 1);
+      exhaust(queue, List.of("poison"));
+      queue.receive(1, 30);
+    }
+    shards.silentShards.add(1);
+
+    dead.call(new Call.StartRedrive(7, null, 1, 0));
+    shards.simulation.runFor(20_000);
+
+    assertThat(source.tally().visible()).isEqualTo(1);
   }
 
   @Test

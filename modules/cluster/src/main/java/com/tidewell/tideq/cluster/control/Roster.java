@@ -78,7 +78,9 @@ final class Roster {
     } else if (node.id() < 1 || node.id() > MAX_ID) {
       job.reject("A node's ID must be from 1 to %d.", MAX_ID);
     } else if (topology.members().stream().anyMatch(member -> member.peer().equals(node.peer()))) {
-      job.reject("Another node has the address %s. Remove that one first.", node.peer());
+      job.reject(
+          "Another node has the address %s. Choose another peer port. To keep the address, start that node again with an empty data/ instead.",
+          node.peer());
     } else {
       catalog.write(
           job,
