@@ -1,6 +1,6 @@
 # A dead host's replacement, with an equal and empty disk, never got a large shard
 
-**Fixed in part.** A host that was fuller than its peers still cannot be replaced by its equal.
+**Fixed.**
 
 **Found by** an independent tester of [the fix for moves that filled their targets](bug-moves-filled-their-targets.md). One queue took 152 of 400 MiB on each of three nodes. After `join --replaces`, its shard stayed on two replicas, and `status` advised what had just been done.
 
@@ -12,15 +12,21 @@
 
 **Test.** `RoomForMovesTest.replacementWithAnEqualDiskGetsAShardThatFillsHalfOfIt`. It failed before.
 
-**Cost.** A repair may leave its target with less room than before. `status` still does not say that a shard fits nowhere.
+**Cost.** A repair may leave its target with less room than before.
 
-## Open: the fullest host
+## The fullest host
 
 **Found by** an independent tester of this fix, in 2 of 2 runs. Of five nodes with 400 MiB, one held two shards of 125 MiB, and its peers one each. It died.
 Its equal took one shard, and in 60 s not the other, with 272 MiB free. That shard stayed on two replicas. With shards of 60 MiB it took both.
 
 **Cause.** `Planner.hasRoom` takes its slack from the replicas that stay. They have the dead node's room only if all hold the same shards.
 
-**Likely fix.** Ask a named replacement only for the shard's bytes. No fix was tried.
+**Fix.** The slack is there so that a rebuild does not fill a shard's majority. One node that steps into another's place cannot do that, so as a last resort it needs room only for the shard.
+It is known by numbers: it could take all that the old node has left without passing its share of the replicas. In a rebuild among survivors, that holds only for the last few shards.
+`status` now names a shard that fits on no node, by asking the planner.
 
-**Test.** `RoomForMovesTest.replacementOfTheFullestHostWithAnEqualDiskGetsAllThatItHeld` is expected to fail.
+**Rules that we rejected.** `join --replaces` only drains, so to go by the name would need a new stored field. To bar only a move that lowers some shard's majority would refuse moves that are made today, as beside one larger disk.
+
+**Tests.** `RoomForMovesTest.replacementOfTheFullestHostWithAnEqualDiskGetsAllThatItHeld` failed before, and `rebuildAfterADeathLeavesRoomForSends` now holds what `status` says. The scripts of both testers pass.
+
+**Cost.** A replacement may be filled to the point at which tenants would be refused, as its forerunner was. A host that was past that point, or had more than its share of replicas, may need a larger successor, and `status` says so.

@@ -10,7 +10,7 @@ const POLL_MILLIS = 2_000;
 const MAX_SAMPLES = 150;
 const MAX_SHARD_ROWS = 200;
 const OTHER_NODES_OFFERED = 5;
-const SHORT_OF_A_REPLICA = ["short", "suspect", "incomplete"];
+const SHORT_OF_A_REPLICA = ["stalled", "short", "suspect", "incomplete"];
 
 export function clusterView(session, signal) {
   const content = h("div", { class: "stack" });

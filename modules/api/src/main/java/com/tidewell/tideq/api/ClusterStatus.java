@@ -32,6 +32,7 @@ public record ClusterStatus(
    *
    * @param joining like {@code leaving}, a node in the move that is under way, or 0
    * @param closedQueues those that an accepted loss has closed, and that are still to be copied
+   * @param fitsNowhere a replica is missing, down or drained, and no node has room for another
    */
   public record ShardStatus(
       int shard,
@@ -39,7 +40,8 @@ public record ClusterStatus(
       GroupStatus state,
       int joining,
       int leaving,
-      int closedQueues) {}
+      int closedQueues,
+      boolean fitsNowhere) {}
 
   /**
    * One Raft group.

@@ -2,9 +2,9 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.ClusterStatus.ShardStatus;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +33,10 @@ class RoomForMovesTest {
     assertThat(queues)
         .filteredOn(queue -> cluster.hosts(TestCluster.shardOf(queue)).size() == 3)
         .hasSizeGreaterThan(4);
+    assertThat(cluster.on(1, node -> node.admin().status()).shards())
+        .as("status names the shards that are left on the dead node")
+        .anyMatch(ShardStatus::fitsNowhere)
+        .allMatch(shard -> shard.fitsNowhere() == (cluster.hosts(shard.shard()).size() < 3));
   }
 
   @Test
@@ -67,7 +71,6 @@ class RoomForMovesTest {
   }
 
   @Test
-  @KnownBug("The replacement of the fullest host can leave a shard on two replicas")
   void replacementOfTheFullestHostWithAnEqualDiskGetsAllThatItHeld() {
     assertThat(shortShardsAfterReplacingTheFullestHost(360)).isEmpty();
   }

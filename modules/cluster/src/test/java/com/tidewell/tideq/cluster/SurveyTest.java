@@ -51,6 +51,29 @@ class SurveyTest {
   }
 
   @Test
+  void nodeMayNotStopIfSendsDependOnItsRoom() {
+    reportFullDisk(3);
+
+    assertThat(obstaclesToStop(2))
+        .containsExactly(
+            "The stream of shard 0 would refuse sends, for lack of room on nodes [3].");
+    assertThat(obstaclesToStop(3)).isEmpty();
+  }
+
+  @Test
+  void nodeMayStopForALargerDiskIfSendsAreRefusedAlready() {
+    reportFullDisk(2);
+    reportFullDisk(3);
+
+    assertThat(obstaclesToStop(1)).isEmpty();
+    assertThat(obstaclesToStop(2)).isEmpty();
+  }
+
+  private void reportFullDisk(int id) {
+    cluster.node(id).shareVitals(() -> new TreeMap<>(Map.of("diskFull", 1L)));
+  }
+
+  @Test
   void replicaThatIsCutOffFromItsLeaderIsShown() {
     cutBetween(1, 3);
 

@@ -3,7 +3,9 @@ package com.tidewell.tideq.cluster.control;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.cluster.placement.Loads;
 import com.tidewell.tideq.cluster.placement.Placement;
+import com.tidewell.tideq.cluster.placement.Planner;
 import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.stream.BodyHealth;
 import java.util.ArrayList;
@@ -141,10 +143,27 @@ final class Survey {
         } else if (leader.node() == node && !hasSuccessor(leader, left, working)) {
           obstacles.add(
               "%s would be left to nodes %s, which cannot reach each other.".formatted(name, left));
+        } else if (group == Groups.stream(shard) && sendsDependOn(node, leader, left)) {
+          obstacles.add(
+              "%s would refuse sends, for lack of room on nodes %s."
+                  .formatted(name, left.stream().filter(this::isFull).toList()));
         }
       }
     }
     return obstacles;
+  }
+
+  /** A shard that refuses sends already bars no stop, which a larger disk may need. */
+  private boolean sendsDependOn(int node, Report.Seen leader, List<Integer> left) {
+    return leader
+            .status()
+            .hasMajority(voter -> (voter == node || left.contains(voter)) && !isFull(voter))
+        && !leader.status().hasMajority(voter -> left.contains(voter) && !isFull(voter));
+  }
+
+  private boolean isFull(int node) {
+    var report = byNode.get(node);
+    return report != null && report.vitals().getOrDefault("diskFull", 0L) > 0;
   }
 
   private List<Integer> upToDateWithout(int node, Report.Seen leader) {
@@ -244,6 +263,9 @@ final class Survey {
             })
             .toList();
     var closed = topology.closedParts();
+    var placements = topology.placements();
+    var loads = new Loads(Map.of(), heldBytes(), roomBytes(placements), false);
+    var withoutRoom = Planner.withoutRoom(topology.members(), placements, up(), loads);
     var shards =
         IntStream.range(0, topology.shards())
             .mapToObj(shard ->
@@ -253,7 +275,8 @@ final class Survey {
                     status(Groups.state(shard), topology),
                     topology.placement(shard).joining(),
                     topology.placement(shard).leaving(),
-                    closed.count(shard)))
+                    closed.count(shard),
+                    withoutRoom.contains(shard)))
             .toList();
     return new ClusterStatus(nodes, status(Groups.CATALOG, topology), shards, busyQueues);
   }

@@ -12,8 +12,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -101,6 +103,17 @@ public final class Planner {
     return planner.changes;
   }
 
+  /** The shards that could not be repaired for lack of room, were the nodes that are down dead. */
+  public static Set<Integer> withoutRoom(
+      List<Member> members,
+      NavigableMap<Integer, Placement> placements,
+      Set<Integer> up,
+      Loads loads) {
+    var health = new Health(up, Set.of(), Set.of());
+    var planner = new Planner(members, placements, health, loads, Cells.UNDIVIDED);
+    return placements.keySet().stream().filter(planner::fitsNowhere).collect(Collectors.toSet());
+  }
+
   private boolean isAtRest() {
     return changes.isEmpty() && moves.isEmpty() && health.leaderless().isEmpty();
   }
@@ -139,20 +152,58 @@ public final class Planner {
     return !isActive(node) || (mayReplaceDead && health.dead().contains(node));
   }
 
-  /** Replaces a replica that must go, one that is down first, or adds one that is missing. */
+  /** Replaces a replica that must go, or adds one that is missing. */
   private void repair(int shard, Placement placement) {
-    int from =
-        placement.replicas().stream()
-            .filter(this::mustGo)
-            .min(Comparator.comparing(node -> !health.isDown(node)))
-            .orElse(0);
+    int from = firstToReplace(placement, this::mustGo);
     if (from == 0 && placement.replicas().size() >= Placement.REPLICAS) return;
     boolean awaits = from != 0 && !health.isDown(from) && hasSuccessor(shard, placement, from);
     successorAwaited |= awaits;
     // A node that is down sends nothing, so its shards are rebuilt side by side.
     if (from == 0 || health.isDown(from) || moves.count(from) < MOVES_PER_NODE) {
-      move(shard, placement, from, Integer.MAX_VALUE, awaits);
+      if (move(shard, placement, from, Integer.MAX_VALUE, awaits) || awaits) return;
+      targets.stream()
+          .filter(target -> inherits(shard, from, target))
+          .findFirst()
+          .ifPresent(heir -> change(shard, placement.moving(from, heir.id())));
     }
+  }
+
+  /**
+   * Whether the node steps into the other's place, and can just take the shard. It does so if it
+   * could take all that the other has left without passing its share of the replicas. Such a node
+   * may get as full as the other was. A rebuild that is spread over many must not fill them, since
+   * a shard goes by the room of its majority.
+   */
+  private boolean inherits(int shard, int from, Member target) {
+    long others = members.keySet().stream().filter(node -> node != from && isServing(node)).count();
+    return from != 0
+        && isAloneInDomain(shard, from, target)
+        && spareBytes(shard, target.id()) >= 0
+        && replicas.count(target.id()) + replicas.count(from)
+            <= Math.ceilDiv(replicas.size(), others);
+  }
+
+  /** Whether a replica is missing, down or drained, and only room keeps others from its place. */
+  private boolean fitsNowhere(int shard) {
+    var placement = placement(shard);
+    int from = firstToReplace(placement, node -> !isServing(node));
+    if (placement.isMoving() || (from == 0 && placement.replicas().size() >= Placement.REPLICAS))
+      return false;
+    var candidates =
+        members.values().stream()
+            .filter(target -> isServing(target.id()) && isAloneInDomain(shard, from, target))
+            .toList();
+    return !candidates.isEmpty()
+        && candidates.stream()
+            .noneMatch(target -> fits(shard, from, target.id()) || inherits(shard, from, target));
+  }
+
+  /** Of the replicas that pass the test, one that is down comes first. 0 if there is none. */
+  private int firstToReplace(Placement placement, Predicate<Integer> test) {
+    return placement.replicas().stream()
+        .filter(test)
+        .min(Comparator.comparing(node -> !health.isDown(node)))
+        .orElse(0);
   }
 
   /**
@@ -308,17 +359,21 @@ public final class Planner {
 
   /**
    * The node keeps room for the shard to double. For a repair, half of what the fullest replica
-   * that stays has left will do, or a host could not be replaced by its equal.
+   * that stays has left will do.
    */
   private boolean hasRoom(int shard, int from, int to) {
     long slackBytes = loads.heldBytes(shard);
-    if (from == 0 || mustGo(from)) {
+    if (!isServing(from)) {
       for (int node : placement(shard).replicas()) {
         if (node != from) slackBytes = Math.min(slackBytes, loads.roomBytes(node) / 2);
       }
     }
-    return loads.roomBytes(to) - plannedBytes.getOrDefault(to, 0L)
-        >= loads.heldBytes(shard) + slackBytes;
+    return spareBytes(shard, to) >= slackBytes;
+  }
+
+  /** The room that the node would have left with that shard. */
+  private long spareBytes(int shard, int node) {
+    return loads.roomBytes(node) - plannedBytes.getOrDefault(node, 0L) - loads.heldBytes(shard);
   }
 
   private boolean isAloneInDomain(int shard, int from, Member target) {

@@ -40,6 +40,7 @@ final class Diagnosis {
   /** The worst that can be said of a shard. The most urgent comes first. */
   enum Condition {
     LEADERLESS,
+    STALLED,
     SHORT,
     SUSPECT,
     LAGGING,
@@ -50,14 +51,20 @@ final class Diagnosis {
 
   /** A shard, or the catalog, which has one group. */
   private record Shard(
-      String name, List<GroupStatus> groups, int joining, int leaving, int closedQueues) {
+      String name,
+      List<GroupStatus> groups,
+      int joining,
+      int leaving,
+      int closedQueues,
+      boolean fitsNowhere) {
     static Shard of(ShardStatus shard) {
       return new Shard(
           Integer.toString(shard.shard()),
           List.of(shard.stream(), shard.state()),
           shard.joining(),
           shard.leaving(),
-          shard.closedQueues());
+          shard.closedQueues(),
+          shard.fitsNowhere());
     }
 
     Stream<ReplicaStatus> replicas() {
@@ -74,6 +81,7 @@ final class Diagnosis {
   private final List<Member> members;
   private final Set<Integer> down;
   private final Set<Integer> full;
+  private final Set<Integer> stalled;
   private final Shard catalog;
   private final List<Shard> shards = new ArrayList<>();
 
@@ -83,7 +91,8 @@ final class Diagnosis {
     down =
         nodes.stream().filter(node -> !node.up()).map(NodeStatus::id).collect(Collectors.toSet());
     full = Set.copyOf(nodesWith("diskFull", 1));
-    catalog = new Shard("catalog", List.of(status.catalog()), 0, 0, 0);
+    stalled = Set.copyOf(nodesWith("diskStalledMillis", NOTABLE_STALL_MILLIS));
+    catalog = new Shard("catalog", List.of(status.catalog()), 0, 0, 0, false);
     shards.add(catalog);
     status.shards().forEach(shard -> shards.add(Shard.of(shard)));
   }
@@ -98,15 +107,19 @@ final class Diagnosis {
 
   /** What is wrong now. A move is no problem. */
   List<String> problems() {
-    var leaderless = shardsThatAre(Condition.LEADERLESS);
-    boolean allServe = List.of(catalog.name).containsAll(leaderless);
+    boolean allServe = List.of(catalog.name).containsAll(shardsThat(shard -> !serves(shard)));
     return Stream.of(
             problem(
                 "No leader, so calls fail",
                 "shard",
-                leaderless,
+                shardsThatAre(Condition.LEADERLESS),
                 whomToBringBack()
                     + " If their data is gone, see 'tideq shard accept-loss --help'."),
+            problem(
+                "Too few replicas take writes, so calls fail",
+                "shard",
+                shardsThatAre(Condition.STALLED),
+                "The others are down, out of reach, stalled or without room. Mend one of them."),
             problem(
                 "Queues refuse calls while they are copied after a loss",
                 "shard",
@@ -115,9 +128,14 @@ final class Diagnosis {
             problem(
                 "Down",
                 "node",
-                nodesThat(node -> !node.up()),
+                nodesThat(node -> !node.up() && !hasLostAVote(node.id())),
                 (allServe ? "Every queue is still served by the others. " : "")
                     + "Read the end of the node's log, and start it again. If its host is lost: tideq join HOST --dir DIR --replaces ID"),
+            problem(
+                "Down, and without a vote",
+                "node",
+                nodesThat(node -> !node.up() && hasLostAVote(node.id())),
+                "If accept-loss named it with --gone, never start it with its old data: tideq join HOST --dir DIR --replaces ID. Otherwise bring it back."),
             problem(
                 "Up, but out of reach of the node that was asked",
                 "node",
@@ -167,7 +185,7 @@ final class Diagnosis {
             problem(
                 "Disk stalls",
                 "node",
-                nodesWith("diskStalledMillis", NOTABLE_STALL_MILLIS),
+                nodesThat(node -> stalled.contains(node.id())),
                 "Look at dmesg and iostat. If the disk is failing, run 'tideq nodes drain ID'."),
             problem(
                 "Damage in the log is not yet repaired",
@@ -179,6 +197,11 @@ final class Diagnosis {
                 "shard",
                 shardsThatAre(Condition.SHORT),
                 "Stop no other node until 'tideq nodes can-stop ID' allows it."),
+            problem(
+                "No node has room for a new replica",
+                "shard",
+                shardsThat(Shard::fitsNowhere),
+                "Drain or purge the deepest queues, or add a node with a larger disk."),
             problem(
                 "A replica is being rebuilt",
                 "shard",
@@ -204,6 +227,14 @@ final class Diagnosis {
                 "If the lag does not fall, look at that node's disk and network, or run 'tideq nodes drain ID'."))
         .flatMap(each -> each)
         .toList();
+  }
+
+  /** Outside a move, only an accepted loss takes a replica's vote. */
+  private boolean hasLostAVote(int node) {
+    return shards.stream()
+        .filter(shard -> shard.leaving != node)
+        .flatMap(Shard::settled)
+        .anyMatch(replica -> replica.node() == node && replica.learner());
   }
 
   /** After an accepted loss, its survivor alone may have a vote. */
@@ -272,6 +303,7 @@ final class Diagnosis {
 
   private Condition condition(Shard shard) {
     if (shard.groups.stream().anyMatch(group -> group.leader() == 0)) return Condition.LEADERLESS;
+    if (!hasMajority(shard, this::takesWrites)) return Condition.STALLED;
     if (shard.settled().anyMatch(replica -> replica.cutOff() || down.contains(replica.node())))
       return Condition.SHORT;
     if (shard.settled().anyMatch(ReplicaStatus::suspect)) return Condition.SUSPECT;
@@ -282,6 +314,24 @@ final class Diagnosis {
     if (shard.replicas().anyMatch(replica -> replica.missingBodies() > 0))
       return Condition.INCOMPLETE;
     return shard.joining != 0 || shard.leaving != 0 ? Condition.MOVING : Condition.SOUND;
+  }
+
+  /** Whether its queues take all calls, sends too. */
+  private boolean serves(Shard shard) {
+    return condition(shard) != Condition.LEADERLESS
+        && shard.closedQueues == 0
+        && hasMajority(shard, replica -> takesWrites(replica) && !full.contains(replica.node()));
+  }
+
+  private boolean takesWrites(ReplicaStatus replica) {
+    return !replica.cutOff() && !down.contains(replica.node()) && !stalled.contains(replica.node());
+  }
+
+  /** Four voters are two sets of three, during a move, so two of them may do as well. */
+  private static boolean hasMajority(Shard shard, Predicate<ReplicaStatus> test) {
+    return shard.groups.stream()
+        .map(group -> group.replicas().stream().filter(replica -> !replica.learner()).toList())
+        .allMatch(voters -> voters.stream().filter(test).count() >= Math.min(2, voters.size()));
   }
 
   /** A node that is down, or has no room for entries, is a problem with its own remedy. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.gateway.actions.Diagnosis.Condition;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,13 +58,42 @@ class DiagnosisTest {
   }
 
   @Test
-  @KnownBug("status can say that every queue is served while a shard commits nothing")
   void aShardWhoseOnlyFollowerHasNoRoomToCatchUpIsNotCalledServed() {
     status.withObject("/nodes/1").put("up", false);
     status.withObject("/nodes/2/vitals").put("diskFull", 1).put("diskShort", 1);
     status.withObject("/shards/0/stream/replicas/2").put("cutOff", true).put("lag", 500);
 
+    assertThat(problems())
+        .noneMatch(problem -> problem.contains("still served"))
+        .map(DiagnosisTest::headline)
+        .containsExactly(
+            "Too few replicas take writes, so calls fail: shard 0",
+            "Down: node 2",
+            "Disk full: node 3",
+            "One more failure would stop: shards catalog, 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/nodes/2/vitals, diskFull",
+    "/nodes/2/vitals, diskStalledMillis",
+    "/shards/0, closedQueues"
+  })
+  void queuesThatRefuseCallsAreNotCalledServedThoughTheirShardsHaveLeaders(String of, String what) {
+    status.withObject("/nodes/1").put("up", false);
+    status.withObject(of).put(what, 6_000);
+
     assertThat(problems()).noneMatch(problem -> problem.contains("still served"));
+  }
+
+  @Test
+  void aShardThatFitsOnNoNodeIsNamed() {
+    status.withObject("/nodes/1").put("up", false);
+    status.withObject("/shards/1").put("fitsNowhere", true);
+
+    assertThat(problems())
+        .map(DiagnosisTest::headline)
+        .contains("No node has room for a new replica: shard 1");
   }
 
   @Test
@@ -102,6 +130,17 @@ class DiagnosisTest {
     status.withObject("/shards/1/stream/replicas/2").put("learner", true);
 
     assertThat(problems().getFirst()).contains("no vote").doesNotContain("two replicas");
+  }
+
+  @Test
+  void aNodeThatLostItsVoteInAnAcceptedLossIsNotSimplyToBeStarted() {
+    status.withObject("/nodes/2").put("up", false);
+    status.withObject("/shards/1/stream/replicas/2").put("learner", true);
+    assertThat(problems().getFirst()).contains("node 3", "never").doesNotContain("start it again");
+
+    status.withObject("/shards/1").put("joining", 3);
+
+    assertThat(problems().getFirst()).contains("node 3", "start it again");
   }
 
   @Test

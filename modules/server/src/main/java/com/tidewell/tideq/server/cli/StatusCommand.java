@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -86,25 +87,29 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
                     .filter(shard -> urgency(shard) > 0)
                     .sorted(Comparator.comparingInt(shard -> -urgency(shard))))
             .toList();
-    var down =
-        status
-            .path("nodes")
-            .valueStream()
-            .filter(node -> !node.path("up").asBoolean())
-            .map(node -> node.path("id").asInt())
-            .collect(Collectors.toSet());
+    var down = nodesThat(status, node -> !node.path("up").asBoolean());
+    var full = nodesThat(status, node -> node.at("/vitals/diskFull").asInt(0) > 0);
     if (shards.isEmpty()) return "";
     int shown = all ? shards.size() : Math.min(shards.size(), SHARDS_SHOWN);
     var table = new Table("SHARD", "STREAM (* leads)", "STATE", "MOVE");
     for (var shard : shards.subList(0, shown))
       table.row(
           shard.path("shard").asString(),
-          group(shard.path("stream"), down),
-          group(shard.path("state"), down),
+          group(shard.path("stream"), down, full),
+          group(shard.path("state"), down, full),
           move(shard));
     return table
         + (shown < shards.size() ? "\nand " + (shards.size() - shown) + " more: see --all" : "")
         + "\n\n";
+  }
+
+  private static Set<Integer> nodesThat(JsonNode status, Predicate<JsonNode> test) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(test)
+        .map(node -> node.path("id").asInt())
+        .collect(Collectors.toSet());
   }
 
   private static int urgency(JsonNode shard) {
@@ -131,7 +136,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     return "\n\n" + table;
   }
 
-  private static String group(JsonNode group, Set<Integer> down) {
+  private static String group(JsonNode group, Set<Integer> down, Set<Integer> full) {
     if (group.isMissingNode()) return "";
     int leader = group.path("leader").asInt();
     var replicas =
@@ -140,21 +145,26 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
             .valueStream()
             .map(replica ->
                 down.contains(replica.path("node").asInt())
-                    ? replica.path("node") + "(down)"
-                    : replica(replica, leader));
+                    ? replica.path("node") + "(down)" + vote(replica)
+                    : replica(replica, leader, full));
     return (leader == 0 ? "NO LEADER " : "") + replicas.collect(Collectors.joining(" "));
   }
 
-  private static String replica(JsonNode replica, int leader) {
+  private static String vote(JsonNode replica) {
+    return replica.path("learner").asBoolean(false) ? "(no vote)" : "";
+  }
+
+  private static String replica(JsonNode replica, int leader, Set<Integer> full) {
     int node = replica.path("node").asInt();
     long lag = replica.path("lag").asLong();
     long missing = replica.path("missingBodies").asLong();
+    var leftOut = full.contains(node) ? "(no room)" : "(cut off)";
     return node
         + (node == leader ? "*" : "")
         + (lag > 0 ? "(lag " + lag + ")" : "")
-        + (replica.path("learner").asBoolean(false) ? "(no vote)" : "")
+        + vote(replica)
         + (replica.path("suspect").asBoolean() ? "(suspect)" : "")
-        + (replica.path("cutOff").asBoolean(false) ? "(cut off)" : "")
+        + (replica.path("cutOff").asBoolean(false) ? leftOut : "")
         + (missing > 0 ? "(lacks " + missing + ")" : "");
   }
 }
