@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /** A node's storage on a {@link Disk}. It has no orderly shutdown: every start is a recovery. */
 public final class NodeStorage implements Storage, AutoCloseable {
@@ -29,7 +30,12 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private volatile Condition condition;
 
   private NodeStorage(
-      Disk disk, StorageSettings settings, Loop housekeeper, Ballast ballast, Recovered recovered) {
+      Disk disk,
+      StorageSettings settings,
+      LongSupplier maxBytes,
+      Loop housekeeper,
+      Ballast ballast,
+      Recovered recovered) {
     this.ballast = ballast;
     this.disk = disk;
     this.settings = settings;
@@ -39,7 +45,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     buffer = new LogBuffer(disk, settings, housekeeper, recovered);
     segments = new Segments(disk, settings, housekeeper);
     setAside = new SetAside(disk);
-    room = new Room(settings, buffer, segments, recovered.pages(), ballast, setAside);
+    room = new Room(settings, maxBytes, buffer, segments, recovered.pages(), ballast, setAside);
     writer = new LogWriter(disk, buffer, segments, room, settings);
     groups = new Groups(recovered.groups());
 
@@ -82,7 +88,10 @@ public final class NodeStorage implements Storage, AutoCloseable {
     // Recovery writes too.
     ballast.releaseIfNeeded();
     var recovered = Recovery.recover(disk, housekeeper.random());
-    var storage = new NodeStorage(disk, fitted, housekeeper, ballast, recovered);
+    // The device may be enlarged while the node runs.
+    LongSupplier maxBytes =
+        () -> Math.clamp(disk.totalBytes(), fitted.maxDiskBytes(), settings.maxDiskBytes());
+    var storage = new NodeStorage(disk, fitted, maxBytes, housekeeper, ballast, recovered);
     housekeeper.execute(storage::tick);
     return storage;
   }

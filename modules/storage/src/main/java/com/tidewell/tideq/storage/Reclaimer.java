@@ -63,6 +63,9 @@ final class Reclaimer {
   private long lastSyncedBytes;
   private long lastBusyMillis;
 
+  /** A node whose limit has been lowered below what it holds can get under it only by copying. */
+  private boolean mayPassLimit;
+
   Reclaimer(
       StorageSettings settings,
       Loop worker,
@@ -77,6 +80,7 @@ final class Reclaimer {
     this.groups = groups;
     this.room = room;
     this.lastBusyMillis = worker.nowMillis();
+    mayPassLimit = room.isExhausted();
   }
 
   void count(int group, Long2LongMap bytesBySegment) {
@@ -174,13 +178,16 @@ final class Reclaimer {
    * Takes damaged segments and then the emptiest, up to one segment's worth of survivors a tick.
    */
   private void startEvacuation() {
-    long budgetBytes = Math.min(settings.segmentBytes(), room.bytes() / 2);
+    mayPassLimit &= room.isFull();
+    long roomBytes = (mayPassLimit ? room.deviceBytes() : room.bytes()) / 2;
     var moves = new ArrayDeque<Move>();
     var mending = nextToMend();
-    if (mending != null) budgetBytes = mending.liveBytes;
+    long takenBytes = 0;
     for (var sparse : mending != null ? List.of(mending) : sparseSegments()) {
-      budgetBytes -= sparse.liveBytes;
-      if (budgetBytes < 0) break;
+      // The first may be larger than today's segments.
+      long budgetBytes = takenBytes == 0 ? roomBytes : Math.min(settings.segmentBytes(), roomBytes);
+      takenBytes += sparse.liveBytes;
+      if (mending == null && takenBytes > budgetBytes) break;
       lastTriedMillis.put(sparse.segment, worker.nowMillis());
       for (var owner : owners(sparse.segment).int2LongEntrySet()) {
         var group = groups.attached(owner.getIntKey());

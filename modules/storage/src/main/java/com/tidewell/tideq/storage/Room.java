@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.NoSpaceException;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /**
  * How much more the node may store. As that shrinks, the node is first <i>short</i>, then
@@ -16,6 +17,7 @@ final class Room {
   private static final int SHORT_DIVISOR = 12;
 
   private final StorageSettings settings;
+  private final LongSupplier maxBytes;
   private final LogBuffer buffer;
   private final Segments segments;
   private final PageDatabase database;
@@ -25,18 +27,22 @@ final class Room {
   /** The count of appended bytes at which no room is left, so that a burst is seen at once. */
   private volatile long limitBytes;
 
+  private volatile long deviceLimitBytes;
+
   private final AtomicInteger waitingSteps = new AtomicInteger();
   private volatile long logBytes;
   private volatile long pagesBytes;
 
   Room(
       StorageSettings settings,
+      LongSupplier maxBytes,
       LogBuffer buffer,
       Segments segments,
       PageDatabase database,
       Ballast ballast,
       SetAside setAside) {
     this.settings = settings;
+    this.maxBytes = maxBytes;
     this.buffer = buffer;
     this.segments = segments;
     this.database = database;
@@ -50,8 +56,10 @@ final class Room {
     pagesBytes = database.sizeBytes();
     logBytes = segments.usedBytes(buffer.syncedAddress());
     long deviceBytes = ballast.releaseIfNeeded() + ballast.bytes();
-    long allowed = settings.maxDiskBytes() - logBytes - pagesBytes - setAside.bytes();
-    limitBytes = writtenBytes + Math.min(allowed, deviceBytes + segments.spareBytes());
+    long allowed = maxBytes.getAsLong() - logBytes - pagesBytes - setAside.bytes();
+    long onDevice = deviceBytes + segments.spareBytes();
+    deviceLimitBytes = writtenBytes + onDevice;
+    limitBytes = writtenBytes + Math.min(allowed, onDevice);
     // Only whole segments are freed, so the log must fit into what is left several times over.
     boolean cramped = deviceBytes < 4L * settings.segmentBytes();
     buffer.limitSegments(cramped ? settings.smallSegmentBytes() : settings.segmentBytes());
@@ -60,6 +68,11 @@ final class Room {
   /** What is left, the reserve included. */
   long bytes() {
     return limitBytes - buffer.appendedBytes();
+  }
+
+  /** The same, were there no limit but the device's. */
+  long deviceBytes() {
+    return deviceLimitBytes - buffer.appendedBytes();
   }
 
   /** What is left for new messages. */

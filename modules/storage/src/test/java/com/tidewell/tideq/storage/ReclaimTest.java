@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.base.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReclaimTest {
@@ -125,6 +126,45 @@ class ReclaimTest {
     assertThat(small.storage.stats().roomBytes()).isGreaterThan(SETTINGS.reserveBytes() * 5 / 4);
     var unread = second.verifyBodies();
     small.simulation.runUntil(() -> unread.get() == 0);
+  }
+
+  /** In the second case, one old segment has more survivors than a new one holds. */
+  @ParameterizedTest
+  @CsvSource({"4096, 2048, 4", "560, 512, 2"})
+  void nodeThatStartsPastALoweredLimitGetsRoomBack(int logKb, int limitKb, int removedPerKept) {
+    var history = new Shelf.History();
+    var kept = new Shelf(node.group(1), history);
+    var purged = new Shelf(node.group(2), new Shelf.History());
+    while (node.storage.stats().logBytes() < logKb << 10) {
+      kept.add();
+      for (int i = 0; i < removedPerKept; i++) purged.add();
+      node.simulation.runFor(50);
+    }
+    while (purged.size() > 0) purged.remove(node.simulation.random());
+    node.checkpoint(2);
+
+    node.startWith(SETTINGS.withMaxDiskBytes(limitKb << 10));
+    assertThat(node.storage.isExhausted()).isTrue();
+    kept = new Shelf(node.group(1), history);
+    node.group(2).replay((_, _) -> {});
+    node.simulation.runFor(120_000);
+
+    assertThat(node.group(1).isFull()).as("%s", node.storage.stats()).isFalse();
+    var unread = kept.verifyBodies();
+    node.simulation.runUntil(() -> unread.get() == 0);
+  }
+
+  @Test
+  void deviceThatIsEnlargedUnderARunningNodeGivesItRoom() {
+    var small = new TestNode(1, SETTINGS);
+    small.disk.setCapacity(4 << 20);
+    small.format();
+    small.start();
+
+    small.disk.setCapacity(20 << 20);
+    small.simulation.runFor(3_000);
+
+    assertThat(small.storage.stats().roomBytes()).isGreaterThan(16 << 20);
   }
 
   @Test

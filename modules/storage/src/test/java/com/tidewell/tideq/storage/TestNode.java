@@ -55,7 +55,11 @@ final class TestNode {
 
   /** Kills the process if it still runs, and starts another. */
   void start() {
-    storage = NodeStorage.open(mount(), settings);
+    startWith(settings);
+  }
+
+  void startWith(StorageSettings changed) {
+    storage = NodeStorage.open(mount(), changed);
   }
 
   /** For when a crash has been planned. Gives whether the node came up. */

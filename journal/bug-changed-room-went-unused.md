@@ -1,0 +1,15 @@
+# Sends stayed refused after a limit was lowered, or a device enlarged
+
+**Fixed.**
+
+**Found by** an independent tester of the operator's tools.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `maxDiskMb` was set to 120 on nodes that held 150 MB. A purge left 30 MB live, freed nothing, and all sends got 503. | Survivors are copied only into half of the room, and there was less than none. | A node that starts exhausted copies into its device's room, until it is no longer full. |
+| The same mistake: old segments can have more survivors than a new one holds. | A round took at most one new segment's worth, and so none of those. | Its first segment need only fit the room. |
+| A file system was enlarged while it was mounted, and the node stayed full until a restart. | Its size at the start was kept as a limit. | That limit follows it up. |
+
+**Tests.** `ReclaimTest.nodeThatStartsPastALoweredLimitGetsRoomBack` and `deviceThatIsEnlargedUnderARunningNodeGivesItRoom` failed before.
+
+**Cost.** Such a node can pass `maxDiskMb` by what it copies between two checkpoints. After a device is enlarged, the reserve and the segments keep their sizes until the next start.
