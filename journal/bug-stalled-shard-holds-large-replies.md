@@ -15,6 +15,9 @@ A receive holds its bodies until its claim commits, and [waits up to 10 s](bug-s
 **The same mistake elsewhere.** A batch of moves held its memory until its own shard had recorded their end. A stalled source so held up the dead letters and redrives of the node's other shards, which fits a delay of 7 s that a tester once saw.
 The memory is now given back when the target answers. Small replies and open calls already had a part for each shard.
 
+**Not the same mistake.** Beside 300 clients that sent batches of 300 KB to a stalled shard through one small node, 4 of a neighbour's 23 sends of 100 KB got 503. With no stall it was 4 of 39, and smaller sends were all served in both.
+That fits the node's [memory for requests](../docs/budgets.md#memory), which refuses large ones first.
+
 **Tests.** `SlowShardTest.receivesOnAStalledShardLeaveRoomForLargeRepliesOfASoundOne` and `moveThatAStalledShardCannotFinishHoldsUpNoMoveOfASoundOne` failed before. The tester's script passes, with its control.
 
 **Cost.** A node whose third for large replies is under 10 MB may pass it by up to 5 MB more: by 2 MB at `memoryMb: 256`. On a larger node one shard gets little over half of it.

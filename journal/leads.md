@@ -4,12 +4,11 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Stalls and refusals
 
-- Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](separate-machines.md).
+- Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bug-stalls-of-earlier-builds.md).
 - `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bug-long-walks.md), so past some 45 million it should get 503.
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.
 - In a tester's recorded run, a FIFO receive's third attempt got messages of its first two, and seven stayed hidden. Two ways for both to claim are fixed since: [a named receive](bug-named-receive-has-no-order.md), and [a failover](bug-retries-forgotten-at-a-failover.md). A live retry of a receive also got 503 once.
 - A node just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
 - With syncs of 1.5 s on all disks, a heartbeat once took over 10 s.
-- Beside a flood of sends to a stalled shard, 5 to 8% of a neighbour's 100 KB sends got 503, with no control run.
 - With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.
