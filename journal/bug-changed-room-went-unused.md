@@ -8,8 +8,9 @@
 |---|---|---|
 | `maxDiskMb` was set to 120 on nodes that held 150 MB. A purge left 30 MB live, freed nothing, and all sends got 503. | Survivors are copied only into half of the room, and there was less than none. | A node that starts exhausted copies into its device's room, until it is no longer full. |
 | The same mistake: old segments can have more survivors than a new one holds. | A round took at most one new segment's worth, and so none of those. | Its first segment need only fit the room. |
-| A file system was enlarged while it was mounted, and the node stayed full until a restart. | Its size at the start was kept as a limit. | That limit follows it up. |
+| By reading: a file system is enlarged while it is mounted, and the node stays full until a restart. | Its size at the start was kept as a limit. | That limit follows it up. |
 
-**Tests.** `ReclaimTest.nodeThatStartsPastALoweredLimitGetsRoomBack` and `deviceThatIsEnlargedUnderARunningNodeGivesItRoom` failed before.
+**Tests.** `ReclaimTest.nodeThatStartsPastALoweredLimitGetsRoomBack` and `deviceThatIsEnlargedUnderARunningNodeGivesItRoom` failed before. The tester's script for the limit passes, with its control.
+The enlarged device was shown only on a simulated disk, since a mounted file system could not be enlarged on our machine.
 
 **Cost.** Such a node can pass `maxDiskMb` by what it copies between two checkpoints. After a device is enlarged, the reserve and the segments keep their sizes until the next start.
