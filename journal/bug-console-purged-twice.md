@@ -17,6 +17,9 @@
 
 **Tests.** In `ConsoleTest`: `pressingPurgeAgainAfterALostAnswerSparesNewerMessages`, `aRedriveThatLeavesMessagesSaysSo`, and more steps in the stories of the dead letter and the dead node. All four failed before.
 
+**What the first fix missed.** An independent tester of it broke the connection, where our test had only withheld the answer. Chromium then repeats the request by itself, still as attempt 1. The console took that refusal for a final one and forgot the ID, so the second press took 10 of 10 newer messages.
+Now `PurgeQueueInProgress` keeps the ID at any attempt. The story `purgeResent` failed before. It needs a send between the two requests, since a doubtful purge of an empty queue succeeds.
+
 **Wrong guess.** The test first expected the second press to succeed. A browser cannot name itself as a trusted SDK, so its retry gets `PurgeQueueInProgress`.
 
 **Cost.** None.

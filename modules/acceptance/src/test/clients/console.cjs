@@ -102,6 +102,25 @@ const stories = {
     await sees(page, /Purging “jobs” failed.*its effect/);
   },
 
+  /** A browser repeats a request by itself if a connection that it had used before breaks. */
+  async purgeResent(page) {
+    await signIn(page, SECRET_KEY);
+    await page.getByRole("link", { name: "jobs" }).click();
+    const resend = async (route) => {
+      await route.fetch();
+      await call(page, "SendMessage", { QueueUrl: "jobs", MessageBody: "newer" });
+      await route.fulfill({ response: await route.fetch() });
+    };
+    const mend = await intercept(page, /PurgeQueue/, resend);
+    await button(page, "Purge…").click();
+    await confirm(page, "Purge", "jobs");
+    await sees(page, /Purging “jobs” failed/);
+    await mend();
+    const answered = page.waitForResponse((answer) => /PurgeQueue/.test(answer.request().headers()["x-amz-target"]));
+    await confirm(page, "Purge", "jobs");
+    await answered;
+  },
+
   async redrive(page) {
     await signIn(page, SECRET_KEY);
     await page.getByRole("link", { name: "jobs" }).click();

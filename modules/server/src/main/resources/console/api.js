@@ -63,9 +63,9 @@ export async function signIn(accessKey, secretKey) {
       throw new Error(`The node did not answer${doubt}. If this lasts, open the console on another node.`);
     });
     const answer = await response.json().catch(() => null);
-    // The ID is ours alone, so the purge that stands in the way of a retry is an earlier attempt.
-    if (invocation.attempt > 1 && answer?.__type?.endsWith("PurgeQueueInProgress"))
-      throw new Error("An earlier press has had its effect, or the queue was created again. Nothing more was taken.");
+    // The ID is ours alone, so the purge in the way is an earlier attempt. The browser may have repeated this one.
+    if (answer?.__type?.endsWith("PurgeQueueInProgress"))
+      throw new Error("An earlier attempt has had its effect, or the queue was created again. Nothing more was taken.");
     if (answer && response.status < 500) unsettled.delete(action + body);
     if (!response.ok || !answer)
       throw new Error(answer?.message ?? `${action} failed with status ${response.status}.`);

@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The console in Chromium. Each story is in console.cjs, and leaves pictures in target/console. */
 @ExtendWith(SharedCluster.class)
@@ -47,11 +49,13 @@ class ConsoleTest {
     assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
   }
 
-  @Test
-  void pressingPurgeAgainAfterALostAnswerSparesNewerMessages(Tenant tenant) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"purgeAgain", "purgeResent"})
+  void pressingPurgeAgainAfterALostAnswerSparesNewerMessages(String story, Tenant tenant)
+      throws Exception {
     String url = tenant.createQueue("jobs");
     tenant.send(url, "older");
-    play("purgeAgain", tenant);
+    play(story, tenant);
     assertThat(tenant.counts(url)).containsExactly(1, 0, 0);
     assertThat(tenant.take(url).body()).isEqualTo("newer");
   }
