@@ -12,6 +12,8 @@
 
 **What the first fix missed.** An independent tester of it, on real processes, cut a replica's node from the other two. Its own replica's answers counted as a way to the shard, so it never relayed. Now only another node that knows a leader counts.
 
+**What the second missed.** The next tester killed a leader that was reached through a follower. Calls got 503 for as long as the cut lasted: the relay's word of a new leader was ignored, since it was the relay already. Now a new leader counts as a new way. `relayIsBelievedWhenItNamesANewLeader` failed before.
+
 **Test.** `FailoverTest.shardWhoseReplicasAreAllOutOfReachIsCalledThroughAnotherNode` failed before. It also loses the leader and then a relay. `replicaThatKnowsNoLeaderIsNotTakenForAWayToTheShard` failed before the second fix.
 
 **Cost.** A router with calls for a dead shard sends twice the probes. A node that is cut from the catalog's replicas still has no relay to them.

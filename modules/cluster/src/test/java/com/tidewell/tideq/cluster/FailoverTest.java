@@ -148,6 +148,31 @@ class FailoverTest {
   }
 
   @Test
+  void relayIsBelievedWhenItNamesANewLeader() {
+    var wider = new TestCluster(3, 6, 1);
+    var jobs = wider.create(GATEWAY, "jobs");
+    wider.send(GATEWAY, jobs, "before");
+    int leader = wider.leader(0);
+    var followers = wider.hosts(0).stream().filter(node -> node != leader).toList();
+    int relay = followers.getLast();
+    for (int replica : List.of(leader, followers.getFirst())) {
+      wider.network.cut(replica, GATEWAY);
+      wider.network.cut(GATEWAY, replica);
+    }
+    wider.send(GATEWAY, jobs, "relayed");
+    // The relay falls behind, so that it cannot be elected.
+    wider.network.cut(leader, relay);
+    wider.send(leader, jobs, "unseen");
+    wider.kill(leader);
+
+    wider.send(GATEWAY, jobs, "after");
+
+    assertThat(wider.leader(0)).isEqualTo(followers.getFirst());
+    assertThat(wider.drain(GATEWAY, jobs))
+        .containsExactlyInAnyOrder("before", "relayed", "unseen", "after");
+  }
+
+  @Test
   void shardWhoseReplicasAreAllOutOfReachIsCalledThroughAnotherNode() {
     var wider = new TestCluster(3, 6, 1);
     var jobs = wider.create(GATEWAY, "jobs");

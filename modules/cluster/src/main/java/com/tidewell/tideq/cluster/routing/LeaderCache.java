@@ -103,7 +103,8 @@ final class LeaderCache {
     boolean isWayToLeader = beacon.via == 0 && beacon.leader != 0 && beacon.sender != self;
     if (isWayToLeader) directMillis = nowMillis;
     if (beacon.term < term) return;
-    boolean canRelay = isWayToLeader && beacon.leader != self && beacon.sender != via;
+    boolean isNewWay = beacon.sender != via || beacon.leader != node;
+    boolean canRelay = isWayToLeader && beacon.leader != self && isNewWay;
     if (beacon.sender == node) {
       redirect(0, 0);
     } else if (canRelay && ignoredMillis(nowMillis) > RELAY_AFTER_MILLIS) {
