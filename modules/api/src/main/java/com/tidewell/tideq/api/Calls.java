@@ -32,6 +32,11 @@ public interface Calls {
     return false;
   }
 
+  /** As {@link #isSilent}, but not of a shard that has merely never been asked. */
+  default boolean hasStalled(Part part) {
+    return isSilent(part);
+  }
+
   /**
    * The client endpoint of the node that this loop's calls to the shard go to, if it is another.
    */

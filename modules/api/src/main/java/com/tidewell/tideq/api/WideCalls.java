@@ -210,7 +210,8 @@ public final class WideCalls {
     return onEach(via, queue, queue.parts(), call);
   }
 
-  private static <R extends Reply> CompletableFuture<List<R>> onEach(
+  /** The same for some of the parts. */
+  public static <R extends Reply> CompletableFuture<List<R>> onEach(
       Queues via, Queue queue, List<Part> parts, Call<R> call) {
     return all(parts.stream().map(part -> via.call(queue, part, call)).toList());
   }

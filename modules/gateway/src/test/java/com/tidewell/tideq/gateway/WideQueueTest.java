@@ -86,6 +86,28 @@ class WideQueueTest {
   }
 
   @Test
+  void aStalledPartHoldsUpNoFirstAttemptOfAnSdkThatMayRepeatIt() {
+    var stalled = node.shards.partsSentTo().iterator().next();
+    int elsewhere = MESSAGES - node.shards.heldBy(stalled);
+    node.shards.down.add(stalled);
+    node.calls.silent.add(stalled);
+
+    for (int i = 0; i < elsewhere; i++) {
+      String[] first = {
+        "User-Agent",
+        "aws-sdk-ruby3/3.251.0",
+        "amz-sdk-invocation-id",
+        "id-" + i,
+        "amz-sdk-request",
+        "attempt=1; max=3"
+      };
+      var socket =
+          node.connect().write(node.request("ReceiveMessage", "{'QueueUrl':'wide'}", first));
+      assertThat(socket.read()).isNotNull().matches(answer -> answer.body().contains("MessageId"));
+    }
+  }
+
+  @Test
   void aRetriedReceiveGoesToThePartThatHoldsItsClaim() {
     String[] retry = {
       "User-Agent",

@@ -165,7 +165,7 @@ public final class Router implements Calls {
     return isSilent;
   }
 
-  /** As {@link #isSilent}, but not of a shard that has merely never been asked. */
+  @Override
   public boolean hasStalled(Part part) {
     return isSilent(part) && route(part.shard()).hasStalled();
   }

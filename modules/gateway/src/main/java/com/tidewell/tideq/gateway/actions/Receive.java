@@ -36,6 +36,9 @@ final class Receive extends MessageAction {
   private long stamp;
   private boolean replay;
 
+  /** Whether it is known to be a retry, or has a name that must bring the same messages back. */
+  private boolean needsEveryPart;
+
   /** How far the part that is asked first lies from the attempt's own. */
   private int firstOffset;
 
@@ -82,6 +85,7 @@ final class Receive extends MessageAction {
       stamp = AttemptStamp.of(0, call.mayReplay() ? call.attempt() : 1);
       replay = call.mayReplay() || triedBefore;
     }
+    needsEveryPart = isNamed() || call.isRetry() || triedBefore;
     triedBefore = true;
     boolean hasOrder = isNamed() ? AttemptStamp.hasId(stamp) : call.unique();
     if (hasOrder && route.followsADeletion(exchange.context().backend().directory()))
@@ -120,7 +124,7 @@ final class Receive extends MessageAction {
     firstWaitMillis = waitLeftMillis();
     if (route.width() > 1) {
       if (replay) {
-        show(wide().askWhereClaimed());
+        show(wide().askWhereClaimed(needsEveryPart));
         return;
       }
       firstOffset = wide().next(0, 0);

@@ -33,16 +33,27 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
     return Math.min(Math.min(STAY_MILLIS + covered, LONGEST_STAY_MILLIS), waitLeftMillis);
   }
 
-  /** Another part may have messages by now, and then the earlier claim would stay hidden. */
-  CompletableFuture<Found> askWhereClaimed() {
-    int width = queue.parts().size();
-    return WideCalls.onEveryPart(exchange, queue, new Call.FindClaim(attempt, stamp))
+  /**
+   * Another part may have messages by now, and then the earlier claim would stay hidden.
+   *
+   * @param needsAll false for what may well be a first attempt, which no stalled part may hold up
+   */
+  CompletableFuture<Found> askWhereClaimed(boolean needsAll) {
+    var calls = exchange.context().backend().calls();
+    var offsets =
+        IntStream.range(0, queue.parts().size())
+            .filter(offset -> needsAll || !calls.hasStalled(partAt(offset)))
+            .boxed()
+            .toList();
+    var parts = offsets.stream().map(this::partAt).toList();
+    return WideCalls.onEach(exchange, queue, parts, new Call.FindClaim(attempt, stamp))
         .thenCompose(found -> {
           int first =
-              IntStream.range(0, width)
-                  .filter(asked -> found.get(Math.floorMod(attempt + asked, width)).has(0))
+              IntStream.range(0, offsets.size())
+                  .filter(asked -> found.get(asked).has(0))
+                  .map(offsets::get)
                   .findFirst()
-                  .orElse(0);
+                  .orElseGet(() -> next(0, 0L));
           int stayMillis =
               firstStayMillis(exchange.context().widePolls(), queue, receive.waitLeftMillis());
           return ask(partAt(first), stayMillis)
