@@ -261,4 +261,5 @@ An independent reviewer, who wrote none of them, read every changed or removed l
 | `BackPressure`, `Machine`, `Repeaters`, `SimulationTest`, `SurveyTest`, `NamedReceiveTest` | They were loose. | Stricter. |
 | Nine planted bugs, the harness and the rest | No. | Plant the same bugs, follow a signature, or lost a mark as a known bug. |
 
-The reviewer changed one check, which awaits a review of its own: `StallBound` [sets clocks right first](what-the-simulator-found.md#two-failures-of-the-checks-on-26f6c2a6).
+The reviewer changed one check: `StallBound` [sets clocks right first](what-the-simulator-found.md#two-failures-of-the-checks-on-26f6c2a6). An independent tester found that **weaker than needed**: it also restarted a node that had wrongly failed to leap. With such a bug planted, the old check failed 4 of 500 seeds and the new one 2.
+It now restarts nodes only if none has the right time, as that tester proposed.

@@ -67,16 +67,14 @@ public final class StallBound {
   }
 
   /**
-   * Suspensions that overlap can leave clocks behind. That is a fault of its own: when a node
-   * starts with the right time, its peers must assume that they have only just slept.
+   * Suspensions that overlap can leave all clocks behind. That is a fault of its own: when a node
+   * starts with the right time, its peers must assume that they have only just slept. While any has
+   * the right time, the others must take it from that one.
    */
   private void setClocksRight() {
-    var behind =
-        world.machines().stream()
-            .filter(machine -> machine.boot().process().uncountedMillis() > IN_STEP_MILLIS)
-            .toList();
-    if (behind.isEmpty()) return;
-    for (var machine : behind) {
+    if (world.machines().stream()
+        .anyMatch(machine -> machine.boot().process().uncountedMillis() <= IN_STEP_MILLIS)) return;
+    for (var machine : world.machines()) {
       long millis = machine.boot().process().uncountedMillis();
       world.trace.say("run", "%s is %d ms behind, and starts again", machine, millis);
       machine.kill();
