@@ -8,6 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -83,6 +84,51 @@ class CommandLineTest {
     assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
     tideq("queue", "delete", "jobs", "--yes").succeeds();
     assertThat(tideq("peek", "jobs").fails()).contains("tideq queue list");
+  }
+
+  @Test
+  void aGrantToPurgeIsEnoughToPurge(Tenant owner) throws Exception {
+    String url = owner.createQueue("jobs");
+    owner.send(url, "load 7");
+    owner
+        .sqs()
+        .addPermission(r ->
+            r.queueUrl(url)
+                .label("partner")
+                .awsAccountIds(tenant.accountId())
+                .actions("PurgeQueue"));
+
+    tideq("queue", "purge", url, "--yes").succeeds();
+
+    assertThat(owner.counts(url)).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void aQueueWhoseShardIsDownSpoilsOnlyItsOwnRow() throws Exception {
+    try (var cluster = DevCluster.start(6, "--shards", "2");
+        var owner = new Tenant(cluster)) {
+      tenant = owner;
+      var names = new HashMap<Integer, String>();
+      for (int i = 0; names.size() < 2; i++) {
+        String url = owner.createQueue("jobs" + i);
+        var info = cluster.tideq("queue", "info", owner.name() + "/jobs" + i);
+        if (names.putIfAbsent(info.at("/shards/0").asInt(), "jobs" + i) != null)
+          owner.sqs().deleteQueue(r -> r.queueUrl(url));
+      }
+      var status = cluster.tideq("status");
+      var catalog = DevCluster.nodesOf(status.path("catalog"));
+      int down = catalog.containsAll(DevCluster.nodesOf(status.at("/shards/0/stream"))) ? 1 : 0;
+      var hosts = DevCluster.nodesOf(status.path("shards").path(down).path("stream"));
+      assertThat(hosts).doesNotContainAnyElementsOf(catalog);
+      hosts.forEach(cluster::kill);
+
+      var list = tideq("queue", "list");
+
+      assertThat(list.fails()).contains(names.get(down));
+      assertThat(list.output())
+          .containsPattern(names.get(1 - down) + " +0 +0 +0")
+          .containsPattern(names.get(down) + " +\\? +\\? +\\?");
+    }
   }
 
   @Test

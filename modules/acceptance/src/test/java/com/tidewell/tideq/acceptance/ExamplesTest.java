@@ -39,21 +39,31 @@ class ExamplesTest {
 
   @Test
   void theWorkerRetriesADeleteThatHangsBeforeItsLeaseEnds(Tenant tenant) throws Exception {
-    var python = Program.install("boto3").resolve("bin/python");
     String url = tenant.createQueue("jobs");
     String id = tenant.send(url, "{\"seconds\": 0}");
-    var command =
-        List.of(
-            python,
-            DevCluster.ROOT.resolve("modules/acceptance/src/test/clients/hung_delete.py"),
-            DevCluster.ROOT.resolve("examples/worker.py"),
-            "jobs",
-            "--drain");
 
-    var worker = Program.run(tenant.awsEnvironment(), "", command);
+    var worker = drainThrough("hung_delete.py", tenant);
 
     assertThat(worker.errors()).isEqualTo("finished " + id + "\n");
     assertThat(Double.parseDouble(worker.succeeds())).as("seconds until the retry").isLessThan(30);
     assertThat(tenant.counts(url)).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void theWorkerGivesItsEndpointToABoto3ThatReadsNone(Tenant tenant) throws Exception {
+    String id = tenant.send(tenant.createQueue("jobs"), "{\"seconds\": 0}");
+
+    assertThat(drainThrough("old_boto3.py", tenant).errors()).isEqualTo("finished " + id + "\n");
+  }
+
+  private static Program drainThrough(String script, Tenant tenant) throws Exception {
+    var command =
+        List.of(
+            Program.install("boto3").resolve("bin/python"),
+            DevCluster.ROOT.resolve("modules/acceptance/src/test/clients").resolve(script),
+            DevCluster.ROOT.resolve("examples/worker.py"),
+            "jobs",
+            "--drain");
+    return Program.run(tenant.awsEnvironment(), "", command);
   }
 }

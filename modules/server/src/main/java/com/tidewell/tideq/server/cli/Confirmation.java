@@ -3,6 +3,7 @@ package com.tidewell.tideq.server.cli;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.server.UserException;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The {@code --yes} option, and the question that is asked without it. */
@@ -12,7 +13,13 @@ final class Confirmation {
 
   /** Returns only if the user has agreed. Typing the name shows that it is the one meant. */
   void require(String consequence, String name) {
+    require(() -> consequence, name);
+  }
+
+  /** For a consequence that takes a call to find out, which may itself be refused. */
+  void require(Supplier<String> describe, String name) {
     if (given) return;
+    String consequence = describe.get();
     UserException.require(
         Terminal.isInteractive(), "this " + consequence + ". Add --yes to go ahead.");
     String question = "This " + consequence + ". Type " + name + " to go ahead: ";

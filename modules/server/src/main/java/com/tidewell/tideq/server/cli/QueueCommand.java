@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.tidewell.tideq.client.CallFailedException;
 import com.tidewell.tideq.server.UserException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -57,25 +58,33 @@ final class QueueCommand extends Subcommand {
     var queues = answer.putArray("Queues");
     var request = new HashMap<String, @Nullable Object>();
     request.put("QueueNamePrefix", prefix);
+    var uncounted = new ArrayList<String>();
     try (var session = new TenantSession(tideq())) {
       for (var listed : session.list("ListQueues", request, "QueueUrls", limit)) {
         String url = listed.asString();
+        String name = url.substring(url.lastIndexOf('/') + 1);
+        var row = answer.objectNode().put("Name", name).put("QueueUrl", url);
         try {
-          var attributes = session.attributes(url);
-          queues
-              .addObject()
-              .put("Name", url.substring(url.lastIndexOf('/') + 1))
-              .put("QueueUrl", url)
-              .set("Attributes", attributes);
+          queues.add(row.set("Attributes", session.attributes(url)));
         } catch (CallFailedException e) {
-          // A queue may be deleted between the listing and its count.
-          if (!e.errorCode().equals("QueueDoesNotExist")) throw e;
+          switch (e.errorCode()) {
+            case "QueueDoesNotExist" -> {} // It was deleted between the listing and its count.
+            case "ServiceUnavailable" -> {
+              queues.add(row);
+              uncounted.add(name);
+            }
+            default -> throw e;
+          }
         }
       }
     }
     output.print(answer, QueueCommand::table);
     if (request.get("NextToken") != null)
       output.note("There are more. Use --prefix, or raise --limit.");
+    UserException.require(
+        uncounted.isEmpty(),
+        "no count came for %s. 'tideq status' shows which shards are down."
+            .formatted(String.join(", ", uncounted)));
   }
 
   @Command(description = "Show a queue's counts and settings.")
@@ -112,7 +121,7 @@ final class QueueCommand extends Subcommand {
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
-      confirmation.require("destroys " + contents(session, queue), queue);
+      confirmation.require(() -> "destroys " + contents(session, queue), queue);
       output.print(session.call("PurgeQueue", session.on(queue)), _ -> "Purged " + queue + ".");
       output.note(DEDUP_OUTLIVES_PURGE);
     }
@@ -124,7 +133,7 @@ final class QueueCommand extends Subcommand {
       @Mixin Confirmation confirmation,
       @Mixin Output output) {
     try (var session = new TenantSession(tideq())) {
-      confirmation.require("destroys " + contents(session, queue) + ", and the queue", queue);
+      confirmation.require(() -> "destroys " + contents(session, queue) + ", and the queue", queue);
       output.print(session.call("DeleteQueue", session.on(queue)), _ -> "Deleted " + queue + ".");
     }
   }
@@ -177,9 +186,9 @@ final class QueueCommand extends Subcommand {
       var counts = queue.path("Attributes");
       table.row(
           queue.path("Name").asString(),
-          counts.path(VISIBLE).asString(),
-          counts.path(IN_FLIGHT).asString(),
-          counts.path(DELAYED).asString(),
+          counts.path(VISIBLE).asString("?"),
+          counts.path(IN_FLIGHT).asString("?"),
+          counts.path(DELAYED).asString("?"),
           held(counts) == 0 ? "-" : Terminal.age(counts.path(AGE).asLong()));
     }
     return table;
