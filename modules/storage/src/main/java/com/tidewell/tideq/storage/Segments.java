@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.DiskFile;
 import com.tidewell.tideq.base.disk.NoSpaceException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -122,6 +123,9 @@ final class Segments {
       var first = reader.header(Addresses.start(number));
       if (first == null) reader.checkReadable();
       return first != null && segment.bytes >= first.fileBytes();
+    } catch (UncheckedIOException _) {
+      // As with a file of the usual size, it is left to those who read its records.
+      return true;
     }
   }
 

@@ -77,6 +77,21 @@ class DamageTest {
   }
 
   @Test
+  void unreadableOldSegmentOfAnotherSizeStopsNoStart() {
+    var old = node.commit(1, "old");
+    node.group(1).retain(old);
+    node.churn(1, 100_000);
+    node.checkpoint(1);
+    node.disk.failReadsOf(TestNode.file(old), 0);
+
+    node.startWith(StorageSettings.tiny().withMaxDiskBytes(1 << 20));
+
+    assertThat(node.storage.condition()).isEqualTo(Condition.SOUND);
+    node.disk.failReadsOf(TestNode.file(old), -1);
+    assertThat(node.read(1, old)).isNotNull();
+  }
+
+  @Test
   void inspectorPromisesNoRepairOfWhatStopsAStart() {
     var last = node.commit(1, "a");
     node.disk.failReadsOf(TestNode.file(last), Addresses.offset(last.address()));
