@@ -11,8 +11,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - A node just cut from the catalog once served no new key for 12 s. In 20 simulated runs, 12 with a busy catalog, it took under a second.
 - With syncs of 1.5 s on all disks, a heartbeat once took over 10 s.
 - With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
-- `GetMessage` of a dead letter in a wide queue's first part got 503 while another part was down.
-- In a FIFO queue with `DelaySeconds`, a redriven message counted as visible, and waited behind another group's delayed message.
 - An unready node that was cut from the catalog and its neighbours took over 10 s to mend a stale route, and up to 22 s to learn of a resume.
 - `shard verify` failed once after a run with many faults, and its output was not kept. In 1,100 more it showed no difference, and once `UNCHECKED` during a move.
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.
