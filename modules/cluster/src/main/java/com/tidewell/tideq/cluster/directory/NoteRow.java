@@ -32,11 +32,17 @@ final class NoteRow {
   /** One name has at most 105 young deletions, since it stays free for 3 s after each. */
   private static final int MOST_NAMES = 128;
 
+  /** Equal calls with no ID leave a note each second. Those past so many give way to others. */
+  private static final int MOST_REPEATS = 8;
+
   /** Whether a write, of which a node's wall clock said that second, may be of the last 315 s. */
   @FunctionalInterface
   interface Youth {
     boolean test(long revision, long seconds);
   }
+
+  /** What the notes of equal calls with one outcome share. */
+  private record Kind(long hash, boolean found) {}
 
   /**
    * One attempt that has had its effect, or its answer.
@@ -56,6 +62,10 @@ final class NoteRow {
       implements Encodable {
     boolean isOfYoungDeletion(Youth youth) {
       return deleted != null && (revision == THIS_REVISION || youth.test(revision, notedSeconds));
+    }
+
+    private Kind kind() {
+      return new Kind(call.hash(), found);
     }
 
     private void encodeEnd(Encoder out) {
@@ -170,11 +180,12 @@ final class NoteRow {
     var rivals = notes.stream().filter(note -> (note.deleted != null) == isOfName).toList();
     if (rivals.size() <= (isOfName ? MOST_NAMES : mostCalls)) return;
     var byAccount = HashMultiset.create(Lists.transform(rivals, Note::account));
-    var byHash = HashMultiset.create(Lists.transform(rivals, note -> note.call.hash()));
+    var byKind = HashMultiset.create(Lists.transform(rivals, Note::kind));
+    int spared = isOfName ? 0 : MOST_REPEATS;
     var order =
         Comparator.<Note>comparingInt(note -> byAccount.count(note.account))
             .thenComparing(note -> !note.isOfYoungDeletion(youth))
-            .thenComparingInt(note -> isOfName ? byHash.count(note.call.hash()) : 0);
+            .thenComparingInt(note -> Math.max(spared, byKind.count(note.kind())));
     var dropped = Collections.max(rivals.subList(0, rivals.size() - 1), order);
     notes.remove(dropped);
     if (!dropped.isOfYoungDeletion(youth)) return;

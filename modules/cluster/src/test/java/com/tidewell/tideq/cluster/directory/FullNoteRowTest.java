@@ -43,6 +43,29 @@ class FullNoteRowTest {
   }
 
   @Test
+  void aChangeThatIsRepeatedWithNoIdPushesOutNoOtherCall() {
+    for (int i = 0; i < 50; i++) add(1, false);
+    var others = notes();
+
+    for (; nowSeconds < 300; nowSeconds++) add(1, false, /* hash= */ -1);
+
+    assertThat(notes()).containsAll(others).hasSize(64);
+  }
+
+  @Test
+  void refusedRepeatsDoNotPushOutTheAttemptThatFoundItsQueue() {
+    add(1, false, /* hash= */ -1);
+    var success = notes().getFirst();
+
+    for (; nowSeconds < 300; nowSeconds++) {
+      var call = new CallStamp(-1, AttemptTag.ANY, nowSeconds);
+      row.add(new Note(1, call, false, nowSeconds, null, NoteRow.THIS_REVISION), 64, youth);
+    }
+
+    assertThat(notes()).contains(success);
+  }
+
+  @Test
   void aFloodOfDeletionsLeavesOnlyItsOwnAccountInDoubtAndOnlyWhileAPurgeMayBeRetried() {
     add(2, true);
     for (int i = 0; i < 200; i++) add(1, true);
