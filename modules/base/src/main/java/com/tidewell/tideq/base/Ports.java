@@ -33,8 +33,11 @@ public final class Ports {
 
   /** Whether the port takes calls or replies, which pass between any two nodes of a cluster. */
   public static boolean isForCalls(int port) {
-    int kind = port & 7;
-    return kind == shard(0) || kind == replies(0);
+    return isOfShard(port) || (port & 7) == replies(0);
+  }
+
+  public static boolean isOfShard(int port) {
+    return (port & 7) == shard(0);
   }
 
   private static int port(int kind, int index) {

@@ -28,7 +28,7 @@ final class FormerHost implements Peers.Receiver {
         disclaim(new Caller(attempt.node, attempt.lane, attempt.via));
       }
       case PROBE -> disclaim(Caller.decode(message));
-      case CANCEL, RETRIED, FOLLOWERS_RETRIES, LEADERS_RETRIES -> {}
+      case CANCEL, RETRIED, FOLLOWERS_RETRIES, LEADERS_RETRIES, CALLER_LOST -> {}
     }
   }
 

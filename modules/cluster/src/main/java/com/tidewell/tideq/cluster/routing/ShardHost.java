@@ -14,6 +14,7 @@ import com.tidewell.tideq.queue.Engine;
 import com.tidewell.tideq.raft.Replica;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.LinkedHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Puts this node's engine for a shard within reach of routers. It belongs to the shard's loop. */
@@ -121,6 +122,10 @@ public final class ShardHost {
         mergeRetries(message);
       }
       case LEADERS_RETRIES -> mergeRetries(message);
+      case CALLER_LOST -> {
+        int gateway = message.smallNumber();
+        dismissOrphans(call -> call.node == gateway && call.via == from);
+      }
       case PROBE -> {
         var caller = Caller.decode(message);
         forgetOldWatchers();
@@ -210,13 +215,21 @@ public final class ShardHost {
     retried.merge(message.list(RetriedReceives.Retry::decode), transport.loop().nowMillis());
   }
 
+  private void linkLost(int node) {
+    dismissOrphans(call -> call.firstHop() == node);
+  }
+
   /**
    * The polls of a dead gateway would claim messages that nobody gets. A live one asks again when
    * it gets the answer or, if that is lost too, the next beacon.
    */
-  private void linkLost(int node) {
-    var orphans = calls.select(call -> call.node == node && call.via == 0);
-    if (orphans.stream().anyMatch(OpenCall::isPoll)) dismissals.addTo(node, 1);
+  private void dismissOrphans(Predicate<OpenCall> isOrphan) {
+    var orphans = calls.select(isOrphan);
+    orphans.stream()
+        .filter(OpenCall::isPoll)
+        .mapToInt(poll -> poll.node)
+        .distinct()
+        .forEach(node -> dismissals.addTo(node, 1));
     for (var orphan : orphans) calls.dismiss(orphan, retry());
   }
 

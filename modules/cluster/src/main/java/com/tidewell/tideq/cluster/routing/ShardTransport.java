@@ -1,7 +1,6 @@
 package com.tidewell.tideq.cluster.routing;
 
 import com.tidewell.tideq.base.ArrayPool;
-import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
@@ -60,7 +59,7 @@ public final class ShardTransport {
 
   void start(Peers.Receiver router) {
     peers.listen(Ports.replies(lane), router);
-    if (lane == 0) peers.listen(Ports.RELAY, (_, message) -> relay(message));
+    if (lane == 0) new Relay(peers).start();
   }
 
   void ask(int node, int via, int shard, Ask ask) {
@@ -106,11 +105,5 @@ public final class ShardTransport {
     } else {
       peers.send(node, port, message);
     }
-  }
-
-  private void relay(Decoder in) {
-    int node = in.smallNumber();
-    int port = in.smallNumber();
-    if (!peers.isCongested(node)) peers.send(node, port, out -> out.raw(in, in.remaining()));
   }
 }

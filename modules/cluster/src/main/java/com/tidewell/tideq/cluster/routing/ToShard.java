@@ -19,7 +19,10 @@ enum ToShard {
   FOLLOWERS_RETRIES,
 
   /** The answer to that, with the leader's list. */
-  LEADERS_RETRIES;
+  LEADERS_RETRIES,
+
+  /** From a relay: it has lost its link with a node whose calls it passed on. That node follows. */
+  CALLER_LOST;
 
   static final ToShard[] ALL = values();
 }
