@@ -91,6 +91,22 @@ class StaleRouteTest {
         .isLessThanOrEqualTo(node.loop.clusterClock().nowMillis() - 9_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aReceiveThatIsRoutedAgainIsYoungerOnlyByTheWaitThatItAskedFor(int waitSeconds) {
+    node.shards.holding = true;
+    var members = "{'QueueUrl':'jobs','WaitTimeSeconds':" + waitSeconds + "}";
+    node.connect().write(node.request("ReceiveMessage", members));
+    long arrivedMillis = node.shards.arrivedMillis;
+    node.loop.runFor(9_000);
+    node.call("TagQueue", "{'QueueUrl':'jobs','Tags':{'team':'new'}}");
+
+    node.shards.held.getFirst().completeExceptionally(new RefusedException(Refusal.STALE_ROUTE));
+
+    assertThat(node.shards.held).hasSize(2);
+    assertThat(node.shards.arrivedMillis).isEqualTo(arrivedMillis + 1000L * waitSeconds);
+  }
+
   @Test
   void aSendWhoseRouteIsLookedUpIsStoredWithItsAttributesOnce() {
     node.call("CreateQueue", "{'QueueName':'new'}");

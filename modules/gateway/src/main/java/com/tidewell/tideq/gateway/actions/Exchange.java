@@ -24,7 +24,6 @@ import com.tidewell.tideq.gateway.http.Header;
 import com.tidewell.tideq.gateway.http.HttpCall;
 import com.tidewell.tideq.gateway.http.RequestHead;
 import com.tidewell.tideq.gateway.message.Invocation;
-import com.tidewell.tideq.gateway.settings.Limits;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.tenancy.Caller;
 import com.tidewell.tideq.gateway.tenancy.Permit;
@@ -61,6 +60,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   private long request;
   private long account;
   private long startMillis;
+  private long askedWaitMillis;
   private Protocol protocol = Protocol.JSON;
   private Kind kind = Kind.OTHER;
   private String action = "";
@@ -87,6 +87,7 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
     request = context.keys().nextRequest();
     account = caller().account();
     startMillis = nowMillis;
+    askedWaitMillis = 0;
     protocol = Protocol.of(http.headers());
     calledShard = NO_SHARD;
     kind = Kind.OTHER;
@@ -400,7 +401,12 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   /** The wait that a receive has asked for does not count toward its age. */
   long arrivedMillis() {
     return http.arrivedMillis()
-        + (kind == Kind.RECEIVE ? Math.min(elapsedMillis(), 1000L * Limits.MAX_WAIT_SECONDS) : 0);
+        + (askedWaitMillis == 0 ? 0 : Math.min(elapsedMillis(), askedWaitMillis));
+  }
+
+  /** A queue's own wait may be shortened after a receive has waited by it. */
+  void noteWait(long millis) {
+    askedWaitMillis = Math.max(askedWaitMillis, millis);
   }
 
   long pinnedBytes() {

@@ -75,6 +75,7 @@ final class Receive extends MessageAction {
   @Override
   void run(QueueRoute route) {
     var exchange = exchange();
+    exchange.noteWait(wholeWaitMillis());
     var call = exchange.invocation();
     attempt = attemptIn(route.subject(0));
     if (isNamed()) {
