@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Ports;
 import org.junit.jupiter.api.Test;
 
 class DeadLetterLinkTest {
@@ -39,6 +40,25 @@ class DeadLetterLinkTest {
     exhaustAMessage();
 
     assertThat(cluster.drain(3, second)).containsExactly("poison");
+  }
+
+  @Test
+  void wideSourceWithAPartDownKeepsItsOtherAndIsMendedLater() {
+    createSource();
+    Queue wide =
+        cluster.on(1, node -> node.directory().update(ACCOUNT, "jobs", old -> old.withWidth(2)));
+    int down = wide.parts().getLast().shard();
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "dead"));
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(down)));
+
+    var _ = cluster.begin(2, node -> node.directory().create(ACCOUNT, "dead", SETTINGS));
+    cluster.simulation.runFor(30_000);
+    cluster.send(2, cluster.lookUp(2, "jobs"), "poison");
+
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+    assertThat(cluster.lookUp(2, "jobs").settings().rules().deadLetter())
+        .isEqualTo(new Rules.DeadLetter(cluster.lookUp(2, "dead").parts().getFirst(), 1));
   }
 
   @Test

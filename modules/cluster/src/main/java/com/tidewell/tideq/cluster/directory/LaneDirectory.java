@@ -46,7 +46,8 @@ public final class LaneDirectory {
     this.index = index;
     routes = new Routes(loop, catalog, router, lobby);
     former = new FormerQueues(router);
-    var steps = new ChangeSteps(loop, catalog, routes, lobby);
+    queues = new RoutedQueues(loop, router, "");
+    var steps = new ChangeSteps(loop, catalog, routes, queues, lobby);
     holds = new Holds(loop, catalog, routes, steps);
     changes =
         new QueueChanges(
@@ -60,7 +61,6 @@ public final class LaneDirectory {
             disks);
     tenants = new LaneTenants(loop, catalog, tenantIndex, holds);
     calls = new QueueCalls(loop, catalog, changes, steps);
-    queues = new RoutedQueues(loop, router, "");
     router.refreshWith(this::refresh);
   }
 
@@ -82,7 +82,7 @@ public final class LaneDirectory {
 
   /** Call it once a node, on the home loop. */
   public void startChores() {
-    new Housekeeping(loop, catalog, index, tenantIndex, changes, holds, queues).start();
+    new Housekeeping(loop, catalog, index, tenantIndex, changes, holds).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }
 
