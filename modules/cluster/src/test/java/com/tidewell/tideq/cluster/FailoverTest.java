@@ -160,16 +160,16 @@ class FailoverTest {
       wider.network.cut(GATEWAY, replica);
     }
     wider.send(GATEWAY, jobs, "relayed");
-    // The relay falls behind, so that it cannot be elected.
+    // The relay falls behind in both logs, so that it cannot be elected.
     wider.network.cut(leader, relay);
     wider.send(leader, jobs, "unseen");
+    assertThat(wider.drain(leader, jobs)).containsExactlyInAnyOrder("before", "relayed", "unseen");
     wider.kill(leader);
 
     wider.send(GATEWAY, jobs, "after");
 
     assertThat(wider.leader(0)).isEqualTo(followers.getFirst());
-    assertThat(wider.drain(GATEWAY, jobs))
-        .containsExactlyInAnyOrder("before", "relayed", "unseen", "after");
+    assertThat(wider.drain(GATEWAY, jobs)).containsExactly("after");
   }
 
   @Test
