@@ -16,6 +16,10 @@ A purge of a young queue of that account and row is then taken for one that may 
 
 **Tests.** `LatePurgeTest.aFloodOfDeletionsHidesNoPurgeOfADeletedQueueAndHoldsUpNoneOfAnOlderQueue` fails without the doubt. `FullNoteRowTest` has the rows.
 
+**What that missed.** We found by reading that equal calls with no invocation ID share a hash too, and leave a note each second. After about a minute their row had forgotten its account's other calls, deletions among them.
+Now, once more than eight notes have one hash and outcome, the oldest of those goes first. So in a full row such a call keeps only its last eight.
+`FullNoteRowTest.aChangeThatIsRepeatedWithNoIdPushesOutNoOtherCall` and `refusedRepeatsDoNotPushOutTheAttemptThatFoundItsQueue` failed before. It was not shown on real processes.
+
 **What remains.** A deletion of over 315 s ago can be dropped with no trace. That matters only to [a request that is held as long](bug-held-past-its-key.md).
 
 **Cost.** In such a flood, new purges of the flooding account's young queues get `PurgeQueueInProgress`, and of anybody's in a row that two accounts have flooded. Full rows take some 6 MB more. Storage format 5.

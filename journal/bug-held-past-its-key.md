@@ -29,7 +29,11 @@ A retry that was only matched with a lone attempt leaves nothing. We saw that in
 | Kotlin | Its clones share IDs, and its tags have no numbers to refuse by. |
 | A dedup ID | Its window is promised to end. |
 | Over 8,192 retries at a shard in 35 minutes | The table is bounded, so that a client which marks every send cannot fill the memory. Purges have as many again. |
-| A queue that is widened in between | Its former widths are dropped after 315 s. |
+| A queue that is widened in between | Its former widths are dropped after 315 s. See below. |
+
+**Tried for a widening.** We kept the former widths for 35 minutes, and `WideningTest.aFirstAttemptThatIsHeldPastAWideningIsNotStoredAgain` passed. But sends then need the former parts for as long.
+With the first of four shards down, 400 s after the widening, 60 of 60 sends failed, of which only 12 belonged to it. A queue that is still too hot would also wait 35 minutes for its next widening.
+We took it out, and the test is expected to fail. Moving the retried keys to the new parts would cost neither, and was not built.
 
 **Cost.** Up to about 250 KB of the memory for dedup keys, for each replica of a shard that has had retries. Its sends then probe one more index, and if it is quiet it writes a tick every 10 to 20 s for 35 minutes, not five. The effect on speed was not measured.
 After a retry under a doubtful ID, a fork's equal send takes a second attempt, and its purge of that queue is refused, for 35 minutes and not five.

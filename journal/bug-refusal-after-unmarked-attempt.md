@@ -20,8 +20,12 @@ Before a send is told that there is no queue, the name's last queue is asked for
 | The key | Not one that a node may use. Without the secret it cannot tell the caller from a stranger, and a different answer would tell a stranger what was sent. |
 | The queue, for a receive, delete or change | No. Their only trace is in the messages' records, which a deletion must remove. The repeat and a new call then meet the same state. |
 | The queue, for a send with a dedup ID or a doubtful ID | No. A new call with that dedup ID, or a fork's, finds the same key. |
-| A wide queue, for a send | Yes, but a deletion's note names only the first part. With all parts, one row of notes could grow tenfold. |
+| A wide queue, for a send | Yes, but a deletion's note names only the first part. See below. |
 | A right, for a send | Yes. But any stranger could then make the owner's shard write, and tell from the time that the queue exists. |
+
+**Tried for a wide queue.** We put all parts into the note, and asked those that the send's keys pick. `SendToDeletedQueueTest.aWideQueueTellsOfTheSendsInAllItsParts` passed.
+But a full row of deleted names grew from 4.5 KB to 13 KB at 8 parts and 77 KB at 64. A row is written whole for any tenant's change that falls into it, and 1,024 of them are kept with no budget.
+That is too much to turn a true "no such queue" into a 503. We took it out, and the test is expected to fail.
 
 **Tests.** `LateChangeTest.unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused` and `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue` failed before. `SendToDeletedQueueTest` has the shard's side. `RetriesTest.norIsOneWithNoId` is expected to fail.
 

@@ -21,7 +21,11 @@ Now a replica swaps its list with each leader that is new to it. `lateAttemptCla
 | Case | Why |
 |---|---|
 | All replicas restart at once | The retry of an empty poll writes nothing, so the disks are as if there had been none. Only the rejected write would tell. |
-| The queue is widened in between, as that tester also showed | A new part has not heard of the retry. Every receive could ask the first part for 315 s, but that is the overloaded shard which the widening is meant to relieve. Not built. |
+| The queue is widened in between, as that tester also showed | A new part has not heard of the retry. See below. |
 | The attempt arrives in a new leader's first round trip | It does not wait for the lists. |
+
+**Tried for a widening.** For 315 s, each receive under a unique ID first asked the first part whether it had been retried, unless that part was known to have stalled. The tester's script then passed.
+But every receive then waits for the shard that the widening is meant to relieve. With the first of three parts not answering, and not yet known for it, 21 of 21 receives were held up, against 9 without the change.
+We took it out, as the bug loses nothing. Handing the list of retries to the new parts would cost receives nothing, and was not built.
 
 **Cost.** A message of about 12 bytes to each other replica, for each retried receive. At a change of leader, up to 12 KB each way for each follower. Peer protocol 7.

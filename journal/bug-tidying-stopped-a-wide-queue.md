@@ -10,6 +10,7 @@
 
 **Test.** `WideningTest.theEndOfLookUpsWaitsForAPartThatIsDownAndStopsNoOther` fails without it.
 
-**The same elsewhere.** A source is also changed unasked when its dead-letter queue is created again. That change is needed for its dead letters to move, so we left it.
+**The same elsewhere.** A source is also changed unasked when its dead-letter queue is created again. We first left that, since its dead letters need the change, and the tester showed that it stopped a wide source.
+It now waits for every part too. `DeadLetterLinkTest.wideSourceWithAPartDownKeepsItsOtherAndIsMendedLater` failed before.
 
-**Cost.** Sends go on looking in former parts until all shards are back.
+**Cost.** Sends go on looking in former parts until all shards are back. Until then a source acts as if its dead-letter queue were still missing, so it can deliver past `maxReceiveCount`. That queue's `CreateQueue` gets 503 meanwhile, as it did before.

@@ -7,6 +7,8 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.simkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -34,6 +36,24 @@ class SendToDeletedQueueTest {
 
     assertThat(cluster.refusal(cluster.call(1, queue, new Call.FindSends(List.of(sent)))))
         .isEqualTo(Refusal.STALE_ROUTE);
+  }
+
+  @Test
+  @KnownBug("A retry that is not marked can be refused though its first attempt took effect")
+  void aWideQueueTellsOfTheSendsInAllItsParts() {
+    Queue wide =
+        cluster.on(
+            1, node -> node.directory().create(ACCOUNT, "jobs", TestCluster.SETTINGS.withWidth(4)));
+    var keys = new ArrayList<DedupKey>();
+    for (int i = 0; i < 20; i++) {
+      var each = cluster.sendOf("job");
+      var key = each.messages().getFirst().key();
+      cluster.on(1, node -> node.queues().call(wide, wide.partFor(key), each));
+      keys.add(key);
+    }
+    cluster.on(3, node -> node.directory().delete(ACCOUNT, "jobs", null));
+
+    assertThat(keys).allMatch(key -> cluster.finish(ask(key)));
   }
 
   @Test
