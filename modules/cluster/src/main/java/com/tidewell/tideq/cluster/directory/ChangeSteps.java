@@ -1,9 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
-import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Queues;
-import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -39,14 +36,12 @@ final class ChangeSteps {
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
   private final Routes routes;
-  private final Queues calls;
   private final Turns turns;
 
   /** For the queues that a call changes on the way to its own change. */
   private final Turns sideTurns;
 
-  ChangeSteps(Loop loop, Catalog catalog, Routes routes, Queues calls, Lobby lobby) {
-    this.calls = calls;
+  ChangeSteps(Loop loop, Catalog catalog, Routes routes, Lobby lobby) {
     this.catalog = catalog;
     this.queues = catalog.tables().queues;
     this.routes = routes;
@@ -94,13 +89,6 @@ final class ChangeSteps {
     var name = left.poll();
     if (name == null) done.accept(true);
     else step.accept(name, () -> job.resume(() -> takeEach(job, left, step, done)));
-  }
-
-  /** For a change that nobody asked for. It would stop the whole queue until every part has it. */
-  void ifEveryPartAnswers(Job<?> job, Queue queue, Runnable change, Runnable otherwise) {
-    var _ =
-        WideCalls.onEveryPart(calls, queue, new Call.Check())
-            .whenComplete((_, failure) -> job.resume(failure == null ? change : otherwise));
   }
 
   /** Goes on once the entry's change, or one that has overwritten it, has been carried through. */

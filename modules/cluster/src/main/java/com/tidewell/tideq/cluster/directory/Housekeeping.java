@@ -2,7 +2,10 @@ package com.tidewell.tideq.cluster.directory;
 
 import static com.tidewell.tideq.stream.Stream.DEDUP_WINDOW_MILLIS;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
@@ -26,6 +29,7 @@ final class Housekeeping {
   private final TenantIndex tenants;
   private final QueueChanges changes;
   private final Holds holds;
+  private final Queues calls;
 
   /** When this node ended each queue's hold. Its caller may only have been slow. */
   private final Map<QueueName, Long> holdEndedMillis = new HashMap<>();
@@ -36,13 +40,15 @@ final class Housekeeping {
       QueueIndex queues,
       TenantIndex tenants,
       QueueChanges changes,
-      Holds holds) {
+      Holds holds,
+      Queues calls) {
     this.home = home;
     this.catalog = catalog;
     this.queues = queues;
     this.tenants = tenants;
     this.changes = changes;
     this.holds = holds;
+    this.calls = calls;
   }
 
   void start() {
@@ -100,6 +106,17 @@ final class Housekeeping {
             new Chore.Task<>(
                 entry.queue().parts(),
                 entry.phase() == QueueEntry.Phase.SETTLED,
-                job -> changes.forgetFormerWidths(job, entry.queue())));
+                job -> forgetFormerWidths(job, entry.queue())));
+  }
+
+  /** A change stops the whole queue until every part has it, so this waits for all to answer. */
+  private void forgetFormerWidths(Job<Queue> job, Queue queue) {
+    var _ =
+        WideCalls.onEveryPart(calls, queue, new Call.Check())
+            .whenComplete((_, failure) ->
+                job.resume(() -> {
+                  if (failure == null) changes.forgetFormerWidths(job, queue);
+                  else job.succeed(queue);
+                }));
   }
 }

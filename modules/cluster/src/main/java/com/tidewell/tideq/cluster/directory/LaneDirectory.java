@@ -46,8 +46,7 @@ public final class LaneDirectory {
     this.index = index;
     routes = new Routes(loop, catalog, router, lobby);
     former = new FormerQueues(router);
-    queues = new RoutedQueues(loop, router, "");
-    var steps = new ChangeSteps(loop, catalog, routes, queues, lobby);
+    var steps = new ChangeSteps(loop, catalog, routes, lobby);
     holds = new Holds(loop, catalog, routes, steps);
     changes =
         new QueueChanges(
@@ -61,6 +60,7 @@ public final class LaneDirectory {
             disks);
     tenants = new LaneTenants(loop, catalog, tenantIndex, holds);
     calls = new QueueCalls(loop, catalog, changes, steps);
+    queues = new RoutedQueues(loop, router, "");
     router.refreshWith(this::refresh);
   }
 
@@ -82,7 +82,7 @@ public final class LaneDirectory {
 
   /** Call it once a node, on the home loop. */
   public void startChores() {
-    new Housekeeping(loop, catalog, index, tenantIndex, changes, holds).start();
+    new Housekeeping(loop, catalog, index, tenantIndex, changes, holds, queues).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }
 

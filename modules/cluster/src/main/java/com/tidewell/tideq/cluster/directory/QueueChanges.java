@@ -28,8 +28,6 @@ final class QueueChanges {
   /** A tenant that has left fewer can make queues whatever the disks hold. */
   private static final long FREE_MARKERS = 1_000;
 
-  private static final long CHECK_AGAIN_MILLIS = 250;
-
   private final Loop loop;
   private final Catalog catalog;
   private final Table<QueueName, QueueEntry> queues;
@@ -255,11 +253,6 @@ final class QueueChanges {
 
   /** Spares sends their look-ups. Call it only a dedup window after the entry was seen settled. */
   void forgetFormerWidths(Job<Queue> job, Queue widened) {
-    steps.ifEveryPartAnswers(
-        job, widened, () -> dropFormerWidths(job, widened), () -> job.succeed(widened));
-  }
-
-  private void dropFormerWidths(Job<Queue> job, Queue widened) {
     long asOf = catalog.revision();
     var entry = queues.get(QueueName.of(widened));
     if (entry == null
@@ -305,20 +298,15 @@ final class QueueChanges {
 
   /** Points the source at the queue that has its dead-letter queue's name now, if need be. */
   void redirect(Job<?> job, QueueName source, Runnable next) {
-    var queue = links.redirected(source);
-    Runnable again = () -> redirect(job, source, next);
-    Runnable change =
-        () ->
-            steps.inSideTurn(
-                job,
-                source,
-                turn -> beginRedirection(turn, source),
-                () -> steps.finish(job, queues.get(source), again));
-    if (queue == null) next.run();
-    else if (queue.parts().size() == 1) change.run();
-    else
-      steps.ifEveryPartAnswers(
-          job, queue, change, () -> loop.schedule(CHECK_AGAIN_MILLIS, () -> job.resume(again)));
+    if (links.redirected(source) == null) {
+      next.run();
+      return;
+    }
+    steps.inSideTurn(
+        job,
+        source,
+        turn -> beginRedirection(turn, source),
+        () -> steps.finish(job, queues.get(source), () -> redirect(job, source, next)));
   }
 
   /** Its turn ends with the write, so that a source whose shard is down holds up no other. */
