@@ -123,6 +123,11 @@ public final class SimProcess {
         missedMillis, START_WALL_MILLIS + simulation.nowMillis() - clusterClock.nowMillis());
   }
 
+  /** The present, by the count that it shares with its peers. */
+  public long sharedMillis() {
+    return clusterClock.shared(clusterClock.nowMillis());
+  }
+
   public boolean isRunning() {
     return alive && !paused;
   }

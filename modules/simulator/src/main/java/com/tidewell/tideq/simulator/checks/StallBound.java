@@ -32,6 +32,7 @@ public final class StallBound {
 
   public void demand() {
     recover.run();
+    demandOneCount();
     setClocksRight();
     var probes = new Probes(world);
     if (probes.shards().isEmpty()) return;
@@ -66,15 +67,28 @@ public final class StallBound {
     }
   }
 
+  /** A node that slept while a peer counted the time must have leapt, with no restart. */
+  private void demandOneCount() {
+    var counts =
+        world.machines().stream()
+            .mapToLong(machine -> machine.boot().process().sharedMillis())
+            .summaryStatistics();
+    long apartMillis = counts.getMax() - counts.getMin();
+    if (apartMillis > IN_STEP_MILLIS)
+      throw new AssertionError("clocks: the nodes' counts are %d ms apart".formatted(apartMillis));
+  }
+
   /**
-   * Suspensions that overlap can leave all clocks behind. That is a fault of its own: when a node
-   * starts with the right time, its peers must assume that they have only just slept. While any has
-   * the right time, the others must take it from that one.
+   * Suspensions that overlap can leave clocks behind. That is a fault of its own: when a node
+   * starts with the right time, its peers must assume that they have only just slept.
    */
   private void setClocksRight() {
-    if (world.machines().stream()
-        .anyMatch(machine -> machine.boot().process().uncountedMillis() <= IN_STEP_MILLIS)) return;
-    for (var machine : world.machines()) {
+    var behind =
+        world.machines().stream()
+            .filter(machine -> machine.boot().process().uncountedMillis() > IN_STEP_MILLIS)
+            .toList();
+    if (behind.isEmpty()) return;
+    for (var machine : behind) {
       long millis = machine.boot().process().uncountedMillis();
       world.trace.say("run", "%s is %d ms behind, and starts again", machine, millis);
       machine.kill();
