@@ -1,6 +1,6 @@
 # The cluster's tidying after a widening stopped a queue with one shard down
 
-**Fixed,** unless the shard fails in the moment between the check and the change.
+**Fixed for the tidying,** unless the shard fails in the moment between the check and the change. **Open for a dead-letter queue that is created again.**
 
 **Found by** an independent tester of the clients. 317 s after a widening, receives and deletes on the sound part got 503 for as long as the other was down.
 
@@ -11,6 +11,7 @@
 **Test.** `WideningTest.theEndOfLookUpsWaitsForAPartThatIsDownAndStopsNoOther` fails without it.
 
 **The same elsewhere.** A source is also changed unasked when its dead-letter queue is created again. We first left that, since its dead letters need the change, and the tester showed that it stopped a wide source.
-It now waits for every part too. `DeadLetterLinkTest.wideSourceWithAPartDownKeepsItsOtherAndIsMendedLater` failed before.
+We made it wait for every part too, and the tester's script passed. But until the shard was back the source then acted as if it had no dead-letter queue, and so could deliver past `maxReceiveCount`.
+A stop costs time, and that was a wrong answer, so we undid it. `DeadLetterLinkTest.wideSourceWithAPartDownKeepsItsOtherAndIsMendedLater` is expected to fail.
 
-**Cost.** Sends go on looking in former parts until all shards are back. Until then a source acts as if its dead-letter queue were still missing, so it can deliver past `maxReceiveCount`. That queue's `CreateQueue` gets 503 meanwhile, as it did before.
+**Cost.** Sends go on looking in former parts until all shards are back. 

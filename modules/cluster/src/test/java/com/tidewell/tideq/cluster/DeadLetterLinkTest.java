@@ -3,11 +3,13 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.simkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class DeadLetterLinkTest {
@@ -43,6 +45,8 @@ class DeadLetterLinkTest {
   }
 
   @Test
+  @KnownBug(
+      "A wide queue stops wholly if its dead-letter queue is created again while one of its shards is down")
   void wideSourceWithAPartDownKeepsItsOtherAndIsMendedLater() {
     createSource();
     Queue wide =
@@ -53,7 +57,8 @@ class DeadLetterLinkTest {
 
     var _ = cluster.begin(2, node -> node.directory().create(ACCOUNT, "dead", SETTINGS));
     cluster.simulation.runFor(30_000);
-    cluster.send(2, cluster.lookUp(2, "jobs"), "poison");
+    assertThatCode(() -> cluster.send(2, cluster.lookUp(2, "jobs"), "poison"))
+        .doesNotThrowAnyException();
 
     cluster.feedAll();
     cluster.simulation.runFor(30_000);

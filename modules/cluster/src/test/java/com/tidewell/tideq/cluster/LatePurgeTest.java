@@ -203,6 +203,25 @@ class LatePurgeTest {
     assertThat(visible(queue)).isOne();
   }
 
+  @Test
+  @KnownBug("After a node's start, purges of a name that is reused very often are refused")
+  void aRestartRefusesNoNewPurgeOfANameThatIsOftenReused() {
+    for (int i = 0; i < 130; i++) {
+      cluster.create(1, "jobs");
+      delete("jobs");
+    }
+    cluster.create(1, "jobs");
+    cluster.simulation.runFor(320_000);
+    assertThat(mayHavePurgedFormer(20)).isFalse();
+    cluster.kill(3);
+    cluster.start(3);
+    cluster.awaitReady();
+    cluster.on(3, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", null));
+    cluster.create(3, "jobs");
+
+    assertThat(mayHavePurgedFormer(20)).isFalse();
+  }
+
   private void delete(String name) {
     cluster.on(1, node -> node.directory().delete(TestCluster.ACCOUNT, name, null));
   }
