@@ -262,4 +262,5 @@ An independent reviewer, who wrote none of them, read every changed or removed l
 | Nine planted bugs, the harness and the rest | No. | Plant the same bugs, follow a signature, or lost a mark as a known bug. |
 
 The reviewer changed one check: `StallBound` [sets clocks right first](what-the-simulator-found.md#two-failures-of-the-checks-on-26f6c2a6). An independent tester found that **weaker than needed**: it also restarted a node that had wrongly failed to leap. With such a bug planted, the old check failed 4 of 500 seeds and the new one 2.
-It now restarts nodes only if none has the right time, as that tester proposed.
+Restarting nodes only if none had the right time, as that tester proposed, was wrong in turn. In seed 949 of `f4e6f2f5` all had slept and one had restarted since, so its peers were rightly 10 s behind.
+So the restarts stay, and a new check comes before them: all nodes' shared counts must agree within 0.9 s. With the same planted bug it fails 13 of 300 seeds, and without it none of 1,200. Nobody else has checked this version yet.
