@@ -34,7 +34,7 @@ final class Reclaimer {
   /** An evacuation that has not reported back by then is not waited for. Its group may be gone. */
   private static final long PATIENCE_MILLIS = 60_000;
 
-  private record Sparse(long segment, long liveBytes) {}
+  private record Sparse(long segment, long liveBytes, long deadBytes) {}
 
   private record Move(Group group, long segment) {}
 
@@ -175,7 +175,8 @@ final class Reclaimer {
   }
 
   /**
-   * Takes damaged segments and then the emptiest, up to one segment's worth of survivors a tick.
+   * Takes damaged segments and then those that free most, up to one segment's worth of survivors a
+   * tick.
    */
   private void startEvacuation() {
     mayPassLimit &= room.isFull();
@@ -186,8 +187,8 @@ final class Reclaimer {
     for (var sparse : mending != null ? List.of(mending) : sparseSegments()) {
       // The first may be larger than today's segments.
       long budgetBytes = takenBytes == 0 ? roomBytes : Math.min(settings.segmentBytes(), roomBytes);
+      if (mending == null && takenBytes + sparse.liveBytes > budgetBytes) continue;
       takenBytes += sparse.liveBytes;
-      if (mending == null && takenBytes > budgetBytes) break;
       lastTriedMillis.put(sparse.segment, worker.nowMillis());
       for (var owner : owners(sparse.segment).int2LongEntrySet()) {
         var group = groups.attached(owner.getIntKey());
@@ -204,7 +205,7 @@ final class Reclaimer {
     for (long segment : damaged.headSet(firstUncoveredSegment)) {
       long live = liveBytes(segment);
       if (live <= room.bytes() / 2 && !wasTriedSince(segment, oldMillis))
-        return new Sparse(segment, live);
+        return new Sparse(segment, live, 0);
     }
     return null;
   }
@@ -227,9 +228,11 @@ final class Reclaimer {
       if (wasTriedSince(segment.number(), oldMillis)) continue;
       long live = liveBytes(segment.number());
       if (live > 0 && live <= share * segment.bytes())
-        sparse.add(new Sparse(segment.number(), live));
+        sparse.add(new Sparse(segment.number(), live, segment.bytes() - live));
     }
-    sparse.sort(Comparator.comparingLong(Sparse::liveBytes));
+    // Segments differ in size, and the small ones that copies have just filled must not starve
+    // others.
+    sparse.sort(Comparator.comparingLong(Sparse::deadBytes).reversed());
     return sparse;
   }
 

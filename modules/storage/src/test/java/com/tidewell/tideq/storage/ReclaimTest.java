@@ -128,9 +128,9 @@ class ReclaimTest {
     small.simulation.runUntil(() -> unread.get() == 0);
   }
 
-  /** In the second case, one old segment has more survivors than a new one holds. */
+  /** In the later cases, one old segment has more survivors than a new one holds. */
   @ParameterizedTest
-  @CsvSource({"4096, 2048, 4", "560, 512, 2"})
+  @CsvSource({"4096, 2048, 4", "560, 512, 2", "560, 512, 1"})
   void nodeThatStartsPastALoweredLimitGetsRoomBack(int logKb, int limitKb, int removedPerKept) {
     var history = new Shelf.History();
     var kept = new Shelf(node.group(1), history);
