@@ -7,8 +7,8 @@
 **Cause.** A directory did not say whose it was. Its sightings of the other cluster's nodes 1 and 2 told ours that they had forgotten whole runs.
 
 **Fix.** The file `owner` names the cluster, by a value derived from its secret, and the node. A node refuses another's directory before it changes it or opens a link.
-Directories of formats 1 and 2 have no such file. They are judged by their last checkpoint: a tenant's key that this secret cannot open, or sightings of the starting node itself.
-One that has no checkpoint yet, or no tenant, cannot be judged so.
+Directories of formats 1 and 2 have no such file. They are judged by their checkpoint and the log after it: a tenant's key that this secret cannot open, or sightings of the starting node itself.
+One that has neither a tenant nor such a sighting cannot be judged so.
 
 **Test.** `DataOwnershipTest`, with directories that both released builds wrote.
 

@@ -1,6 +1,6 @@
 # A founder took a joined node's old data for its own, and `join` admitted a node that it could not create
 
-**Fixed** wherever the last checkpoint shows whose the directory is. **Impossible** where two nodes' directories are alike, and **open** where only the log after the checkpoint would tell.
+**Fixed** wherever the checkpoint or the log shows whose the directory is. **Impossible** where two nodes' directories are alike.
 
 **Found by** an independent review of [the check of data directories](bug-foreign-data-directory.md), by reading. We then showed both on real processes.
 
@@ -15,9 +15,14 @@ We did not refuse on a mere difference from the starting node's: a node's own da
 **What cannot be told.** Formats 1 and 2 never write down the node's own ID. Take nodes 4 and 5, which have the same shards or none, and have not met. Their directories can differ in random IDs alone.
 Node 4 must start on its own, and so it starts on the other's.
 
-**What is not tried.** A directory with no checkpoint, or whose writer was in the middle of a move, may show its writer in the log. We do not read that, since a wrong guess would keep a node off its own data.
-`DataOwnershipTest.unmarkedDataWithNoCheckpointIsRefused` is expected to fail. In all these cases, peers that have seen the starting node find its runs forgotten, and rebuild it as after a rollback.
+**With no checkpoint, or in mid-move.** The sightings, the catalog's copy and the replicas are now read up to the end of the log. A replica is made only after the copy has placed it, so the three agree there.
+A directory is also refused if it has a shard that the starting node can never have had, and a member that it has never seen can have had them all. That holds however far a move has got. A shard that has ever moved proves nothing.
+In `DataOwnershipTest`, `unmarkedDataWithNoCheckpointIsRefused...` and `unmarkedDataInMidMoveIsRefused...` failed before. They make those states from the kept directories, and were not run with an earlier release's process.
+
+**Wrong guess.** The old test of "no checkpoint" removed `pages/`. Such a directory is set aside whole, so nothing of it is used, as `unmarkedDataWithoutPagesIsSetAside` shows.
+
+`unmarkedDataOfAFounderThatHasMetNobodyIsRefused`, a case that cannot be told, is expected to fail. Peers that have seen the starting node then find its runs forgotten, and rebuild it as after a rollback.
 
 **Tests.** `WrongDirectoryTest`. Both failed before. It deletes the `owner` file of a directory of this build, since the kept old directories have no joined node.
 
-**Cost.** The first start on an older directory may read its log twice.
+**Cost.** The first start on an older directory reads the log after its checkpoint twice.

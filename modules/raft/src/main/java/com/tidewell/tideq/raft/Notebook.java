@@ -29,10 +29,12 @@ final class Notebook {
     storage.replay((_, record) -> pages.put(record.head(), record.body()));
   }
 
-  /** The numbers that have a value in the last checkpoint of a node that has not started. */
+  /** The numbers that have a value on the disk of a node that has not started. */
   static List<Integer> savedNumbers(Inspector inspector) {
     var numbers = new ArrayList<Integer>();
     inspector.scanSaved(STORAGE_GROUP, 0, (key, _) -> numbers.add(new Decoder(key).fixed32()));
+    inspector.scanUnsaved(
+        STORAGE_GROUP, record -> numbers.add(new Decoder(record.head()).fixed32()));
     return numbers;
   }
 

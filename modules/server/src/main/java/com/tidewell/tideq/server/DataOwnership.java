@@ -4,6 +4,7 @@ import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.disk.Disk;
+import com.tidewell.tideq.cluster.Founder;
 import com.tidewell.tideq.cluster.catalog.SavedCopy;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.gateway.auth.Crypto;
@@ -14,7 +15,6 @@ import com.tidewell.tideq.storage.Owner;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -54,49 +54,46 @@ final class DataOwnership {
   /** No node keeps sightings of itself, unless its data began as a copy of another node's. */
   private void checkUnmarked() {
     var inspector = new Inspector(disk);
-    var key = SavedCopy.anyKey(inspector);
+    var held = shardsIn(inspector.report());
+    var founders = config.founding().stream().map(Founder::asMember).toList();
+    var copy = new SavedCopy(inspector, founders, config.shards(), config.cellSize());
+    var key = copy.anyKey();
     require(
         key == null || new Vault(config.secretBytes()).canOpen(key),
         "a node of a cluster with another secret");
     var sighted = RaftNode.sightedNodes(inspector);
     require(
-        !sighted.contains(config.id()) || sighted.containsAll(possibleWriters(inspector)),
+        !sighted.contains(config.id()) || sighted.containsAll(possibleWriters(copy)),
         "another node of this cluster");
-    require(!holdsAnothersShards(inspector, sighted), "another node of this cluster");
+    require(
+        held.isEmpty()
+            || copy.members().stream()
+                .noneMatch(member -> !sighted.contains(member) && fitsBetter(member, held, copy)),
+        "another node of this cluster");
   }
 
   /**
-   * Whether its replicas are just those of a member that it has never seen, and not those of this
-   * node. Differing from this node's is not enough, since that also happens in a move.
+   * Whether the replicas are just that member's and not this node's, or include one that only the
+   * member can have had. Differing from this node's is not enough, since that happens in a move.
    */
-  private boolean holdsAnothersShards(Inspector inspector, List<Integer> sighted) {
-    // Nothing has been checkpointed, and the catalog's copy would be older than the replicas.
-    if (sighted.isEmpty()) return false;
-    var founders = config.founders().stream().map(each -> each.toFounder().asMember()).toList();
-    var placed = SavedCopy.shardsByMember(inspector, founders, config.shards(), config.cellSize());
-    var own = placed.getOrDefault(config.id(), List.of());
-    var others =
-        placed.entrySet().stream()
-            .filter(member -> !sighted.contains(member.getKey()))
-            .map(Map.Entry::getValue)
-            .filter(shards -> !shards.isEmpty() && !shards.equals(own))
-            .toList();
-    return !others.isEmpty() && others.contains(checkpointedShards(inspector));
+  private boolean fitsBetter(int member, List<Integer> held, SavedCopy copy) {
+    return (held.equals(copy.shardsOn(member)) && !held.equals(copy.shardsOn(config.id())))
+        || (copy.mayHaveHeld(member, held) && !copy.mayHaveHeld(config.id(), held));
   }
 
-  private static List<Integer> checkpointedShards(Inspector inspector) {
-    return inspector.report().groups().stream()
-        .filter(group -> group.group() >= 0 && group.replayFrom() > 0)
+  private static List<Integer> shardsIn(Inspector.Report report) {
+    return report.groups().stream()
+        .filter(group -> group.group() >= 0)
         .map(group -> Groups.shardOf(group.group()))
         .distinct()
         .sorted()
         .toList();
   }
 
-  private Set<Integer> possibleWriters(Inspector inspector) {
+  private Set<Integer> possibleWriters(SavedCopy copy) {
     var nodes = new HashSet<Integer>();
     config.founders().forEach(founder -> nodes.add(founder.id()));
-    for (var member : SavedCopy.changedMembers(inspector)) {
+    for (var member : copy.changedMembers()) {
       if (member.role() != Member.Role.REMOVED) nodes.add(member.id());
     }
     return nodes;

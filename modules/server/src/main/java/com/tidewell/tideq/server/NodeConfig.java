@@ -116,6 +116,10 @@ public record NodeConfig(
     var _ = address("peerListen", peerListen);
   }
 
+  List<Founder> founding() {
+    return founders.stream().map(Member::toFounder).toList();
+  }
+
   List<Founder> moved() {
     return movedNodes == null ? List.of() : movedNodes.stream().map(Member::toFounder).toList();
   }

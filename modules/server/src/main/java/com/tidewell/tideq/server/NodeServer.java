@@ -79,13 +79,12 @@ public final class NodeServer implements AutoCloseable {
         loops.size(),
         storage.condition());
 
-    var founders = config.founders().stream().map(NodeConfig.Member::toFounder).toList();
     var spec =
         new NodeSpec(
             config.id(),
             config.shards(),
             config.cellSize(),
-            founders,
+            config.founding(),
             config.moved(),
             NodeServer::cpuMillis,
             config.memoryBytes(),

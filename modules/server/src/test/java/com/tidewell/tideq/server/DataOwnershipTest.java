@@ -3,17 +3,22 @@ package com.tidewell.tideq.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.storage.NodeStorage;
+import com.tidewell.tideq.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The directories of earlier formats have no mark of their owner until they have been started. */
@@ -64,27 +69,88 @@ class DataOwnershipTest {
 
   @Test
   void unmarkedDataThatHasNeverSeenTheStartingNodeIsRefused() throws Exception {
-    assertRefusedForNode4(unpack("version-2").resolve("node3"));
+    assertOnlyItsOwnerPasses(unpack("version-2").resolve("node3"), 4);
   }
 
+  /** The log shows that its writer has met node 2, and had shards that node 4 never had. */
+  @ParameterizedTest
+  @CsvSource({"version-1, 2", "version-1, 4", "version-2, 2", "version-2, 4"})
+  void unmarkedDataWithNoCheckpointIsRefusedAndStillPassesForItsOwner(String format, int node)
+      throws Exception {
+    var nodeDir = unpack(format).resolve("node3");
+    var blank = temp.resolve("blank");
+    NodeProcess.create(blank, NodeConfig.read(nodeDir));
+    var pages = NodeConfig.dataDir(nodeDir).resolve("pages");
+    Files.move(pages, temp.resolve("aside"));
+    Files.move(NodeConfig.dataDir(blank).resolve("pages"), pages);
+
+    assertOnlyItsOwnerPasses(nodeDir, node);
+  }
+
+  /** Like a move's target, it lacks a replica that is placed on it. */
+  @Test
+  void unmarkedDataInMidMoveIsRefusedAndStillPassesForItsOwner() throws Exception {
+    var nodeDir = unpack("version-2").resolve("node3");
+    var config = NodeConfig.read(nodeDir);
+    try (var disk = NodeServer.openDisk(nodeDir, config, failures::add);
+        var storage = NodeStorage.open(disk, StorageSettings.of(config.memoryBytes()))) {
+      var loop = disk.newWorker("test");
+      var dropped = new CompletableFuture<Boolean>();
+      loop.execute(() -> {
+        storage.attach(Groups.CATALOG, loop).drop();
+        storage.checkpoint(() -> dropped.complete(true));
+      });
+      dropped.join();
+    }
+
+    assertOnlyItsOwnerPasses(nodeDir, 4);
+  }
+
+  /** Nothing tells whose it is, and nothing of it is used. */
+  @Test
+  void unmarkedDataWithoutPagesIsSetAside() throws Exception {
+    var nodeDir = unpack("version-2").resolve("node3");
+    var data = NodeConfig.dataDir(nodeDir);
+    Files.move(data.resolve("pages"), temp.resolve("aside"));
+    var log = Files.copy(data.resolve("log/0000000001.log"), temp.resolve("log"));
+    renumber(nodeDir, 4);
+
+    startAndStop(nodeDir);
+
+    try (var files = Files.walk(data.resolve("damaged"))) {
+      var setAside = files.filter(file -> file.endsWith("0000000001.log")).findAny().orElseThrow();
+      assertThat(Files.mismatch(setAside, log)).isEqualTo(-1);
+    }
+  }
+
+  /** Founder 2 would have written the same, but for random IDs. */
   @Test
   @KnownBug("A node can start on another node's data that was last run by an earlier release")
-  void unmarkedDataWithNoCheckpointIsRefused() throws Exception {
-    var nodeDir = unpack("version-2").resolve("node3");
-    Files.move(NodeConfig.dataDir(nodeDir).resolve("pages"), temp.resolve("aside"));
+  void unmarkedDataOfAFounderThatHasMetNobodyIsRefused() throws Exception {
+    var nodeDir = temp.resolve("alone");
+    NodeProcess.create(nodeDir, NodeConfig.read(unpack("version-2").resolve("node3")));
+    startAndStop(nodeDir);
+    Files.delete(NodeConfig.dataDir(nodeDir).resolve("owner"));
 
-    assertRefusedForNode4(nodeDir);
+    assertOnlyItsOwnerPasses(nodeDir, 2);
   }
 
-  private void assertRefusedForNode4(Path nodeDir) throws IOException {
-    var file = NodeConfig.file(nodeDir);
-    Files.writeString(file, Files.readString(file).replaceFirst("(?m)^id: 3$", "id: 4"));
-    var config = NodeConfig.read(nodeDir);
+  private void assertOnlyItsOwnerPasses(Path nodeDir, int other) throws IOException {
+    check(nodeDir);
+    renumber(nodeDir, other);
+    assertThatThrownBy(() -> check(nodeDir)).hasMessageContaining("another node of this cluster");
+  }
 
+  private void check(Path nodeDir) throws IOException {
+    var config = NodeConfig.read(nodeDir);
     try (var disk = NodeServer.openDisk(nodeDir, config, failures::add)) {
-      assertThatThrownBy(new DataOwnership(config, nodeDir, disk)::check)
-          .hasMessageContaining("another node of this cluster");
+      new DataOwnership(config, nodeDir, disk).check();
     }
+  }
+
+  private static void renumber(Path nodeDir, int id) throws IOException {
+    var file = NodeConfig.file(nodeDir);
+    Files.writeString(file, Files.readString(file).replaceFirst("(?m)^id: 3$", "id: " + id));
   }
 
   private void startAndStop(Path nodeDir) throws IOException {

@@ -1,6 +1,8 @@
 package com.tidewell.tideq.storage;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.PageDatabase;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the disk of a stopped node, and changes nothing on it. */
@@ -40,6 +43,9 @@ public final class Inspector {
   private final @Nullable Identity identity;
   private final long logId;
 
+  /** As the last report found them. */
+  private Map<Integer, SavedGroup> lastRead = Map.of();
+
   public Inspector(Disk disk) {
     this.disk = disk;
     this.identity = Identity.load(disk);
@@ -68,17 +74,36 @@ public final class Inspector {
     return withoutPages(Condition.DAMAGED, problems);
   }
 
-  /** Visits a table's pages as of the last checkpoint, as far as they can be read. */
-  public void scanSaved(int group, int table, BiPredicate<Bytes, Bytes> visitor) {
-    if (!disk.hasPages()) return;
+  /**
+   * Visits a table's pages as of the last checkpoint, as far as they can be read. Returns whether
+   * all could.
+   */
+  @CanIgnoreReturnValue
+  public boolean scanSaved(int group, int table, BiPredicate<Bytes, Bytes> visitor) {
+    if (!disk.hasPages()) return false;
     int prefix = Keys.PAGE_PREFIX_BYTES;
     try (var pages = disk.openPages()) {
       pages.scan(
           Keys.table(group, table),
           Keys.table(group, table + 1),
           (key, value) -> visitor.test(key.slice(prefix, key.length() - prefix), value));
+      return true;
     } catch (CorruptPagesException _) {
       // A start meets the same damage, and reports it.
+      return false;
+    }
+  }
+
+  /** Visits the records that a start would replay to a group. Call {@link #report} first. */
+  public void scanUnsaved(int group, Consumer<LogRecord> visitor) {
+    var found = lastRead.get(group);
+    if (found == null) return;
+    for (var location : found.unreplayed) {
+      try (var reader = new SegmentReader(disk, logId, Addresses.segment(location.address()))) {
+        var frame = reader.frame(location, 0);
+        reader.checkReadable();
+        visitor.accept(Invariant.present(frame, "a recovered record").record());
+      }
     }
   }
 
@@ -92,6 +117,7 @@ public final class Inspector {
     var tail = LogTail.read(disk, logId, head, saved);
     String damage = tail.damage();
     tail.checkReadable();
+    lastRead = saved;
     if (damage != null) problems.add(damage);
     var condition =
         identity == null || damage != null ? Condition.DAMAGED : identity.currentCondition();

@@ -6,45 +6,65 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.storage.Inspector;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the {@link CatalogCopy} of a node that has not started. */
+/** The {@link CatalogCopy} of a node that has not started, as far as it tells whose it is. */
 public final class SavedCopy {
-  private SavedCopy() {}
+  private final Tables tables = new Tables();
+  private final Topology topology;
+  private final boolean isWhole;
 
-  /** Some tenant's key as of the last checkpoint, or null if there is none. */
-  public static @Nullable TenantKey anyKey(Inspector inspector) {
-    return rows(inspector, new Tables().keys, 1).stream().findFirst().orElse(null);
-  }
-
-  /** The nodes that had joined, or had changed their role, as of the last checkpoint. */
-  public static Collection<Member> changedMembers(Inspector inspector) {
-    return rows(inspector, new Tables().members, Integer.MAX_VALUE);
-  }
-
-  /** The shards that each member was to hold as of the last checkpoint, the catalog among them. */
-  public static Map<Integer, List<Integer>> shardsByMember(
-      Inspector inspector, List<Member> founders, int shards, int cellSize) {
-    var tables = new Tables();
-    var _ = rows(inspector, tables.members, Integer.MAX_VALUE);
-    var _ = rows(inspector, tables.placements, Integer.MAX_VALUE);
-    var topology = new Topology(founders, List.of(), shards, cellSize, tables);
-    return topology.members().stream()
-        .collect(Collectors.toMap(Member::id, member -> topology.shardsOn(member.id())));
-  }
-
-  private static <K extends Comparable<K>, V> Collection<V> rows(
-      Inspector inspector, Table<K, V> table, int limit) {
-    inspector.scanSaved(
+  /** The inspector must have made its report. */
+  public SavedCopy(Inspector inspector, List<Member> founders, int shards, int cellSize) {
+    topology = new Topology(founders, List.of(), shards, cellSize, tables);
+    isWhole =
+        inspector.scanSaved(
+            CatalogCopy.GROUP,
+            CatalogCopy.ENTRIES_TABLE,
+            (_, value) -> {
+              take(Entry.decode(new Decoder(value)));
+              return true;
+            });
+    inspector.scanUnsaved(
         CatalogCopy.GROUP,
-        CatalogCopy.ENTRIES_TABLE,
-        (_, value) -> {
-          var entry = Entry.decode(new Decoder(value));
-          if (table.holds(entry)) table.show(entry);
-          return table.sorted().size() < limit;
-        });
-    return table.sorted().values();
+        record ->
+            ((Answer.Changes) Answer.decode(new Decoder(record.body())))
+                .entries()
+                .forEach(this::take));
+  }
+
+  /** Some tenant's key, or null if there is none. */
+  public @Nullable TenantKey anyKey() {
+    return tables.keys.sorted().values().stream().findFirst().orElse(null);
+  }
+
+  /** The nodes that had joined, or had changed their role. */
+  public Collection<Member> changedMembers() {
+    return tables.members.sorted().values();
+  }
+
+  /** Without those that have been removed. */
+  public List<Integer> members() {
+    return topology.members().stream().map(Member::id).toList();
+  }
+
+  /** Those that the node was to hold, the catalog among them. */
+  public List<Integer> shardsOn(int node) {
+    return topology.shardsOn(node);
+  }
+
+  /** A shard that has ever moved may have been on any node that the copy knows. */
+  public boolean mayHaveHeld(int node, List<Integer> shards) {
+    var placed = shardsOn(node);
+    if (!isWhole) return true;
+    return (topology.member(node) != null || !placed.isEmpty())
+        && shards.stream()
+            .allMatch(shard -> placed.contains(shard) || tables.placements.get(shard) != null);
+  }
+
+  private void take(Entry entry) {
+    if (tables.members.holds(entry)) tables.members.show(entry);
+    else if (tables.placements.holds(entry)) tables.placements.show(entry);
+    else if (tables.keys.holds(entry) && anyKey() == null) tables.keys.show(entry);
   }
 }
