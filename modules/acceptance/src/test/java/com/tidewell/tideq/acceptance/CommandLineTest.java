@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -244,6 +245,26 @@ class CommandLineTest {
             Program.run(Map.of("TIDEQ_LOG_FORMAT", "JSON", "TIDEQ_LOG_LEVEL", "warn"), "", node)
                 .fails())
         .contains("has no node.yaml");
+  }
+
+  @Test
+  void onlyANodeLogsToStandardOutput(@TempDir Path nodeDir) throws Exception {
+    var debug = Map.of("TIDEQ_LOG_LEVEL", "DEBUG");
+    try (var own = DevCluster.start(1, "--shards", "1")) {
+      var status =
+          Program.run(
+              debug,
+              "",
+              List.of(DevCluster.LAUNCHER, "--cluster", own.clusterFile(), "status", "--json"));
+      assertThat(status.json().path("nodes")).hasSize(1);
+      assertThat(status.errors()).contains("DEBUG");
+
+      // It stops when it finds its port taken.
+      Files.copy(own.nodeDir(1).resolve("node.yaml"), nodeDir.resolve("node.yaml"));
+      var node = Program.run(debug, "", List.of(DevCluster.LAUNCHER, "node", "--dir", nodeDir));
+      assertThat(node.output()).contains("DEBUG");
+      assertThat(node.fails()).doesNotContain("DEBUG");
+    }
   }
 
   @Test
