@@ -16,8 +16,11 @@
 | A step in the last 135 s | A clock that was fast steps by less than was slept, or backwards. No call from before the sleep runs later than that. This gap settles the steps too. |
 
 **Wrong guess.** We first trusted a step after 15 s, which no held call outlives. But a client's kernel repeats a request for up to 120 s after a machine wakes, and only a gap closes its connection.
-By its clocks and one frame, the node cannot tell that from a step of all clocks. It could if it had heard, since the step, from the earlier process of every node in the new count.
-That needs a count to name its nodes. We did not build it, since a mistake there runs old calls, and the gap only fails new ones for 2 s. `ClockStepTest.restartSoonAfterTheStepFailsNoCallOfAnotherNode` is expected to fail.
+By its clocks and one frame, the node cannot tell that from a step of all clocks.
+
+**What was tried for the rest.** We let a node trust a step once it had heard from a peer of its own count. That hid real sleeps in three cases of `ClusterClockTest`, since the peer may have slept too: see `aPeerThatSawTheSameStepHidesNoSuspension`.
+Asking for the restarted node's earlier process is no better, as that may have met a third node afterwards. It would take an answer from every member, provably given after the step, and so a new exchange between all nodes.
+We did not build it, since a mistake there runs old calls, and the gap only fails new ones for 2 s. `ClockStepTest.restartSoonAfterTheStepFailsNoCallOfAnotherNode` is expected to fail.
 
 **Tests.** In `ClusterClockTest`, `restartsAfterAStepOfAllClocksCostTheOthersNothing` and `aLongOrRecentStepCostsOnlyTheFirstRestartAfterIt` fail with the old rule.
 `aWallClockThatIsSetRightOnWakingHidesNoSuspension` fails if only the present times are compared.

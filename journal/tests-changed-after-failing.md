@@ -264,3 +264,16 @@ An independent reviewer, who wrote none of them, read every changed or removed l
 The reviewer changed one check: `StallBound` [sets clocks right first](what-the-simulator-found.md#two-failures-of-the-checks-on-26f6c2a6). An independent tester found that **weaker than needed**: it also restarted a node that had wrongly failed to leap. With such a bug planted, the old check failed 4 of 500 seeds and the new one 2.
 Restarting nodes only if none had the right time, as that tester proposed, was wrong in turn. In seed 949 of `f4e6f2f5` all had slept and one had restarted since, so its peers were rightly 10 s behind.
 So the restarts stay, and a new check comes before them: all nodes' shared counts must agree within 0.9 s. With the same planted bug it fails 13 of 300 seeds, and without it none of 1,200. Nobody else has checked this version yet.
+
+It now restarts nodes only if none has the right time, as that tester proposed.
+
+## Links, clocks and a lowered limit
+
+Someone who wrote none of these changes reviewed them.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| `fe1fbd89`: in three cases of `MeshTest`, a node has reached its peer once before its dialling goes silent | Yes. They demanded a link with a process that nothing tells from a copy. | The same assertions. **But the dropped case had no test of its new outcome.** `CallBackTest` now demands no link while the address is silent, and one afterwards. |
+| `fe1fbd89`: `CopiedClusterTest` gives the founder `movedNodes`, and restarts it | Yes for the setting, which the manual asked for. | **Weaker than needed.** The restart hid [that a move took an outage](bug-copy-reaches-original.md#what-the-call-back-broke-or-missed). It is gone again. |
+| `b7f850e5`: `ClusterClockTest` no longer demands a leap | Yes. The leap aged only new calls. | **Weaker than needed.** One of its two assertions always held, since any call of 120 s ago is too old, and a gap could have ended 15 s early. It now asks for the gap and for closed connections at 134 s, for neither at 136 s, and for the exact time. |
+| `ee6dc045`: a case of `ReclaimTest` keeps a third of its data, not half | **No.** | **It hid [a bug](bug-changed-room-went-unused.md).** The half is back beside the third. |

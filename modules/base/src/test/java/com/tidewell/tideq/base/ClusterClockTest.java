@@ -176,10 +176,29 @@ class ClusterClockTest {
     assertThat(sleeper.clock.disagreementMillis()).isGreaterThan(repeated);
   }
 
+  /** To the two sleepers this is a step of all clocks by 2 s, and then a restart. */
+  @Test
+  void aPeerThatSawTheSameStepHidesNoSuspension() {
+    var sleeper = new Machine(SLEEP_MILLIS - 2_000);
+    var sleeperToo = new Machine(SLEEP_MILLIS - 2_000);
+    talk(5_000, sleeper, sleeperToo, leader);
+    sleeperToo.suspended = true;
+    sleep(sleeper, leader);
+    sleeperToo.suspended = false;
+    sleeper.wallMillis = trueMillis;
+    sleeperToo.wallMillis = trueMillis;
+    talk(20_000, sleeper, sleeperToo);
+    long repeated = sleeper.clock.nowMillis();
+
+    talk(100, new Machine(0), sleeper);
+
+    assertThat(sleeper.doubts(repeated)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "0, 120000, true",
-    "-600000, 120000, true",
+    "0, 134000, true",
+    "-600000, 134000, true",
     "0, 136000, false",
     "-600000, 136000, false"
   })
@@ -200,8 +219,9 @@ class ClusterClockTest {
     restarted.clock.hear(gateway.clock.reading());
     leader.clock.hear(restarted.clock.reading());
 
-    assertThat(leader.doubts(before)).isTrue();
-    assertThat(leader.clock.isOlderThan(latest, 0)).isEqualTo(counts);
+    assertThat(leader.clock.isBeforeGap(latest)).isEqualTo(counts);
+    assertThat(leader.clock.disagreementMillis() >= latest).isEqualTo(counts);
+    assertThat(leader.clock.nowMillis() - before).isEqualTo(agoMillis);
   }
 
   @Test

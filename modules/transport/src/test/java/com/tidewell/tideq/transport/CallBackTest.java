@@ -3,6 +3,9 @@ package com.tidewell.tideq.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,23 @@ class CallBackTest {
     one.group.close();
 
     copy.assertRefusedBy(two);
+  }
+
+  @Test
+  void callerGetsNoLinkWhileItsAddressAcceptsAndSaysNothing() throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      network.addresses.put(1, (InetSocketAddress) silent.getLocalSocketAddress());
+
+      one.send(2, Bytes.utf8("purge"));
+
+      assertThat(two.received.poll(LinkHandler.HELLO_TIMEOUT_MILLIS + 500, TimeUnit.MILLISECONDS))
+          .isNull();
+      assertThat(two.greetedBy).isEmpty();
+    }
+    network.addresses.put(1, one.address);
+    one.assertReaches(two);
   }
 
   @Test
