@@ -1,6 +1,6 @@
 # A copy of a cluster talked to the original
 
-**Fixed**, whichever addresses the copy keeps.
+**Fixed**, unless a copy's node takes the address of a stopped original and no founder has both of its addresses changed.
 
 **Found by** an independent tester of the operator's tools. A cold copy of a cluster with two joined nodes ran beside the original, with every address in its files edited. Purges on the copy destroyed the original's messages. After a plain move, the joined nodes could not reach each other.
 
@@ -26,3 +26,20 @@ In three of `MeshTest`, [one node's dialling goes unanswered](bug-bulk-link-cut.
 
 **Cost.** Peer protocol 7, and one more connection for each pair of processes. A node that cannot dial a peer gets no link with it after either restarts, where it used to share the peer's connection.
 A node that has moved is unlinked until its peers have its address. If its name was kept, that lasts while they cache the old one, by default 30 s.
+
+## What the call back broke or missed
+
+**Found by** an independent tester of that fix, on real processes.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A copy's joined node took the port of its stopped original. Purges on the copy destroyed 50 of the original's 120 messages. | It passed the call back of both clusters, and we had dropped the comparison of founders for known nodes. | That rule is back. Two founders could form the same bridge, so no link is made if a founder differs in both `peer` and `endpoint`. | `aNodeThatHasTheFirstFounderElsewhereGetsNoLinkWithAThird` |
+| A node that was joined to a copy served the original. | It got its founders from an unedited `founding.yaml`. | `join` compares them with the cluster's. | `noNodeIsJoinedWithTheAddressOfAFounderThatIsElsewhere` |
+| With the name server down, a restarted node refused every link. | It could call nobody back. | `HostNames` keeps the last answers in a file. | `HostNamesTest`, and the tester's script |
+| Moving one founder took an outage. | It had no link until a peer restarted, and that cost the majority. | `MoveWatch` reads the addresses in `node.yaml` again. | `aFounderThatMovesIsLinkedWithoutARestartOfItsPeers` |
+
+The three cases of `CopiedClusterTest` failed before. We did not admit a node on trust when its name fails, since some name servers drop the name of a stopped original.
+
+**What cannot be told.** A copy in which only a founder's `peer` differs greets just like a node that reaches that founder through a proxy, and an unedited one like the original. `SiteTest.copyThatHasChangedOnlyOnePeerIsToldFromTheOriginal` is expected to fail.
+
+**Cost.** Nodes whose files differ on a founder open no new links with each other, so a move's edits belong together. A node that has never resolved a name, as at its first start on this release, still needs the name server.

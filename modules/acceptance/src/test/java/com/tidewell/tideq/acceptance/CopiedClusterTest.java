@@ -14,6 +14,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -61,6 +63,65 @@ class CopiedClusterTest {
     }
   }
 
+  /** Each of the two answers where the other has it, like a copy's node that took a free port. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, true"})
+  void aNodeThatHasTheFirstFounderElsewhereGetsNoLinkWithAThird(int founders, boolean endpointToo)
+      throws Exception {
+    try (var cluster = DevCluster.start(founders, "--shards", "1")) {
+      while (cluster.ids().size() < 3) cluster.join(newDir.resolve("n" + cluster.ids().size()));
+      DevCluster.await("they have met", () -> isUp(cluster, 3, 2) && isUp(cluster, 2, 3));
+      cluster.stop(2);
+      cluster.stop(1);
+      var moved = "127.0.0.1:" + FreePorts.take(1);
+      edit(cluster, 2, text -> text.replace(peerOf(cluster, 1), moved));
+      if (endpointToo)
+        edit(cluster, 2, text -> text.replace(cluster.endpoint(1).toString(), "http://new1:9324"));
+      cluster.restart(2);
+
+      var log = cluster.nodeDir(3).resolve("node.log");
+      var other = cluster.nodeDir(2).resolve("node.log");
+      DevCluster.await(
+          "one has refused the other",
+          () ->
+              read(log).contains("node 2 has a founder")
+                  || read(other).contains("node 3 has a founder"));
+
+      assertThat(isUp(cluster, 3, 2)).isFalse();
+    }
+  }
+
+  @Test
+  void aFounderThatMovesIsLinkedWithoutARestartOfItsPeers() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1")) {
+      cluster.stop(1);
+      var moved = "127.0.0.1:" + FreePorts.take(1);
+      for (int node : cluster.ids())
+        edit(cluster, node, text -> text.replace(peerOf(cluster, 1), moved));
+      cluster.restart(1);
+
+      DevCluster.await("both reach it", () -> isUp(cluster, 2, 1) && isUp(cluster, 3, 1));
+
+      assertThat(nodeIn("ListNodes", cluster, 2, 1).path("peer").asString()).isEqualTo(moved);
+    }
+  }
+
+  /** A copy whose founding.yaml was not edited: that names the original. */
+  @Test
+  void noNodeIsJoinedWithTheAddressOfAFounderThatIsElsewhere() throws Exception {
+    try (var cluster = DevCluster.start(1, "--shards", "1")) {
+      cluster.stop(1);
+      var moved = "127.0.0.1:" + FreePorts.take(1);
+      edit(cluster, 1, text -> text.replace(peerOf(cluster, 1), moved));
+      cluster.restart(1);
+      cluster.awaitReady(1);
+
+      assertThat(cluster.run("join", "127.0.0.1", "--dir", newDir, "--port=1").fails())
+          .contains("founding.yaml has node 1 at " + peerOf(cluster, 1), moved);
+      assertThat(cluster.admin("ListNodes", Map.of()).path("nodes")).hasSize(1);
+    }
+  }
+
   @Test
   void joinedNodesThatHaveMovedReachEachOther() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
@@ -75,9 +136,7 @@ class CopiedClusterTest {
                   .formatted(node, peer)));
 
       for (int node : moves.keySet()) cluster.stop(node);
-      cluster.stop(1);
       edit(cluster, 1, text -> text + setting);
-      cluster.restart(1);
       for (int node : moves.keySet()) {
         var old = peerOf(cluster, node);
         edit(cluster, node, text -> text.replace(old, moves.get(node)) + setting);

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster;
 
 import com.tidewell.tideq.api.Backend;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.NodeMemory.Share;
@@ -86,7 +87,7 @@ public final class Node {
       Network network) {
     var home = loops.getFirst();
     var raft = new RaftNode(spec.id(), storage, home, raftSettings);
-    var founders = spec.founders().stream().map(Founder::asMember).toList();
+    var founders = asMembers(spec.founders());
     var admission = new Admission(spec.id(), founders, raft.greeter());
     var peers = IntStream.range(0, loops.size()).mapToObj(network.join(admission)).toList();
     long requestBytes = spec.memory().bytes(Share.REQUESTS);
@@ -96,7 +97,7 @@ public final class Node {
             home,
             peers.getFirst(),
             founders,
-            spec.moved().stream().map(Founder::asMember).toList(),
+            asMembers(spec.moved()),
             spec.shards(),
             spec.cellSize(),
             CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()));
@@ -155,6 +156,15 @@ public final class Node {
   /** To be used on that lane's loop. */
   public Backend backend(int lane) {
     return backends.get(lane);
+  }
+
+  /** Replaces the addresses that its {@link NodeSpec} gave. Open links stay. */
+  public void relocate(List<Founder> founders, List<Founder> moved) {
+    catalog.topology().relocate(asMembers(founders), asMembers(moved));
+  }
+
+  private static List<Member> asMembers(List<Founder> nodes) {
+    return nodes.stream().map(Founder::asMember).toList();
   }
 
   /** Where to dial that node, if this one knows of it. */

@@ -6,6 +6,7 @@ import com.tidewell.tideq.server.warmup.WarmUp;
 import com.tidewell.tideq.storage.NodeStorage;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -37,11 +38,12 @@ public final class NodeProcess {
     this.config = config;
     var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail);
     heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()));
-    var addresses = new PeerAddresses();
+    var addresses = new PeerAddresses(new HostNames(nodeDir, InetAddress::getByName));
     server = new NodeServer(config, nodeDir, disk, addresses, NodeProcess::fail);
     node = server.node();
     addresses.learnFrom(node);
     var _ = server.servePeers();
+    new MoveWatch(nodeDir, config, node).start();
   }
 
   /** Makes the directory if need be, and refuses it if {@link #create} could not use it. */

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.server;
 
-import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.transport.Mesh;
@@ -13,9 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** Resolves peers' names in the background, so that a slow name server never stalls a loop. */
 final class PeerAddresses implements Mesh.AddressBook {
 
+  private final HostNames names;
   private final Map<String, InetSocketAddress> resolved = new ConcurrentHashMap<>();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Node node;
+
+  PeerAddresses(HostNames names) {
+    this.names = names;
+  }
 
   void learnFrom(Node node) {
     this.node = node;
@@ -27,11 +31,12 @@ final class PeerAddresses implements Mesh.AddressBook {
     var name = nameOf(peer);
     if (name == null) return null;
     var address = NodeConfig.address("peer", name);
-    if (InetAddresses.isInetAddress(address.getHost())) return resolve(address);
+    if (InetAddresses.isInetAddress(address.getHost()))
+      return new InetSocketAddress(address.getHost(), address.getPort());
     if (resolving.add(name)) {
       Thread.startVirtualThread(() -> {
-        var found = resolve(address);
-        if (!found.isUnresolved()) resolved.put(name, found);
+        var found = names.resolve(address.getHost());
+        if (found != null) resolved.put(name, new InetSocketAddress(found, address.getPort()));
         resolving.remove(name);
       });
     }
@@ -46,9 +51,5 @@ final class PeerAddresses implements Mesh.AddressBook {
   private @Nullable String nameOf(int peer) {
     var source = node;
     return source == null ? null : source.peerAddress(peer);
-  }
-
-  private static InetSocketAddress resolve(HostAndPort address) {
-    return new InetSocketAddress(address.getHost(), address.getPort());
   }
 }

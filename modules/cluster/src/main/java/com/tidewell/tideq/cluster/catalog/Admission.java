@@ -28,7 +28,7 @@ public final class Admission implements Greeter {
   }
 
   private final int self;
-  private final Site site;
+  private final Site firstSite;
   private final Greeter inner;
 
   /** Set late, since the catalog needs the network, and the network its greeter. */
@@ -38,7 +38,7 @@ public final class Admission implements Greeter {
 
   public Admission(int self, List<Member> founders, Greeter inner) {
     this.self = self;
-    site = Site.of(founders);
+    firstSite = Site.of(founders);
     this.inner = inner;
   }
 
@@ -52,18 +52,25 @@ public final class Admission implements Greeter {
   public Bytes greeting(int peer) {
     var known = revocations;
     long revision = known == null || known.isRemoved(peer) ? 0 : known.accessRevision();
-    return new Greeting(isRemoved(peer), revision, site, inner.greeting(peer)).toBytes();
+    return new Greeting(isRemoved(peer), revision, site(), inner.greeting(peer)).toBytes();
   }
 
-  /** A node whose address is known is called back there, which says more than its settings do. */
   @Override
   public @Nullable String objection(int peer, Bytes greeting) {
-    var known = topology;
-    if (known != null && known.peerAddress(peer) != null) return null;
-    return site.agreesWith(Greeting.decode(greeting).site, this::isRemoved)
+    return sharesSite(peer, Greeting.decode(greeting).site)
         ? null
-        : "node %d is unknown here, and has a founder at another address than this node has, so it may belong to a copy of the cluster. If nodes have moved, correct 'founders' in node.yaml"
+        : "node %d has a founder at another address than this node has, so one of the two may belong to a copy of the cluster. If nodes have moved, make 'founders' the same in every node.yaml"
             .formatted(peer);
+  }
+
+  /** A node whose address is known is also called back there. Any other has only its word. */
+  private boolean sharesSite(int peer, Site told) {
+    var own = site();
+    var known = topology;
+    if (known == null || known.peerAddress(peer) == null)
+      return own.agreesWith(told, this::isRemoved);
+    return own.agreesButForProxies(told, this::isRemoved)
+        && ((own.hasFounder(self) && own.hasFounder(peer)) || own.overlaps(told, this::isRemoved));
   }
 
   @Override
@@ -98,6 +105,11 @@ public final class Admission implements Greeter {
         return theirs.youAreRemoved || isRemoved(peer) || isRemoved(self) || meeting.isStale();
       }
     };
+  }
+
+  private Site site() {
+    var known = topology;
+    return known == null ? firstSite : Site.of(known.founders());
   }
 
   private boolean isRemoved(int node) {

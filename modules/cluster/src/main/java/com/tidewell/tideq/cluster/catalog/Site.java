@@ -9,51 +9,85 @@ import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
- * Where a node's settings say that the founders are. Nothing else tells a node that has just joined
- * from one that has joined a copy of the cluster, which has the same secret.
- *
- * @param addresses a hash of each, by founder
+ * Where a node's settings say that the founders are. A copy of the cluster has the same secret and
+ * IDs, and one of its nodes may even answer at the original's address while that is down. So this
+ * must keep such a node from linking with both.
  */
-record Site(SortedMap<Integer, Long> addresses) implements Encodable {
+record Site(SortedMap<Integer, Place> founders) implements Encodable {
+  /** A hash of each address. */
+  record Place(int peer, int endpoint) {}
+
+  private record Views(Place own, Place told) {
+    boolean agreeOnPeer() {
+      return own.peer == told.peer;
+    }
+  }
+
   /** A greeting is bounded. */
   private static final int MAX_FOUNDERS_TOLD = 64;
 
-  static Site of(List<Member> founders) {
-    var addresses = new TreeMap<Integer, Long>();
-    for (var founder : founders) {
-      addresses.put(
-          founder.id(), Hashing.farmHashFingerprint64().hashString(founder.peer(), UTF_8).asLong());
-    }
-    return new Site(addresses);
+  private static final Place NOWHERE = new Place(0, 0);
+
+  static Site of(List<Member> members) {
+    var founders = new TreeMap<Integer, Place>();
+    members.forEach(
+        each -> founders.put(each.id(), new Place(hash(each.peer()), hash(each.endpoint()))));
+    return new Site(founders);
   }
 
-  /**
-   * Whether both have the founders at the same addresses. Nobody edits that of a removed founder,
-   * so those count only if no other is left.
-   */
+  private static int hash(String address) {
+    return Hashing.farmHashFingerprint64().hashString(address, UTF_8).asInt();
+  }
+
+  boolean hasFounder(int node) {
+    return founders.containsKey(node);
+  }
+
+  /** Whether both dial every founder at the same address. */
   boolean agreesWith(Site told, IntPredicate isRemoved) {
-    var left = told.addresses.keySet().stream().filter(id -> !isRemoved.test(id)).toList();
-    return (left.isEmpty() ? told.addresses.keySet() : left)
-        .stream().allMatch(id -> Objects.equals(told.addresses.get(id), addresses.get(id)));
+    return views(told, isRemoved).allMatch(Views::agreeOnPeer);
+  }
+
+  /** Whether both dial some founder at the same address. */
+  boolean overlaps(Site told, IntPredicate isRemoved) {
+    return views(told, isRemoved).anyMatch(Views::agreeOnPeer);
+  }
+
+  /** Whether no founder has two places. A proxy between nodes changes only where it is dialled. */
+  boolean agreesButForProxies(Site told, IntPredicate isRemoved) {
+    return views(told, isRemoved)
+        .allMatch(views -> views.agreeOnPeer() || views.own.endpoint == views.told.endpoint);
+  }
+
+  /** Nobody edits the addresses of a removed founder, so those count only if no other is left. */
+  private Stream<Views> views(Site told, IntPredicate isRemoved) {
+    var all = told.founders.entrySet();
+    var left = all.stream().filter(founder -> !isRemoved.test(founder.getKey())).toList();
+    return (left.isEmpty() ? all : left)
+        .stream()
+            .map(each -> new Views(founders.getOrDefault(each.getKey(), NOWHERE), each.getValue()));
   }
 
   @Override
   public void encode(Encoder out) {
     out.list(
-        addresses.entrySet().stream().limit(MAX_FOUNDERS_TOLD).toList(),
-        (to, founder) -> to.number(founder.getKey()).fixed64(founder.getValue()));
+        founders.entrySet().stream().limit(MAX_FOUNDERS_TOLD).toList(),
+        (to, each) ->
+            to.number(each.getKey())
+                .fixed32(each.getValue().peer)
+                .fixed32(each.getValue().endpoint));
   }
 
   static Site decode(Decoder in) {
-    var addresses = new TreeMap<Integer, Long>();
-    in.list(from -> Map.entry(from.smallNumber(), from.fixed64()))
-        .forEach(founder -> addresses.put(founder.getKey(), founder.getValue()));
-    return new Site(addresses);
+    var founders = new TreeMap<Integer, Place>();
+    in.list(from -> Map.entry(from.smallNumber(), new Place(from.fixed32(), from.fixed32())))
+        .forEach(founder -> founders.put(founder.getKey(), founder.getValue()));
+    return new Site(founders);
   }
 }

@@ -30,7 +30,7 @@ public final class Topology implements Exchange.AddressBook {
   private final NavigableMap<Integer, Member> founders = new TreeMap<>();
 
   /** The nodes whose addresses this node's own settings give. They may differ from node to node. */
-  private final Map<Integer, Member> located = new HashMap<>();
+  private volatile Map<Integer, Member> located;
 
   private final List<Placement> first;
   private final int cellSize;
@@ -42,8 +42,7 @@ public final class Topology implements Exchange.AddressBook {
 
   Topology(List<Member> founders, List<Member> moved, int shards, int cellSize, Tables tables) {
     founders.forEach(founder -> this.founders.put(founder.id(), founder));
-    moved.forEach(node -> located.put(node.id(), node));
-    located.putAll(this.founders);
+    located = byId(founders, moved);
     this.first = FirstPlacement.of(founders, shards, cellSize);
     this.cellSize = cellSize;
     this.tables = tables;
@@ -51,6 +50,23 @@ public final class Topology implements Exchange.AddressBook {
         Hashing.farmHashFingerprint64()
             .hashBytes(new Encoder(64).list(first).toBytes().asBuffer())
             .asLong();
+  }
+
+  /** Takes only their addresses. */
+  public void relocate(List<Member> founders, List<Member> moved) {
+    located = byId(founders, moved);
+  }
+
+  private static Map<Integer, Member> byId(List<Member> founders, List<Member> moved) {
+    var nodes = new HashMap<Integer, Member>();
+    moved.forEach(node -> nodes.put(node.id(), node));
+    founders.forEach(node -> nodes.put(node.id(), node));
+    return nodes;
+  }
+
+  /** As they were at the founding, but where they are now. */
+  List<Member> founders() {
+    return founders.values().stream().map(this::located).toList();
   }
 
   @Override
@@ -130,7 +146,8 @@ public final class Topology implements Exchange.AddressBook {
   /** Removed nodes too. */
   public @Nullable Member member(int node) {
     var changed = tables.members.get(node);
-    return changed != null ? located(changed) : founders.get(node);
+    var member = changed != null ? changed : founders.get(node);
+    return member == null ? null : located(member);
   }
 
   private Member located(Member member) {

@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,18 @@ class SiteTest {
   @Test
   void copyThatKeepsOneAddressIsToldFromTheOriginal() {
     assertThat(original.agreesWith(at("new1", "new2", "old3"), _ -> false)).isFalse();
+  }
+
+  @Test
+  void proxiesBetweenFoundersMakeNoCopy() {
+    assertThat(original.agreesButForProxies(at("old1", "proxy2", "proxy3"), _ -> false)).isTrue();
+  }
+
+  /** A founder that reaches the first through a proxy says just the same. */
+  @Test
+  @KnownBug("A copy's node that takes the address of a stopped original can act on the original")
+  void copyThatHasChangedOnlyOnePeerIsToldFromTheOriginal() {
+    assertThat(original.agreesButForProxies(at("new1", "old2", "old3"), _ -> false)).isFalse();
   }
 
   @Test

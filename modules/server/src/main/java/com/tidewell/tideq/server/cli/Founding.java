@@ -129,6 +129,19 @@ record Founding(
         "founding.yaml and the cluster file belong to different clusters");
   }
 
+  /** A copy of a cluster has its keys too, and a new node joins whichever it dials. */
+  void requireAddressesOf(Tideq cluster) {
+    for (var node : cluster.admin("ListNodes", Map.of()).path("nodes")) {
+      var peer = node.path("peer").asString();
+      for (var founder : founders) {
+        UserException.require(
+            founder.id() != node.path("id").asInt() || founder.peer().equals(peer),
+            "founding.yaml has node %d at %s, and the cluster has it at %s. The new node could join a copy of this cluster, or its original. Correct 'founders' in founding.yaml."
+                .formatted(founder.id(), founder.peer(), peer));
+      }
+    }
+  }
+
   /** A forgotten or misspelt zone would silently put two replicas where they fail together. */
   private void requireFitting(Hosts.Host host) {
     for (var founder : founders) {

@@ -102,6 +102,7 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
         replaces == null || cluster.nodes().stream().anyMatch(node -> node.id() == replaces),
         "--replaces: the cluster file has no node " + replaces);
     founding.requireOf(tideq());
+    founding.requireAddressesOf(tideq());
     var config = founding.config(1, host);
     if (zone != null) confirmIfNew(zone);
     NodeProcess.requireUnused(dir, config);

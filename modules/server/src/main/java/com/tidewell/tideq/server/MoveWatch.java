@@ -1,0 +1,67 @@
+package com.tidewell.tideq.server;
+
+import com.tidewell.tideq.cluster.Founder;
+import com.tidewell.tideq.cluster.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the addresses in {@code node.yaml}. A node that has moved has no links until its peers
+ * know where it is, so they could not restart to learn that without losing their majority.
+ */
+final class MoveWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveWatch.class);
+  private static final long PERIOD_SECONDS = 2;
+
+  private final Path nodeDir;
+  private final Node node;
+  private NodeConfig inUse;
+  private @Nullable String lastProblem;
+
+  MoveWatch(Path nodeDir, NodeConfig config, Node node) {
+    this.nodeDir = nodeDir;
+    this.node = node;
+    inUse = config;
+  }
+
+  void start() {
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("moves").daemon().factory())
+            .scheduleWithFixedDelay(this::look, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void look() {
+    try {
+      follow(NodeConfig.read(nodeDir));
+      lastProblem = null;
+    } catch (IOException | UserException e) {
+      if (!Objects.equals(e.getMessage(), lastProblem))
+        LOG.warn("The node keeps the addresses that it has: {}", e.getMessage());
+      lastProblem = e.getMessage();
+    }
+  }
+
+  private void follow(NodeConfig read) {
+    UserException.require(
+        read.id() == inUse.id()
+            && read.secret().equals(inUse.secret())
+            && foundersIds(read).equals(foundersIds(inUse)),
+        NodeConfig.file(nodeDir) + " now has another id, secret or set of founders");
+    if (read.founding().equals(inUse.founding()) && read.moved().equals(inUse.moved())) return;
+    inUse = read;
+    node.relocate(read.founding(), read.moved());
+    LOG.info("The node has taken up the addresses in {}", NodeConfig.file(nodeDir));
+  }
+
+  private static List<Integer> foundersIds(NodeConfig config) {
+    return config.founding().stream().map(Founder::id).sorted().toList();
+  }
+}
