@@ -11,3 +11,5 @@
 **Test.** `ClusterFileTest.renamedFileOutlastsAPowerCut` failed before.
 
 **Cost.** One more sync for each such file.
+
+**The fix made a backup fail** in a folder that may be written and not listed, as an independent tester found. Such a folder cannot be opened, and is now left unsynced, as before. `FoldersTest` shows it with a faked refusal.

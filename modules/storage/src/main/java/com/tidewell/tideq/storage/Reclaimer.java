@@ -180,11 +180,11 @@ final class Reclaimer {
    */
   private void startEvacuation() {
     mayPassLimit &= room.isFull();
-    long roomBytes = (mayPassLimit ? room.deviceBytes() : room.bytes()) / 2;
     var moves = new ArrayDeque<Move>();
     var mending = nextToMend();
     long takenBytes = 0;
     for (var sparse : mending != null ? List.of(mending) : sparseSegments()) {
+      long roomBytes = roomFor(sparse) / 2;
       // The first may be larger than today's segments.
       long budgetBytes = takenBytes == 0 ? roomBytes : Math.min(settings.segmentBytes(), roomBytes);
       if (mending == null && takenBytes + sparse.liveBytes > budgetBytes) continue;
@@ -198,6 +198,12 @@ final class Reclaimer {
       }
     }
     evacuateNext(moves);
+  }
+
+  /** The reserve suits today's segments. One from before a limit was lowered may never fit it. */
+  private long roomFor(Sparse sparse) {
+    boolean isOversized = sparse.liveBytes + sparse.deadBytes > settings.segmentBytes();
+    return mayPassLimit || (isOversized && room.isFull()) ? room.deviceBytes() : room.bytes();
   }
 
   private @Nullable Sparse nextToMend() {

@@ -132,6 +132,46 @@ class ReclaimTest {
   @ParameterizedTest
   @CsvSource({"4096, 2048, 4", "560, 512, 2", "560, 512, 1"})
   void nodeThatStartsPastALoweredLimitGetsRoomBack(int logKb, int limitKb, int removedPerKept) {
+    var history = fillAndPurge(logKb, removedPerKept);
+
+    node.startWith(SETTINGS.withMaxDiskBytes(limitKb << 10));
+
+    assertThat(node.storage.isExhausted()).isTrue();
+    assertGetsRoomBack(history);
+  }
+
+  @Test
+  void nodeWhoseOldSegmentsDoNotFitItsReserveGetsRoomBack() {
+    node.startWith(withSegmentsOf(256 << 10));
+    var history = fillAndPurge(512, 1);
+
+    node.startWith(SETTINGS.withMaxDiskBytes(node.storage.stats().logBytes() * 6 / 5));
+
+    assertThat(node.storage.stats().full()).isTrue();
+    assertThat(node.storage.isExhausted()).isFalse();
+    assertGetsRoomBack(history);
+  }
+
+  private static StorageSettings withSegmentsOf(int bytes) {
+    return new StorageSettings(
+        SETTINGS.blockBytes(),
+        SETTINGS.chunkBytes(),
+        SETTINGS.logCacheBytes(),
+        SETTINGS.pageCacheBytes(),
+        SETTINGS.unsavedPageBytes(),
+        bytes,
+        SETTINGS.checkpointMillis(),
+        SETTINGS.checkpointBytes(),
+        SETTINGS.keepBytes(),
+        SETTINGS.reserveBytes(),
+        SETTINGS.maxDiskBytes(),
+        SETTINGS.evacuateAfterMillis(),
+        SETTINGS.readers(),
+        SETTINGS.directWrites());
+  }
+
+  /** Gives the history of the group whose records are kept. */
+  private Shelf.History fillAndPurge(int logKb, int removedPerKept) {
     var history = new Shelf.History();
     var kept = new Shelf(node.group(1), history);
     var purged = new Shelf(node.group(2), new Shelf.History());
@@ -142,10 +182,11 @@ class ReclaimTest {
     }
     while (purged.size() > 0) purged.remove(node.simulation.random());
     node.checkpoint(2);
+    return history;
+  }
 
-    node.startWith(SETTINGS.withMaxDiskBytes(limitKb << 10));
-    assertThat(node.storage.isExhausted()).isTrue();
-    kept = new Shelf(node.group(1), history);
+  private void assertGetsRoomBack(Shelf.History history) {
+    var kept = new Shelf(node.group(1), history);
     node.group(2).replay((_, _) -> {});
     node.simulation.runFor(120_000);
 
