@@ -265,8 +265,6 @@ The reviewer changed one check: `StallBound` [sets clocks right first](what-the-
 Restarting nodes only if none had the right time, as that tester proposed, was wrong in turn. In seed 949 of `f4e6f2f5` all had slept and one had restarted since, so its peers were rightly 10 s behind.
 So the restarts stay, and a new check comes before them: all nodes' shared counts must agree within 0.9 s. With the same planted bug it fails 13 of 300 seeds, and without it none of 1,200. Nobody else has checked this version yet.
 
-It now restarts nodes only if none has the right time, as that tester proposed.
-
 ## Links, clocks and a lowered limit
 
 Someone who wrote none of these changes reviewed them.
