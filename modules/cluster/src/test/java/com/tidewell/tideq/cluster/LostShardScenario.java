@@ -7,10 +7,12 @@ import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Five nodes with a queue on each of two shards. Shard 1, on nodes 1, 4 and 5, loses two disks. */
 abstract class LostShardScenario {
@@ -78,6 +80,23 @@ abstract class LostShardScenario {
   final void acceptLoss() {
     loseBothDisks();
     cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+  }
+
+  /** It leaves nodes 1, 2 and 3 down. */
+  final void letNodeOneMissTheCopy() {
+    // Without the catalog the salvage waits.
+    cluster.kill(2, 3);
+    cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
+    cluster.kill(1);
+    cluster.starve(1, Groups.stream(SHARD));
+  }
+
+  final boolean isRebuilt(int node) {
+    var shard = cluster.node(node).shards().getLast();
+    return Stream.of(shard.stream().replica().status(), shard.state().replica().status())
+        .allMatch(status ->
+            !status.suspect()
+                && status.members().stream().filter(member -> member.voter()).count() == 3);
   }
 
   final void awaitSalvage() {

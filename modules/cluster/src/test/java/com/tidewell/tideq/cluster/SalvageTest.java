@@ -13,7 +13,6 @@ import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,28 +206,6 @@ class SalvageTest extends LostShardScenario {
   }
 
   @Test
-  @KnownBug("A second loss soon after accept-loss can bring back deleted messages")
-  void secondLossBringsBackNothingThatTheSurvivorsStateStoreKnowsToBeDeleted() {
-    send(lost, 3);
-    cluster.simulation.runFor(500);
-    acceptLoss();
-    letNodeOneMissTheCopy();
-    cluster.start(1, 2, 3);
-    awaitSalvage();
-    var held = call(lost, new Call.Receive(3, 600, 0, 7, false)).messages();
-    var receipts = held.stream().map(each -> new Receipt(each.sequence(), each.claim())).toList();
-    call(lost, new Call.Delete(receipts));
-    cluster.simulation.runFor(1_000);
-
-    cluster.kill(4, 5);
-    cluster.feedAll();
-    acceptLoss();
-    awaitSalvage();
-
-    assertThat(cluster.drain(2, queue(lost))).isEmpty();
-  }
-
-  @Test
   void secondLossDuringTheCopyLosesNothingThatTheSurvivorHolds() {
     var jobs = send(lost, 1_600, 0, "x".repeat(20_000));
     long old = queue(lost).parts().getFirst().subject();
@@ -272,23 +249,6 @@ class SalvageTest extends LostShardScenario {
     assertThat(numbers(cluster.drain(2, queue(lost)))).isEqualTo(numbers(jobs));
     var survivor = cluster.node(1).shards().getLast().stream();
     cluster.eventually(30_000, () -> survivor.releasedThrough(old) == jobs.size());
-  }
-
-  /** It leaves nodes 1, 2 and 3 down. */
-  private void letNodeOneMissTheCopy() {
-    // Without the catalog the salvage waits.
-    cluster.kill(2, 3);
-    cluster.simulation.runUntil(() -> isRebuilt(4) && isRebuilt(5));
-    cluster.kill(1);
-    cluster.starve(1, Groups.stream(SHARD));
-  }
-
-  private boolean isRebuilt(int node) {
-    var shard = cluster.node(node).shards().getLast();
-    return Stream.of(shard.stream().replica().status(), shard.state().replica().status())
-        .allMatch(status ->
-            !status.suspect()
-                && status.members().stream().filter(member -> member.voter()).count() == 3);
   }
 
   private static List<String> numbers(List<String> jobs) {

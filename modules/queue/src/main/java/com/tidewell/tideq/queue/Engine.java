@@ -58,6 +58,15 @@ public interface Engine {
      * undone some of that copy and this has yet to be made good. Otherwise empty.
      */
     List<Long> doubtedCopiesOf(Part part);
+
+    /** The subject that a salvage has chosen for this one, that one's, and so on. */
+    List<Long> heirsOf(long subject);
+
+    /**
+     * Whether a salvage may copy to it though a second loss has closed it. One of its sequence
+     * numbers can then have stood for two messages.
+     */
+    boolean isRefilled(long subject);
   }
 
   /** A call that has not been answered. It is another call's once this one has been. */

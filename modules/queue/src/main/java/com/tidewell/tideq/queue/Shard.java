@@ -87,6 +87,10 @@ final class Shard implements Views.Observer {
     return stores;
   }
 
+  Engine.Names names() {
+    return names;
+  }
+
   Quota openReceives() {
     return openReceives;
   }

@@ -2,8 +2,12 @@ package com.tidewell.tideq.queue;
 
 /** Where a subject's records lie in the state store: each subject has two spaces. */
 final class Spaces {
-  /** The only key of a profile space. */
+  /** The other keys of a profile space hold the {@link Lineage} of a salvaged subject. */
   static final long PROFILE_KEY = 1;
+
+  static final long OWN_FLOOR_KEY = 2;
+
+  private static final int SEQUENCE_BITS = 48;
 
   private Spaces() {}
 
@@ -15,6 +19,10 @@ final class Spaces {
   /** Holds the {@link Profile}, out of reach of the floor that a purge raises. */
   static long profile(long subject) {
     return subject << 1 | 1;
+  }
+
+  static long stretchKey(int generation, long lastSequence) {
+    return (long) generation << SEQUENCE_BITS | lastSequence;
   }
 
   static boolean isProfile(long space) {

@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.Replica;
@@ -141,7 +142,20 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
         listener);
   }
 
-  private Profile profile(long subject) {
+  /** Adds a record beside the profile, unless the key has one. False means "not known". */
+  void note(long subject, long key, Encodable value, Consumer<Boolean> done) {
+    state.put(
+        Spaces.profile(subject),
+        key,
+        0,
+        value,
+        /* pinned= */ false,
+        position(stream.replica()),
+        Replica.NO_DEADLINE,
+        WriteListener.of(outcome -> done.accept(!(outcome instanceof WriteOutcome.Failed))));
+  }
+
+  Profile profile(long subject) {
     var seen = state.get(Spaces.profile(subject), Spaces.PROFILE_KEY);
     return seen == null ? Profile.NONE : Profile.of(seen);
   }

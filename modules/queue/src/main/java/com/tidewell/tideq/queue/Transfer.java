@@ -6,6 +6,8 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * <p>The old subject is sealed, and its task and moves have ended, before a message is copied. So
  * nothing comes or goes by another way. Its floor follows the copy, which so needs little room.
  *
- * <p>A second loss can leave that floor ahead of the copy. The stream alone then says what is left.
+ * <p>A second loss can leave that floor ahead of the copy. The stream then says what is left, and
+ * the {@link Lineage} which of that was deleted.
  */
 public final class Transfer {
   private static final Logger LOG = LoggerFactory.getLogger(Transfer.class);
@@ -40,6 +43,7 @@ public final class Transfer {
 
   private final Shard shard;
   private final Stores stores;
+  private final Lineage lineage;
   private final long from;
   private final long to;
   private final Rules rules;
@@ -47,6 +51,7 @@ public final class Transfer {
   Transfer(Shard shard, long from, long to, Rules rules) {
     this.shard = shard;
     this.stores = shard.stores();
+    this.lineage = new Lineage(stores, shard.names());
     this.from = from;
     this.to = to;
     this.rules = rules;
@@ -59,7 +64,7 @@ public final class Transfer {
       return;
     }
     stores.barriers(passed -> {
-      if (!passed || !shard.leads() || !stores.areConsistent()) {
+      if (!passed || !shard.leads() || !stores.areConsistent() || !mayFill()) {
         done.accept(Outcome.WAITING);
         return;
       }
@@ -69,6 +74,10 @@ public final class Transfer {
       else if (old.isRedriving() || old.departures() != null) done.accept(Outcome.WAITING);
       else new Page(old, skipsUnreadable, done).copy();
     });
+  }
+
+  private boolean mayFill() {
+    return !shard.names().isClosed(shard.part(to)) || shard.names().isRefilled(to);
   }
 
   private boolean isReady() {
@@ -100,10 +109,13 @@ public final class Transfer {
                         .withDelaysFrom(1)
                         .withArrivalsFrom(1),
                 ifSure(seal, done));
-    stores.updateProfile(
-        from,
-        profile -> profile.configured(to, rules, /* isHeld= */ false),
-        ifSure(configureFresh, done));
+    Runnable configureOld =
+        () ->
+            stores.updateProfile(
+                from,
+                profile -> profile.configured(to, rules, /* isHeld= */ false),
+                ifSure(configureFresh, done));
+    lineage.noteFloor(from, to, ifSure(configureOld, done));
   }
 
   private Consumer<Boolean> ifSure(Runnable next, Consumer<Outcome> done) {
@@ -121,6 +133,9 @@ public final class Transfer {
     /** Each has the tag that its copy is to have. */
     private final List<Stores.Entry> entries = new ArrayList<>();
 
+    /** What lies between this and the first entry has been released. */
+    private long after;
+
     private long first;
     private long through;
     private long bytes;
@@ -134,12 +149,12 @@ public final class Transfer {
 
     void copy() {
       old.catchUpWithTime();
-      long after = shard.lastSurelyCopied(from);
+      after = shard.lastSurelyCopied(from);
       if (after == SequenceSet.NONE)
         after = Math.max(old.floor(), stores.stream().lastNumber(to, from));
       stores.stream().scan(from, after, this);
-      if (steps == 0) done.accept(Outcome.COMPLETE);
-      else if (entries.isEmpty()) close();
+      if (steps == 0) complete();
+      else if (entries.isEmpty()) passOver();
       else stores.readBodies(from, entries, this::append);
     }
 
@@ -148,7 +163,7 @@ public final class Transfer {
       if (steps == 0) first = sequence;
       through = sequence;
       var state = old.stateOf(sequence);
-      boolean isUnknown = sequence <= old.floor();
+      boolean isUnknown = sequence <= old.floor() && !lineage.isGone(from, sequence);
       if (state != null || isUnknown) {
         long dueMillis = timeMillis + Tag.delaySeconds(tag) * 1000L;
         long leftMillis =
@@ -193,8 +208,37 @@ public final class Transfer {
               from,
               messages,
               Replica.NO_DEADLINE,
-              outcomes ->
-                  stored.accept(outcomes.stream().allMatch(StreamOutcome.Done.class::isInstance)));
+              outcomes -> {
+                if (unreadable == 0 && shard.leads()) noteCopies(outcomes);
+                stored.accept(outcomes.stream().allMatch(StreamOutcome.Done.class::isInstance));
+              });
+    }
+
+    /** Only if this attempt has stored them all, since a duplicate has no number. */
+    private void noteCopies(List<StreamOutcome> outcomes) {
+      if (!(outcomes.getFirst() instanceof StreamOutcome.Done firstCopy)) return;
+      var copied = new LongArrayList();
+      for (int i = 0; i < entries.size(); i++) {
+        if (!outcomes.get(i).equals(new StreamOutcome.Done(firstCopy.sequence() + i, false)))
+          return;
+        copied.add(entries.get(i).sequence());
+      }
+      note(through, firstCopy.sequence(), copied);
+    }
+
+    private void passOver() {
+      note(through, 0, LongList.of());
+      close();
+    }
+
+    private void complete() {
+      long last = stores.stream().last(from);
+      if (after < last) note(last, 0, LongList.of());
+      done.accept(Outcome.COMPLETE);
+    }
+
+    private void note(long last, long firstCopy, LongList copied) {
+      lineage.noteCopied(from, new Lineage.Stretch(after + 1, last, to, firstCopy, copied));
     }
 
     /** After a second loss the floor is ignored, so what was passed over must leave the stream. */

@@ -177,8 +177,8 @@ final class Views implements Stream.Listener, StateStore.Listener {
 
   @Override
   public void written(Change change) {
-    if (Spaces.isProfile(change.space())) profileWritten(change);
-    else messageWritten(change);
+    if (!Spaces.isProfile(change.space())) messageWritten(change);
+    else if (change.key() == Spaces.PROFILE_KEY) profileWritten(change);
   }
 
   @Override

@@ -67,6 +67,16 @@ final class SimulatedShards {
         }
 
         @Override
+        public List<Long> heirsOf(long subject) {
+          return List.of();
+        }
+
+        @Override
+        public boolean isRefilled(long subject) {
+          return false;
+        }
+
+        @Override
         public List<Long> doubtedCopiesOf(Part part) {
           return List.of();
         }

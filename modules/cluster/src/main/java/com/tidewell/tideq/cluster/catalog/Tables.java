@@ -60,6 +60,9 @@ public final class Tables {
   public final Table<Long, Salvage> heirs =
       new Table<>(40, NUMBER, Encoder::value, Salvage::decode);
 
+  /** By heir, the subject whose copy to it went on after a second loss had closed it. */
+  public final Table<Long, Long> refills = new Table<>(42, NUMBER, NUMBER);
+
   /** The shards that have ever weighed other than the average. */
   public final Table<Integer, Weight> weights =
       new Table<>(10, ID, new Codec<>(Encoder::value, Weight::decode));
@@ -94,6 +97,7 @@ public final class Tables {
           budgets,
           salvages,
           heirs,
+          refills,
           adminKeys,
           recentCalls,
           markers,

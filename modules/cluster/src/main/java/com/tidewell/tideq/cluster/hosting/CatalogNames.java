@@ -54,17 +54,27 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
   @Override
   public List<Long> doubtedCopiesOf(Part part) {
     if (!isClosed(part)) return List.of();
-    var copies = new ArrayList<Long>();
-    boolean isUnfinished = index.withSubject(part.subject()) != null;
-    boolean isDoubted = false;
-    for (var next = tables.heirs.get(part.subject());
+    var copies = heirsOf(part.subject());
+    var closed = copies.stream().filter(copy -> isClosed(new Part(part.shard(), copy))).toList();
+    boolean isUnfinished =
+        index.withSubject(part.subject()) != null
+            || closed.stream().anyMatch(copy -> index.withSubject(copy) != null);
+    return !closed.isEmpty() && isUnfinished ? copies : List.of();
+  }
+
+  @Override
+  public List<Long> heirsOf(long subject) {
+    var heirs = new ArrayList<Long>();
+    for (var next = tables.heirs.get(subject);
         next != null;
         next = tables.heirs.get(next.fresh().subject())) {
-      copies.add(next.fresh().subject());
-      if (!isClosed(next.fresh())) break;
-      isDoubted = true;
-      isUnfinished |= index.withSubject(next.fresh().subject()) != null;
+      heirs.add(next.fresh().subject());
     }
-    return isDoubted && isUnfinished ? copies : List.of();
+    return heirs;
+  }
+
+  @Override
+  public boolean isRefilled(long subject) {
+    return tables.refills.get(subject) != null;
   }
 }

@@ -145,6 +145,8 @@ final class Salvager {
       }
     } else if (isBeingDeleted(queue)) {
       done.run();
+    } else if (isClosed(fresh) && tables.refills.get(fresh.subject()) == null) {
+      write.accept(List.of(tables.refills.put(fresh.subject(), subject)));
     } else {
       // If a second loss has closed the fresh subject too, it is filled first and salvaged next.
       var parts = queue.parts().stream().map(part -> part.equals(old) ? fresh : part).toList();
