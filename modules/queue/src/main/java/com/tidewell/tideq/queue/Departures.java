@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.tidewell.tideq.api.Part;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
@@ -7,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A queue's moves that have begun and not ended, in their order for each target. */
 final class Departures {
@@ -20,6 +23,9 @@ final class Departures {
   /** Those that a redrive task has begun. */
   private final SequenceSet redriven = new SequenceSet();
 
+  /** The shards that those go to. */
+  private final Multiset<Integer> redriveShards = HashMultiset.create(1);
+
   /** Visible messages that are due to move too, and wait for the tenant to have memory for that. */
   final SequenceSet waiting = new SequenceSet();
 
@@ -31,8 +37,8 @@ final class Departures {
     return sequences.isEmpty();
   }
 
-  boolean includeARedrive() {
-    return !redriven.isEmpty();
+  Set<Integer> redriveShards() {
+    return redriveShards.elementSet();
   }
 
   long heapBytes() {
@@ -58,7 +64,10 @@ final class Departures {
   }
 
   void add(Part target, long number, long sequence, boolean isRedrive) {
-    if (isRedrive) redriven.add(sequence);
+    if (isRedrive && !redriven.contains(sequence)) {
+      redriven.add(sequence);
+      redriveShards.add(target.shard());
+    }
     lanes.computeIfAbsent(target, _ -> new Long2LongRBTreeMap()).put(number, sequence);
     sequences.add(sequence);
   }
@@ -67,6 +76,7 @@ final class Departures {
     var lane = lanes.get(target);
     if (lane != null && lane.remove(number) != 0 && lane.isEmpty()) lanes.remove(target);
     sequences.remove(sequence);
+    if (redriven.contains(sequence)) redriveShards.remove(target.shard());
     redriven.remove(sequence);
   }
 }

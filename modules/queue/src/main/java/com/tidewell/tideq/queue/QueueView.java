@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Prefetchable;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,12 +112,19 @@ final class QueueView extends CommittedView implements Prefetchable {
       pickInGroups(max, last, picked);
       return;
     }
-    while (picked.size() < max) {
-      long sequence = nextVisible(pickFrom);
-      if (sequence > last) break;
-      if (!isReserved(sequence) && !isMovePutOff(sequence)) picked.add(sequence);
-      pickFrom = sequence + 1;
-    }
+    pickFrom = pickInOrder(pickFrom, last, max, picked);
+  }
+
+  /** The same in a standard queue, among the messages after that one. */
+  void pickBetween(long after, long through, int max, LongList picked) {
+    picked.clear();
+    pickInOrder(Math.max(after + 1, pickFrom), Math.min(through, lastSequence()), max, picked);
+  }
+
+  /** The shards that have yet to confirm a move which a task has begun. */
+  Set<Integer> shardsAwaitedByRedrive() {
+    var departures = departures();
+    return departures == null ? Set.of() : departures.redriveShards();
   }
 
   /** Whether the last pick stopped looking to keep its turn short, so that more may be found. */
@@ -235,6 +243,18 @@ final class QueueView extends CommittedView implements Prefetchable {
   void discard() {
     discarded = true;
     setCharge(0);
+  }
+
+  /** Returns where to go on. */
+  @CanIgnoreReturnValue
+  private long pickInOrder(long from, long last, int max, LongList picked) {
+    while (picked.size() < max) {
+      long sequence = nextVisible(from);
+      if (sequence > last) break;
+      if (!isReserved(sequence) && !isMovePutOff(sequence)) picked.add(sequence);
+      from = sequence + 1;
+    }
+    return from;
   }
 
   /** The oldest live message is the first of its group, whichever that is. */

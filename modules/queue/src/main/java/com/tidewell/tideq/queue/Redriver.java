@@ -42,6 +42,7 @@ final class Redriver {
     long pickedMillis;
     int rereads;
     @Nullable OtherParts others;
+    final Detour detour = new Detour();
 
     /** The ID of a task that a gateway has seen on all its parts. */
     long seenOnAll;
@@ -121,16 +122,31 @@ final class Redriver {
     boolean hasLostAPart = hasLostAPart(subject, task);
     if (current && !hasLostAPart)
       others(subject, task).tell(subject, task, stores.loop().nowMillis());
-    var departures = view.departures();
-    if (!current || (departures != null && departures.includeARedrive())) {
+    boolean isEnding = task.status() == Status.CANCELLING || hasLostAPart;
+    if (!current || (awaitsMoves(view) && (isEnding || !mayGoAround(view, task)))) {
       stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
-    } else if (task.status() == Status.CANCELLING || hasLostAPart) {
+    } else if (isEnding) {
       end(subject, task, Status.CANCELLED);
     } else if (pauseLeftMillis > 0 && hasMoreToMove(view, task)) {
       stepAfter(pauseLeftMillis, subject);
     } else {
       takeTurn(view, task);
     }
+  }
+
+  private static boolean awaitsMoves(QueueView view) {
+    return !view.shardsAwaitedByRedrive().isEmpty();
+  }
+
+  /**
+   * Whether the moves under way are this task's, all wait for silent shards, and other messages may
+   * have other sources. A FIFO queue is not searched out of order.
+   */
+  private boolean mayGoAround(QueueView view, Redrive task) {
+    return task.destination() == null
+        && task.moved() > 0
+        && !view.isFifo()
+        && view.shardsAwaitedByRedrive().stream().allMatch(memory::isSilent);
   }
 
   /** A salvaged part has forgotten the task, and would begin it anew. So every part ends it. */
@@ -189,10 +205,11 @@ final class Redriver {
     long left = task.toMove() - task.moved() - progress.unreadable.size();
     long max = Math.min(left, takeAllowance(progress, task));
     var picked = new LongArrayList();
-    if (max > 0) view.pickThrough(task.lastSequence(), (int) max, picked);
+    if (max > 0) progress.detour.pick(view, task.lastSequence(), (int) max, picked);
     if (picked.isEmpty()) {
       if (max > 0 && view.hasMoreToSearch()) stepAfter(WAIT_MILLIS, view.subject());
-      else if (max > 0 && progress.unreadable.isEmpty() && mayYetPick(view, task))
+      else if (awaitsMoves(view)
+          || (max > 0 && progress.unreadable.isEmpty() && mayYetPick(view, task)))
         stepAfter(HELD_UP_MILLIS, view.subject());
       else endPass(view.subject(), task, progress);
       return false;
@@ -251,6 +268,7 @@ final class Redriver {
       List<Candidate> candidates,
       List<@Nullable Bytes> bodies,
       Runnable ended) {
+    var movers = new ArrayList<Candidate>();
     var targets = new ArrayList<Part>();
     boolean hasNoSource = false;
     for (int i = 0; i < candidates.size() && !hasNoSource; i++) {
@@ -260,15 +278,22 @@ final class Redriver {
         break;
       }
       var target = target(view, task, Envelope.open(candidates.get(i).tag(), body));
-      if (target == null) hasNoSource = true;
-      else targets.add(target);
+      if (target == null) {
+        hasNoSource = true;
+      } else if (!view.shardsAwaitedByRedrive().contains(target.shard())) {
+        movers.add(candidates.get(i));
+        targets.add(target);
+      } else if (movers.isEmpty()) {
+        running.get(view.subject()).detour.passOver(candidates.get(i).sequence(), target.shard());
+      }
     }
     if (!targets.isEmpty()) {
-      move(view.subject(), task, candidates, targets, ended);
+      move(view.subject(), task, movers, targets, ended);
       return;
     }
     ended.run();
-    if (hasNoSource) end(view.subject(), task, Status.FAILED_NO_SOURCE);
+    if (hasNoSource && awaitsMoves(view)) stepAfter(HELD_UP_MILLIS, view.subject());
+    else if (hasNoSource) end(view.subject(), task, Status.FAILED_NO_SOURCE);
     else stepAfter(WAIT_MILLIS, view.subject());
   }
 

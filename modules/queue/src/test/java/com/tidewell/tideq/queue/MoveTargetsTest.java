@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import static com.tidewell.tideq.queue.SimulatedShards.FIFO;
 import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
 import static com.tidewell.tideq.queue.TestQueue.bodies;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.queue.TestQueue.Tally;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
@@ -113,7 +115,6 @@ class MoveTargetsTest {
   }
 
   @Test
-  @KnownBug("A source whose shard is down holds up a move task that returns messages to several")
   void redriveGoesOnToOneSourceWhileAnothersShardIsDown() {
     var dead = shards.queue(STANDARD);
     for (var queue : List.of(shards.queueOn(1, STANDARD), source)) {
@@ -127,6 +128,73 @@ class MoveTargetsTest {
     shards.simulation.runFor(20_000);
 
     assertThat(source.tally().visible()).isEqualTo(1);
+  }
+
+  @Test
+  void messagesThatATaskHasPassedOverStayVisibleAndMoveOnceTheirShardIsBack() {
+    var away = shards.queueOn(1, STANDARD);
+    var dead = deadLettersInTurns(STANDARD, away, source, 30);
+    shards.silentShards.add(1);
+
+    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    shards.simulation.runFor(20_000);
+
+    assertThat(source.tally().visible()).isEqualTo(300);
+    assertThat(dead.tally()).as("one batch is under way").isEqualTo(new Tally(290, 10, 0));
+    assertThat(dead.newestRedrive().status()).isEqualTo(Status.RUNNING);
+
+    shards.restartAll();
+    shards.simulation.runFor(20_000);
+    assertThat(dead.tally()).isEqualTo(new Tally(290, 10, 0));
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    assertThat(away.drain()).hasSize(300).doesNotHaveDuplicates();
+    assertThat(source.drain()).hasSize(300).doesNotHaveDuplicates();
+    assertThat(dead.newestRedrive())
+        .extracting(Redrive::status, Redrive::moved)
+        .containsExactly(Status.COMPLETED, 600L);
+  }
+
+  @Test
+  void taskDoesNotEndWhileItsLastMovesWaitForASilentShard() {
+    var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 1);
+    shards.silentShards.add(1);
+
+    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    shards.simulation.runFor(20_000);
+
+    assertThat(dead.newestRedrive())
+        .extracting(Redrive::status, Redrive::moved)
+        .containsExactly(Status.RUNNING, 20L);
+  }
+
+  @Test
+  @KnownBug("A source whose shard is down holds up a FIFO queue's move task, and the end of any")
+  void fifoRedriveGoesOnToOneSourceWhileAnothersShardIsDown() {
+    var near = shards.queue(FIFO);
+    var dead = deadLettersInTurns(FIFO, shards.queueOn(1, FIFO), near, 1);
+    shards.silentShards.add(1);
+
+    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    shards.simulation.runFor(20_000);
+
+    assertThat(near.tally().visible()).isEqualTo(10);
+  }
+
+  /** Gives a queue that has ten dead letters of each source for every turn. */
+  private TestQueue deadLettersInTurns(Rules rules, TestQueue first, TestQueue second, int turns) {
+    var dead = shards.queue(rules);
+    for (var queue : List.of(first, second)) queue.deadLetterTo(dead.part, 1);
+    for (int turn = 0; turn < turns; turn++) {
+      for (var queue : List.of(first, second)) {
+        exhaust(
+            queue, IntStream.range(turn * 10, turn * 10 + 10).mapToObj(i -> "job " + i).toList());
+        queue.receive(10, 30);
+        shards.simulation.runFor(200);
+      }
+    }
+    return dead;
   }
 
   @Test
