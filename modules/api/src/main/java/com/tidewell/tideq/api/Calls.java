@@ -32,8 +32,8 @@ public interface Calls {
     return false;
   }
 
-  /** As {@link #isSilent}, but not of a shard that has merely never been asked. */
-  default boolean hasStalled(Part part) {
+  /** Whether it has been {@linkplain #isSilent silent} for longer than a failover takes. */
+  default boolean isDown(Part part) {
     return isSilent(part);
   }
 

@@ -85,6 +85,29 @@ class SlowShardTest {
   }
 
   @Test
+  void aShardIsDownOnlyOnceAFailoverWouldBeOver() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    var backend = cluster.node(4).backend(0);
+    BooleanSupplier isDown =
+        () -> cluster.on(4, _ -> completedFuture(backend.calls().isDown(queue.parts().getFirst())));
+    send(cluster, backend, queue, 1).forEach(cluster::finish);
+    cluster.kill(1, 2);
+    var _ = send(cluster, backend, queue, 1);
+
+    cluster.simulation.runFor(2_500);
+    assertThat(isDown.getAsBoolean()).isFalse();
+    cluster.simulation.runFor(3_000);
+    assertThat(isDown.getAsBoolean()).isTrue();
+    cluster.simulation.runFor(30_000);
+    assertThat(isDown.getAsBoolean()).isTrue();
+
+    cluster.start(1, 2);
+    cluster.simulation.runFor(5_000);
+    assertThat(isDown.getAsBoolean()).isFalse();
+  }
+
+  @Test
   void aShardThatIsBackIsNoLongerLimited() {
     var cluster = new TestCluster(3, 4, 1);
     var queue = cluster.create(4, "jobs");

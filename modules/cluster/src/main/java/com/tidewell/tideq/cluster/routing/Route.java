@@ -80,6 +80,7 @@ final class Route {
   private long resumedMillis = LeaderCache.NEVER;
 
   private long stalledMillis = LeaderCache.NEVER;
+  private long stallBeganMillis = LeaderCache.NEVER;
 
   private boolean awaitsLink;
   private boolean isBackingOff;
@@ -133,6 +134,11 @@ final class Route {
 
   boolean hasStalled() {
     return stalledMillis > servedMillis;
+  }
+
+  /** For how long its latest stall was seen to last. */
+  long stallMillis() {
+    return stalledMillis - stallBeganMillis;
   }
 
   boolean awaitsAnAnswer() {
@@ -259,7 +265,10 @@ final class Route {
     boolean unanswered = unansweredMillis(now) > STALL_MILLIS;
     boolean wasRationed = pinned.isRationed();
     pinned.setRationed(unanswered || lead.ignoredMillis(now) > STALL_MILLIS);
-    if (pinned.isRationed()) stalledMillis = now;
+    if (pinned.isRationed()) {
+      if (!hasStalled()) stallBeganMillis = now;
+      stalledMillis = now;
+    }
     if (wasRationed || pinned.hasRoomFor(0)) return;
     for (var call : calls.select(shard, _ -> true).reversed()) {
       if (pinned.hasRoomFor(0) || size <= 1) return;

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /** Holds one loop's calls until their shards have answered them. It belongs to that loop. */
 public final class Router implements Calls {
+  /** A stall that lasts longer is no mere election. */
+  private static final long FAILOVER_MILLIS = 3_000;
+
   /** Waits until the directory has a newer route than the call's, or none. */
   @FunctionalInterface
   public interface Refresher {
@@ -166,6 +169,11 @@ public final class Router implements Calls {
   }
 
   @Override
+  public boolean isDown(Part part) {
+    return hasStalled(part) && route(part.shard()).stallMillis() >= FAILOVER_MILLIS;
+  }
+
+  /** As {@link #isSilent}, but not of a shard that has merely never been asked. */
   public boolean hasStalled(Part part) {
     return isSilent(part) && route(part.shard()).hasStalled();
   }

@@ -36,13 +36,14 @@ record WideReceive(Exchange exchange, Receive receive, Queue queue, long attempt
   /**
    * Another part may have messages by now, and then the earlier claim would stay hidden.
    *
-   * @param needsAll false for what may well be a first attempt, which no stalled part may hold up
+   * @param needsAll false for what may well be a first attempt, which no part that is down may hold
+   *     up
    */
   CompletableFuture<Found> askWhereClaimed(boolean needsAll) {
     var calls = exchange.context().backend().calls();
     var offsets =
         IntStream.range(0, queue.parts().size())
-            .filter(offset -> needsAll || !calls.hasStalled(partAt(offset)))
+            .filter(offset -> needsAll || !calls.isDown(partAt(offset)))
             .boxed()
             .toList();
     var parts = offsets.stream().map(this::partAt).toList();
