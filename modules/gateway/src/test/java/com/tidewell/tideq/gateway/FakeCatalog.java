@@ -67,6 +67,9 @@ final class FakeCatalog implements Directory, Admin {
   /** And its receives. */
   List<Call.Receive> formerReceives = List.of();
 
+  /** Until it is done, a question about its receives waits. */
+  CompletableFuture<Boolean> formerAnswer = completedFuture(true);
+
   long deletionSignedSeconds = Long.MAX_VALUE;
 
   /** When updates are said to be made. */
@@ -197,7 +200,7 @@ final class FakeCatalog implements Directory, Admin {
   @Override
   public CompletableFuture<Boolean> wasRetriedOnFormer(
       long account, String name, LongUnaryOperator attemptFor, long stamp) {
-    return completedFuture(
+    return formerAnswer.thenApply(_ ->
         formerReceives.stream()
             .anyMatch(made ->
                 made.attempt() == attemptFor.applyAsLong(1)

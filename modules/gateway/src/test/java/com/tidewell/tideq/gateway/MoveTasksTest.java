@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,29 @@ class MoveTasksTest {
     assertThat(node.shards.callsOf(Call.StartRedrive.class)).hasSize(2);
   }
 
+  @Test
+  void aRetryIsNotedThoughAnotherRequestComesWhileItWaits() {
+    node.catalog.formerAnswer = new CompletableFuture<>();
+    var socket = node.connect().write(startRequest("id-1", 2));
+    node.call("SendMessage", "{'QueueUrl':'jobs','MessageBody':'job'}");
+
+    node.catalog.formerAnswer.complete(true);
+
+    assertThat(socket.read()).isNotNull();
+    assertThat(node.shards.callsOf(Call.FindClaim.class)).hasSize(1);
+  }
+
+  @Test
+  void aSourceCountsBeforeItsRuleHasLearntOfItsTargetsNewSubject() {
+    node.call("DeleteQueue", "{'QueueUrl':'dead'}");
+    node.call("CreateQueue", "{'QueueName':'dead'}");
+
+    assertThat(node.call("ListDeadLetterSourceQueues", "{'QueueUrl':'dead'}").body())
+        .contains("/jobs");
+    var _ = start("id-1", 1);
+    assertThat(node.shards.callsOf(Call.StartRedrive.class)).hasSize(1);
+  }
+
   private String createQueues(String source) {
     node.call("CreateQueue", "{'QueueName':'dead'}");
     String dead =
@@ -51,7 +75,11 @@ class MoveTasksTest {
   }
 
   private Answer start(String id, int attempt) {
-    return node.call(
+    return node.exchange(startRequest(id, attempt));
+  }
+
+  private String startRequest(String id, int attempt) {
+    return node.request(
         "StartMessageMoveTask",
         "{'SourceArn':'" + arn + "'}",
         "User-Agent",

@@ -120,17 +120,19 @@ final class MoveTasks {
    */
   private static CompletableFuture<?> checkOrder(
       Exchange exchange, Queue queue, WideRedrives.Order order) {
-    var call = exchange.invocation();
-    if (!call.unique()) return completedFuture(false);
-    long stamp = AttemptStamp.of(0, call.attempt());
+    if (!exchange.invocation().unique()) return completedFuture(false);
+    long stamp = AttemptStamp.of(0, exchange.invocation().attempt());
     var keys = exchange.context().keys();
     return exchange
         .directory()
         .wasRetriedOnFormer(
-            queue.account(), queue.name(), subject -> keys.moveTask(subject, call), stamp)
+            queue.account(),
+            queue.name(),
+            subject -> keys.moveTask(subject, exchange.invocation()),
+            stamp)
         .thenCompose(overtaken -> {
           if (overtaken) throw new RefusedException(Refusal.OVERTAKEN, /* inDoubt= */ false);
-          if (!call.isRetry()) return CompletableFuture.allOf();
+          if (!exchange.invocation().isRetry()) return CompletableFuture.allOf();
           return exchange
               .call(queue, queue.parts().getFirst(), new Call.FindClaim(order.id(), stamp))
               .thenAccept(_ -> {});

@@ -82,9 +82,9 @@ final class QueueListings {
     return Params.invalid("NextToken", "It does not come from this listing.");
   }
 
+  /** By name, since a rule learns of its target's new subject only a little later. */
   private static boolean isSource(Queue queue, Queue target) {
-    var rule = queue.settings().rules().deadLetter();
-    return rule != null && target.parts().contains(rule.target());
+    return queue.settings().deadLetterQueue().equals(target.name());
   }
 
   private record Page(Exchange exchange, long account, String baseUrl, String afterName, int size) {
