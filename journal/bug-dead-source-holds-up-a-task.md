@@ -1,12 +1,18 @@
-# A source whose shard is down holds up a move task that returns messages to several
+# A source whose shard is down held up a move task that returns messages to several
 
-**Open.** Nothing is lost, and the task goes on when the shard is back.
+**Fixed for standard queues.** A FIFO queue's task still waits, and so does any task's end. Nothing is lost.
 
 **Found by** the developer of [an earlier fix](bug-task-waited-for-a-dead-letter.md), and shown since by a test.
 
-**Cause.** A task begins no batch until its last one has arrived.
+**Cause.** A task began no batch until its last one had arrived.
 
-**Why it stays.** A move that has begun cannot be taken back until its target answers. If the task went on, every message of that source would be begun: hidden in the dead-letter queue, held in memory outside the tenant's budget, and past cancelling.
-A cap on those only puts off the same wait. To pass them over needs a cursor of its own in the task, since a source is known only once a body is read. Neither was built.
+**Fix.** If all its moves wait for silent shards, the task reads on with a cursor of its own (`Detour`). It passes over the messages for those shards, and returns to them once one answers.
 
-**Test.** `MoveTargetsTest.redriveGoesOnToOneSourceWhileAnothersShardIsDown` is expected to fail.
+**Not taken.** Beginning those moves too. They would be hidden, held in memory outside the tenant's budget, and past cancelling.
+
+**Test.** `MoveTargetsTest.redriveGoesOnToOneSourceWhileAnothersShardIsDown` and two more beside it failed before.
+
+**Cost.** A source is known only from the body, so the messages that are passed over are read more than once. The task pauses about 3 s before it takes a shard for silent.
+
+**What remains.** A move that has begun cannot be taken back until its target answers, so the end of a task, or its cancellation, waits for that one batch.
+A FIFO queue is searched by its groups' oldest messages, and passing one over would take memory for each group. We did not build that. `fifoRedriveGoesOnToOneSourceWhileAnothersShardIsDown` is expected to fail.

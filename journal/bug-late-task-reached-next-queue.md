@@ -11,3 +11,6 @@
 **Test.** `MoveTasksTest.aFirstAttemptWhoseRetryWentToADeletedQueueStartsNothingOnTheNext` fails without it.
 
 **Cost.** One more call for a retried start, and for any start in the 315 s after a deletion of its queue's name.
+
+**A mistake in that fix.** It kept the loop's shared view of the invocation while it asked the deleted queues, and then read another request's attempt number. So the retry was not noted on its own queue.
+An independent tester saw 6 of 8 held attempts start a task. It now reads the view afresh, as the other actions do. `aRetryIsNotedThoughAnotherRequestComesWhileItWaits` failed before.

@@ -14,6 +14,6 @@
 **What that fix broke.** An independent tester read that a task could now end as `COMPLETED` while one of its messages was on its way to a dead-letter queue, and stay without it if that move was undone.
 A task that is short of its count now waits for such moves at its end, and can be cancelled meanwhile. `aTaskDoesNotEndShortWhileADeadLetterMayComeBack` failed before.
 
-**What remains.** A task still waits for its own batch. So [one source whose shard is down](bug-dead-source-holds-up-a-task.md) holds up a task that returns messages to several, and a cancellation ends only once that batch has arrived.
+**What remains.** A task still waits for its own batch. So [one source whose shard is down](bug-dead-source-holds-up-a-task.md) holds up a FIFO queue's task, and a cancellation ends only once that batch has arrived.
 
 **Cost.** A set of the task's moves that are under way.
