@@ -44,4 +44,12 @@ public interface Peers {
    * @return what ends the reports
    */
   Runnable onLinkLost(IntConsumer listener);
+
+  /**
+   * Reports each node with which a connection was ended in order, as to greet again. That node is
+   * not dead, but the last messages each way may be lost.
+   *
+   * @return what ends the reports
+   */
+  Runnable onLinkParted(IntConsumer listener);
 }

@@ -13,7 +13,26 @@ public final class Switchboard<L extends Loop> {
 
   private record Watcher(Loop loop, IntConsumer listener) {}
 
-  private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
+  /** Those who hear of one kind of event. */
+  private static final class Watchers {
+    private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
+
+    Runnable add(Watcher watcher) {
+      watchers.add(watcher);
+      return () -> watchers.remove(watcher);
+    }
+
+    void tell(int node) {
+      for (var watcher : watchers) {
+        watcher.loop.execute(() -> {
+          if (watchers.contains(watcher)) watcher.listener.accept(node);
+        });
+      }
+    }
+  }
+
+  private final Watchers ofLosses = new Watchers();
+  private final Watchers ofPartings = new Watchers();
   private volatile AtomicReferenceArray<@Nullable Listener<L>> ports =
       new AtomicReferenceArray<>(0);
 
@@ -32,11 +51,11 @@ public final class Switchboard<L extends Loop> {
   }
 
   public void linkLost(int node) {
-    for (var watcher : watchers) {
-      watcher.loop.execute(() -> {
-        if (watchers.contains(watcher)) watcher.listener.accept(node);
-      });
-    }
+    ofLosses.tell(node);
+  }
+
+  public void linkParted(int node) {
+    ofPartings.tell(node);
   }
 
   /** The listening half of {@link Peers}, for one loop. */
@@ -61,9 +80,12 @@ public final class Switchboard<L extends Loop> {
 
     @Override
     public final Runnable onLinkLost(IntConsumer listener) {
-      var watcher = new Watcher(loop, listener);
-      switchboard.watchers.add(watcher);
-      return () -> switchboard.watchers.remove(watcher);
+      return switchboard.ofLosses.add(new Watcher(loop, listener));
+    }
+
+    @Override
+    public final Runnable onLinkParted(IntConsumer listener) {
+      return switchboard.ofPartings.add(new Watcher(loop, listener));
     }
   }
 }

@@ -147,6 +147,27 @@ class FailoverTest {
     assertThat(wider.drain(caller, jobs)).containsExactlyInAnyOrder("before", "cut off");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollThatWasDroppedWithAPartedLinkIsRepeatedAtOnce(boolean itsAnswer) {
+    var wider = new TestCluster(3, 6, 1);
+    var jobs = wider.create(GATEWAY, "jobs");
+    assertThat(wider.drain(GATEWAY, jobs)).isEmpty();
+    int leader = wider.leader(0);
+    if (itsAnswer) wider.network.cut(leader, GATEWAY);
+    else wider.network.cut(GATEWAY, leader);
+    var poll = wider.poll(GATEWAY, jobs, 20_000);
+    wider.send(leader, jobs, "job");
+    wider.simulation.runFor(50);
+    wider.network.heal();
+
+    wider.network.partLink(GATEWAY, leader);
+    wider.simulation.runFor(500);
+
+    assertThat(poll).isDone();
+    assertThat(bodies(poll.join())).containsExactly("job");
+  }
+
   @Test
   void relayIsBelievedWhenItNamesANewLeader() {
     var wider = new TestCluster(3, 6, 1);

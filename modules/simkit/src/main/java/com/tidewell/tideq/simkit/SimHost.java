@@ -117,6 +117,10 @@ public final class SimHost {
     switchboard.linkLost(peer);
   }
 
+  void linkParted(int peer) {
+    switchboard.linkParted(peer);
+  }
+
   private Connection connection(SimHost from) {
     var known = connections.get(from);
     if (known != null) {

@@ -91,6 +91,11 @@ public final class SimNetwork {
     Invariant.present(hosts.get(node), "a host").linkLost(peer);
   }
 
+  /** Tells the node that a connection with the peer was ended in order. */
+  public void partLink(int node, int peer) {
+    Invariant.present(hosts.get(node), "a host").linkParted(peer);
+  }
+
   /** Has {@code from} told that too much waits for {@code to}. Nothing is lost. */
   public void congest(int from, int to) {
     congested.add(new Link(from, to));

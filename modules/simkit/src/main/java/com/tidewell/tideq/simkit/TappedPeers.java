@@ -64,4 +64,9 @@ public record TappedPeers(Peers peers, Tap tap) implements Peers {
   public Runnable onLinkLost(IntConsumer listener) {
     return peers.onLinkLost(listener);
   }
+
+  @Override
+  public Runnable onLinkParted(IntConsumer listener) {
+    return peers.onLinkParted(listener);
+  }
 }

@@ -169,7 +169,9 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void channelInactive(ChannelHandlerContext context) {
-    if (hello != null && !parted && isAdmitted()) mesh.switchboard().linkLost(hello.from());
+    if (hello == null || !isAdmitted()) return;
+    if (parted) mesh.switchboard().linkParted(hello.from());
+    else mesh.switchboard().linkLost(hello.from());
   }
 
   @Override

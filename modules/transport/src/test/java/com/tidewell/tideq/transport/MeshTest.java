@@ -81,6 +81,8 @@ class MeshTest {
     assertThat(two.lastStamp).isEqualTo(atSender ? 0 : TestNetwork.STAMP);
     proceed.run();
     assertThat(two.received.take()).isEqualTo(Bytes.utf8("second"));
+    assertThat(one.parted.poll(10, TimeUnit.SECONDS)).isEqualTo(2);
+    assertThat(two.parted.poll(10, TimeUnit.SECONDS)).isEqualTo(1);
     assertThat(one.lost).isEmpty();
     assertThat(two.lost).isEmpty();
   }

@@ -79,6 +79,7 @@ final class TestNetwork implements AutoCloseable {
     final Mesh mesh;
     final BlockingQueue<Bytes> received = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> lost = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> parted = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> greetedBy = new LinkedBlockingQueue<>();
     final BlockingQueue<Runnable> heldGreetings = new LinkedBlockingQueue<>();
 
@@ -102,6 +103,7 @@ final class TestNetwork implements AutoCloseable {
       peers.listen(PORT, (_, message) -> received.add(message.rest()));
       peers.listen(OTHER_PORT, (_, message) -> received.add(message.rest()));
       peers.onLinkLost(lost::add);
+      peers.onLinkParted(parted::add);
       address =
           (InetSocketAddress)
               mesh.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), MAX_STRANGERS)

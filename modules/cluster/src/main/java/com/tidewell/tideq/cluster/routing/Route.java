@@ -239,6 +239,15 @@ final class Route {
     if (lead.epoch != epoch && size > 0) search.probeAll(now);
   }
 
+  /** Other calls are soon repeated anyway, but a poll only once its wait is over. */
+  void linkParted(int node, long now) {
+    if (node != lead.firstHop() || size == prompt) return;
+    for (var poll : calls.select(shard, held -> held.parks() && held.sentTo != 0)) {
+      endAttempt(poll);
+      sendOrLineUp(poll, now);
+    }
+  }
+
   /** Returns whether it still holds calls. */
   boolean tick(long now) {
     search.beginTick();

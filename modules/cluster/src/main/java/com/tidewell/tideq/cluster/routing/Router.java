@@ -116,7 +116,12 @@ public final class Router implements Calls {
   public void start() {
     shared.ids().startAt(loop.random().nextLong());
     transport.start(this::receive);
-    transport.peers().onLinkLost(this::linkLost);
+    transport
+        .peers()
+        .onLinkLost(node -> tellRoutes(route -> route.linkLost(node, clock.nowMillis())));
+    transport
+        .peers()
+        .onLinkParted(node -> tellRoutes(route -> route.linkParted(node, clock.nowMillis())));
   }
 
   public void refreshWith(Refresher refresher) {
@@ -260,10 +265,9 @@ public final class Router implements Calls {
     route(beacon.shard).receive(beacon, isAnswer ? answered : null, message, now);
   }
 
-  private void linkLost(int node) {
-    long now = clock.nowMillis();
+  private void tellRoutes(Consumer<Route> news) {
     for (var route : routes) {
-      if (route != null) route.linkLost(node, now);
+      if (route != null) news.accept(route);
     }
   }
 
