@@ -204,7 +204,7 @@ class LatePurgeTest {
   }
 
   @Test
-  @KnownBug("After a node's start, purges of a name that is reused very often are refused")
+  @KnownBug("Purges of a name that is reused very often can be refused")
   void aRestartRefusesNoNewPurgeOfANameThatIsOftenReused() {
     for (int i = 0; i < 130; i++) {
       cluster.create(1, "jobs");
