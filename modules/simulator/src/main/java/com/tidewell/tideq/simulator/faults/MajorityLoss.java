@@ -77,12 +77,22 @@ public final class MajorityLoss {
 
   private void accept(int shard) {
     operator.ask(
-        admin -> admin.acceptLoss(shard, Set.of()),
+        admin -> admin.acceptLoss(shard, neverStarted()),
         accepted -> {
           if (!accepted) return;
           world.trace.say("fault", "the loss of shard %d is accepted", shard);
           world.trace.count(shard == Admin.CATALOG ? "lost catalogs" : "lost shards", 1);
         });
+  }
+
+  /** A node that was added though the request failed has no machine, and so never answers. */
+  private Set<Integer> neverStarted() {
+    boolean isKnown =
+        world.machines().stream()
+            .map(Machine::boot)
+            .anyMatch(
+                boot -> boot.isListening() && boot.node().memberCount() > world.machines().size());
+    return isKnown ? Set.of(world.shape.joiner()) : Set.of();
   }
 
   private Machine takeAny(List<Machine> machines) {
