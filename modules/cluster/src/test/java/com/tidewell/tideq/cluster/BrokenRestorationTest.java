@@ -107,6 +107,33 @@ class BrokenRestorationTest {
         .contains(newer);
   }
 
+  @Test
+  void aLateRecommendationDoesNotDisplaceABetterOne() {
+    var cluster = new TestCluster(1, 5, 1);
+    cluster.create(1, "jobs");
+    cluster.simulation.runFor(1_000);
+    List.of(3, 4).forEach(cluster.network::isolate);
+    var newer = cluster.create(1, "newer");
+    cluster.simulation.runFor(5_000);
+    cluster.kill(1, 2, 5);
+    cluster.simulation.runFor(3_000);
+    cluster.network.heal();
+    cluster.orders.hold(4, HeldOrders.RECOMMEND);
+    cluster.refusal(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2, 5)));
+    cluster.start(5);
+    cluster.orders.hold(3, HeldOrders.ACCEPT_LOSS);
+    var _ = cluster.begin(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+    cluster.simulation.runFor(7_000);
+
+    cluster.network.isolate(5);
+    cluster.orders.release();
+    cluster.simulation.runFor(6_000);
+    cluster.network.heal();
+
+    assertThat(cluster.<List<Queue>>on(3, node -> node.directory().list(ACCOUNT, "", "", 10)))
+        .contains(newer);
+  }
+
   /** A seed, and after how many of its messages to the survivor the donor dies. */
   static Stream<Arguments> crashes() {
     int[][] crashes = {

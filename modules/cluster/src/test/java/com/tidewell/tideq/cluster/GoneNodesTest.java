@@ -2,15 +2,15 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * The catalog is on 1, 2 and 3, and shard 1 is on 1, 4 and 5, of which 4 and 5 are named as gone.
- */
+/** The catalog is on 1, 2 and 3, and shard 1 is on 1, 4 and 5, of which some are named as gone. */
 class GoneNodesTest {
   private static final int SHARD = 1;
 
@@ -38,5 +38,48 @@ class GoneNodesTest {
     cluster.awaitReady();
     cluster.eventually(60_000, () -> !cluster.lookUp(2, old.name()).parts().equals(old.parts()));
     assertThat(cluster.drain(4, cluster.lookUp(2, old.name()))).containsExactly("before");
+  }
+
+  /** The first survivor has the higher ID, which must not decide between their eras. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void survivorThatDiedBeforeItCouldTellAnyoneYieldsToTheNext(boolean wiped, boolean early) {
+    var cluster = new TestCluster(1, 5, 2);
+    var old = cluster.queueOnEachShard(1).get(SHARD);
+    cluster.send(2, old, "before");
+    cluster.simulation.runFor(500);
+    cluster.kill(1, 4);
+    if (wiped) {
+      List.of(1, 4).forEach(cluster::wipe);
+      cluster.start(1, 4);
+    }
+    cluster.simulation.runFor(15_000);
+    cluster.orders.hold(2, HeldOrders.ACCEPT_LOSS);
+    var _ =
+        cluster.begin(2, node -> node.admin().acceptLoss(SHARD, wiped ? Set.of() : Set.of(1, 4)));
+    cluster.eventually(5_000, () -> !cluster.orders.isEmpty());
+    List.of(1, 4).forEach(other -> cluster.network.cut(5, other));
+    cluster.orders.release();
+    var replicas = Groups.of(SHARD).stream().map(cluster.node(5).replicas()::get).toList();
+    cluster.simulation.runUntil(
+        () -> replicas.stream().allMatch(each -> early ? each.leader() == 5 : each.era() > 0));
+    cluster.cutPower(5);
+    cluster.network.heal();
+    if (!wiped) cluster.start(1, 4);
+    cluster.simulation.runFor(10_000);
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of(5)));
+    cluster.eventually(60_000, () -> isOpen(cluster, old.name()));
+    var fresh = cluster.lookUp(2, old.name());
+    cluster.send(2, fresh, "after");
+
+    cluster.start(5);
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.drain(2, fresh)).endsWith("after");
+  }
+
+  private static boolean isOpen(TestCluster cluster, String name) {
+    var count = cluster.call(2, cluster.lookUp(2, name), new Call.Count());
+    return cluster.finish(count.handle((_, refusal) -> refusal == null));
   }
 }

@@ -129,6 +129,24 @@ class MoveSafetyTest {
   }
 
   @Test
+  void aLateOrderDeletesNoMessageThatWasLostSince() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    cluster.orders.hold(2, HeldOrders.DELETE_LOST);
+    assertThat(cluster.refusal(2, node -> node.admin().deleteLostMessages(SHARD)))
+        .isEqualTo(Refusal.UNAVAILABLE);
+    List.of(1, 2, 3).forEach(shard::damage);
+    var _ = shard.verify();
+    cluster.eventually(
+        60_000, () -> shard.replicas().stream().allMatch(each -> each.lostBodies() == 1));
+
+    cluster.orders.release();
+    cluster.simulation.runFor(10_000);
+
+    assertThat(shard.deleteLost()).isOne();
+  }
+
+  @Test
   void aDeadNodeIsReplacedThoughItMayHaveTheLastCopy() {
     var shard = new Shard();
     List.of(1, 2).forEach(shard::damage);

@@ -67,6 +67,7 @@ final class TestCluster {
 
   final Simulation simulation;
   final SimNetwork network;
+  final HeldOrders orders = new HeldOrders();
 
   /** How many messages each node has sent to each other. */
   final Multiset<List<Integer>> messages = HashMultiset.create();
@@ -188,7 +189,8 @@ final class TestCluster {
     Network dialled =
         greeter -> {
           var peers = network.join(id, process, greeter).peers(loops);
-          return lane -> new TappedPeers(peers.apply(lane), tap(machine, id));
+          return lane ->
+              new TappedPeers(orders.around(peers.apply(lane), loops.getFirst()), tap(machine, id));
         };
     loops
         .getFirst()

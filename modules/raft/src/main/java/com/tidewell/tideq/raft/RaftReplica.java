@@ -163,8 +163,9 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   }
 
   @Override
-  public boolean acceptLoss() {
+  public boolean acceptLoss(long losses) {
     if (group.isClosed() || core.leader() != 0 || core.puller.isInstalling()) return false;
+    if (losses <= Terms.lossesAccepted(core.term())) return false;
     LOG.warn(
         "Node {} accepts a loss in group {}, and goes on from entry {}",
         group.self,
@@ -172,7 +173,7 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
         core.log.lastIndex());
     core.withdraw();
     core.suspicion.refresh();
-    core.enterTerm(Terms.firstOfNextEra(core.term(), group.self), group.self);
+    core.enterTerm(Terms.firstOfEra(losses, group.self), group.self);
     core.suspicion.clear(group.self);
     // The term must be on disk before anyone hears of it, or a crash could let it be led twice.
     long term = core.term();

@@ -109,12 +109,16 @@ public interface Replica<W extends Waiter> {
    * An operator's last resort when a majority has lost its data: this replica's log becomes the
    * truth, and it leads alone. The other voters are overwritten and promoted again as they appear.
    *
-   * @return false, and nothing is done, if this replica knows of a leader
+   * @param losses the number of this loss, above that of any which another replica may have
+   *     accepted
+   * @return false, and nothing is done, if this replica knows of a leader or of a loss as late
    */
   @CanIgnoreReturnValue
-  boolean acceptLoss();
+  boolean acceptLoss(long losses);
 
-  /** How many accepted losses this replica's applied entries have been through. */
+  /**
+   * The number of the latest accepted loss that this replica's applied entries have been through.
+   */
   long lossesAccepted();
 
   /** Names the latest of those losses, or is 0. A later one has a higher number. */

@@ -41,9 +41,4 @@ public record ReplicaStatus(
   public long lossesAccepted() {
     return Terms.lossesAccepted(term);
   }
-
-  /** An era that makes every replica which learns of it wait until another loss is accepted. */
-  public long interregnum() {
-    return Terms.firstOfInterregnum(term);
-  }
 }

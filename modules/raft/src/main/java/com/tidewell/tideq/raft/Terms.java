@@ -4,7 +4,7 @@ package com.tidewell.tideq.raft;
  * A term's high half is its era, which changes only when an operator accepts a loss. What was
  * committed in one era need not be in the next, so logs of different eras are never compared.
  */
-final class Terms {
+public final class Terms {
   private static final int ERA_SHIFT = 32;
 
   /** An era names the node that began it, so two survivors can never begin the same one. */
@@ -16,7 +16,8 @@ final class Terms {
     return a >>> ERA_SHIFT == b >>> ERA_SHIFT;
   }
 
-  static long lossesAccepted(long term) {
+  /** It rises with each accepted loss, and may skip numbers. */
+  public static long lossesAccepted(long term) {
     return term >>> (ERA_SHIFT + NODE_BITS);
   }
 
@@ -25,12 +26,12 @@ final class Terms {
   }
 
   /** One that nobody leads, after all with as many losses, and before any with more. */
-  static long firstOfInterregnum(long term) {
-    return firstOfEra(term) | ((1L << NODE_BITS) - 1) << ERA_SHIFT;
+  public static long firstOfInterregnum(long losses) {
+    return firstOfEra(losses, (1 << NODE_BITS) - 1);
   }
 
-  static long firstOfNextEra(long term, int node) {
-    long era = ((lossesAccepted(term) + 1) << NODE_BITS) | (node & ((1 << NODE_BITS) - 1));
+  static long firstOfEra(long losses, int node) {
+    long era = (losses << NODE_BITS) | (node & ((1 << NODE_BITS) - 1));
     return era << ERA_SHIFT;
   }
 }

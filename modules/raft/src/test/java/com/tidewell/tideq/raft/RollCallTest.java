@@ -75,7 +75,7 @@ class RollCallTest {
     trio.nodes.crash(1);
     trio.nodes.crash(2);
     trio.simulation.runFor(2_000);
-    assertThat(trio.replica(3).acceptLoss()).isTrue();
+    assertThat(trio.replica(3).acceptLoss(1)).isTrue();
     trio.write(6, 10);
 
     startFarFrom(trio, 3, 1, 2);
@@ -96,7 +96,7 @@ class RollCallTest {
     trio.read(3);
     List.of(1, 2).forEach(trio.nodes::crash);
     trio.simulation.runFor(2_000);
-    trio.replica(3).acceptLoss();
+    trio.replica(3).acceptLoss(1);
     trio.write(6, 10);
     trio.nodes.crash(3);
 

@@ -183,7 +183,7 @@ class SuspicionTest {
     var trio = new Trio(seed);
     trio.write(1, 20);
     trio.read(3);
-    assertThat(trio.replica(3).acceptLoss()).isFalse();
+    assertThat(trio.replica(3).acceptLoss(1)).isFalse();
     for (int node : List.of(1, 2)) {
       trio.nodes.wipe(node);
       trio.nodes.restart(node);
@@ -191,7 +191,7 @@ class SuspicionTest {
     trio.simulation.runFor(2_000);
     assertStaysClosed(trio, 1, 2, 3);
 
-    assertThat(trio.replica(3).acceptLoss()).isTrue();
+    assertThat(trio.replica(3).acceptLoss(1)).isTrue();
     trio.write(21, 30);
     trio.simulation.runUntil(() -> trio.voters().equals(Trio.FOUNDERS));
 
@@ -211,7 +211,7 @@ class SuspicionTest {
     lost.forEach(trio.nodes::crash);
     trio.nodes.heal();
     trio.simulation.runFor(2_000);
-    trio.replica(survivor).acceptLoss();
+    trio.replica(survivor).acceptLoss(1);
     trio.write(6, 10);
 
     for (int node : lost) {

@@ -52,6 +52,9 @@ public final class Tables {
   /** By group, the latest era that a survivor has begun, for replicas that have not met it. */
   public final Table<Integer, Long> eras = new Table<>(41, ID, NUMBER);
 
+  /** By shard, the number that its latest acceptance of a loss took, whether or not that ended. */
+  public final Table<Integer, Long> lossNumbers = new Table<>(43, ID, NUMBER);
+
   /** By the subject that is being salvaged. */
   public final Table<Long, Salvage> salvages =
       new Table<>(8, NUMBER, Encoder::value, Salvage::decode);
@@ -93,6 +96,7 @@ public final class Tables {
           members,
           placements,
           losses,
+          lossNumbers,
           eras,
           budgets,
           salvages,

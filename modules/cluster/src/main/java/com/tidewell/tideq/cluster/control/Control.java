@@ -43,6 +43,7 @@ public final class Control {
   private final Donors donors;
   private final LongSupplier cpuMillis;
   private final Storage storage;
+  private final long run;
   private volatile Supplier<SortedMap<String, Long>> vitals = TreeMap::new;
 
   public Control(
@@ -59,6 +60,7 @@ public final class Control {
     this.hosting = hosting;
     this.cpuMillis = cpuMillis;
     this.storage = storage;
+    run = home.wallMillis();
     donors = new Donors(this, catalog.topology());
     lookout = new Lookout(self, home, exchange, catalog.topology(), hosting);
     hosting.bequeathBy(new Bequests(self, home, exchange, catalog.topology())::settle);
@@ -92,7 +94,7 @@ public final class Control {
     exchange.serve(
         Orders.ACCEPT_LOSS,
         (_, order, answer) ->
-            acceptLoss(order.group(), accepted -> answer.accept(new Orders.Flag(accepted))));
+            acceptLoss(order, accepted -> answer.accept(new Orders.Flag(accepted))));
     exchange.serve(Orders.CHECK_BODIES, (_, order, answer) -> checkBodies(order, answer));
     exchange.serve(
         Orders.OFFER_BODIES,
@@ -122,7 +124,7 @@ public final class Control {
         Orders.FIND_CATALOG,
         (_, _, answer) -> answer.accept(catalog.topology().placement(Groups.CATALOG_SHARD)));
     exchange.serve(Orders.PING, (_, _, answer) -> answer.accept(Orders.NOTHING));
-    exchange.serve(Orders.DELETE_LOST, (_, order, answer) -> deleteLost(order.group(), answer));
+    exchange.serve(Orders.DELETE_LOST, (_, order, answer) -> deleteLost(order, answer));
     donors.serveOn(exchange);
     exchange.start();
     lookout.start();
@@ -227,12 +229,18 @@ public final class Control {
         found -> next.accept(found.stream().flatMap(Optional::stream).collect(Collectors.toSet())));
   }
 
+  private Moment now() {
+    return new Moment(run, home.nowMillis());
+  }
+
   private void report(Consumer<Report> done) {
+    var moment = now();
     viewGroups(groups ->
         readMeters(shards ->
             done.accept(
                 new Report(
                     self,
+                    moment,
                     cpuMillis(),
                     storage.roomForMovesBytes(),
                     storage.isExhausted(),
@@ -283,8 +291,9 @@ public final class Control {
         });
   }
 
-  private void deleteLost(int group, Consumer<Orders.Deleted> done) {
-    local(Groups.shardOf(group))
+  private void deleteLost(Orders.DeleteLost order, Consumer<Orders.Deleted> done) {
+    local(order.shard())
+        .filter(_ -> order.surveyed().isRecentAt(now()))
         .ifPresentOrElse(
             found -> LostMessages.delete(found, count -> home.execute(() -> done.accept(count))),
             () -> done.accept(Orders.Deleted.IN_DOUBT));
@@ -332,11 +341,18 @@ public final class Control {
   }
 
   /** A shard must know for good that its old subjects are closed before it serves again. */
-  private void acceptLoss(int group, Consumer<Boolean> done) {
+  private void acceptLoss(Orders.AcceptLoss order, Consumer<Boolean> done) {
+    int group = order.group();
     Runnable accept =
         () ->
             hosting.withReplica(
-                group, false, (replica, accepted) -> accepted.accept(replica.acceptLoss()), done);
+                group,
+                false,
+                (replica, accepted) ->
+                    accepted.accept(
+                        order.holdsFor(replica.status(), catalog.topology().era(group), now())
+                            && replica.acceptLoss(order.losses())),
+                done);
     if (group == Groups.CATALOG) {
       accept.run();
       return;

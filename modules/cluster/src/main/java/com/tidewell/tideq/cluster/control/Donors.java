@@ -9,7 +9,9 @@ import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -60,8 +62,9 @@ final class Donors {
 
   private final Control control;
   private final Topology topology;
-  private long recommendedRevision;
-  private long recommendedMillis;
+
+  /** When each revision was last recommended. An order that comes late displaces no better one. */
+  private final NavigableMap<Long, Long> recommended = new TreeMap<>();
 
   Donors(Control control, Topology topology) {
     this.control = control;
@@ -81,8 +84,7 @@ final class Donors {
         RECOMMEND,
         (_, order, answer) -> {
           topology.hearOf(order.holder.node, order.holder.peer);
-          recommendedRevision = order.revision;
-          recommendedMillis = control.home().nowMillis();
+          recommended.put(order.revision, control.home().nowMillis());
           answer.accept(Orders.NOTHING);
         });
   }
@@ -170,8 +172,9 @@ final class Donors {
         job,
         topology.acquaintances().keySet(),
         survey -> {
-          boolean insists = control.home().nowMillis() - recommendedMillis < INSIST_MILLIS;
-          long least = Math.max(1, insists ? recommendedRevision : 0);
+          long now = control.home().nowMillis();
+          recommended.values().removeIf(millis -> now - millis >= INSIST_MILLIS);
+          long least = Math.max(1, recommended.isEmpty() ? 0 : recommended.lastKey());
           survey
               .newestCopy()
               .filter(donor -> Math.max(donor.restorableRevision(), ownRevision) >= least)

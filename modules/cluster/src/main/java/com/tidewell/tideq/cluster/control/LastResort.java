@@ -1,17 +1,22 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.catalog.Edit;
 import com.tidewell.tideq.cluster.catalog.QueueEntry;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.rpc.Job;
+import com.tidewell.tideq.raft.Terms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -91,10 +96,12 @@ final class LastResort {
                 Groups.describe(shard));
             return;
           }
-          Runnable crown = () -> crownSurvivors(job, lost, survey);
+          long number = nextLossNumber(shard, survey);
+          var eras = fence(shard, lost, goneNodes, number);
+          Runnable crown = () -> crownSurvivors(job, lost, number, eras, survey);
           if (shard == Groups.CATALOG_SHARD)
             control.donors().recommendTo(job, survivor(survey, Groups.CATALOG), goneNodes, crown);
-          else closeSubjects(job, shard, known, fence(shard, lost, goneNodes, survey), crown);
+          else closeSubjects(job, shard, known, number, eras, crown);
         });
   }
 
@@ -193,30 +200,48 @@ final class LastResort {
   }
 
   /**
-   * The shard's eras, raised where replicas that are named as gone could still elect each other.
-   * The survivor may begin its era, and die before it can tell anyone.
+   * Above that of every earlier acceptance, whose survivor may have begun its era and died before
+   * it could tell anyone.
    */
-  private List<Edit> fence(int shard, List<Integer> lost, Set<Integer> goneNodes, Survey survey) {
-    var topology = catalog.topology();
-    boolean anyIsGone = !Collections.disjoint(topology.placement(shard).hosts(), goneNodes);
-    var edits = new ArrayList<Edit>();
+  private long nextLossNumber(int shard, Survey survey) {
+    long latest = Objects.requireNonNullElse(catalog.tables().lossNumbers.get(shard), 0L);
     for (int group : Groups.of(shard)) {
-      var kept =
-          anyIsGone && lost.contains(group) ? survey.view(group, survivor(survey, group)) : null;
-      long era = Math.max(topology.era(group), kept == null ? 0 : kept.status().interregnum());
-      edits.add(catalog.tables().eras.put(group, era));
+      long term = Math.max(survey.term(group), catalog.topology().era(group));
+      latest = Math.max(latest, Terms.lossesAccepted(term));
     }
-    return edits;
+    return latest + 1;
   }
 
-  private void closeSubjects(Job<?> job, int shard, History known, List<Edit> eras, Runnable next) {
+  /**
+   * By group, the shard's eras, raised where replicas that are named as gone could still lead. They
+   * stay below the era that this acceptance begins.
+   */
+  private Map<Integer, Long> fence(
+      int shard, List<Integer> lost, Set<Integer> goneNodes, long number) {
+    var topology = catalog.topology();
+    // The catalog cannot be written while it is lost.
+    boolean isNeeded =
+        shard != Groups.CATALOG_SHARD
+            && !Collections.disjoint(topology.placement(shard).hosts(), goneNodes);
+    return Maps.toMap(
+        Groups.of(shard),
+        group ->
+            isNeeded && lost.contains(group)
+                ? Terms.firstOfInterregnum(number - 1)
+                : topology.era(group));
+  }
+
+  private void closeSubjects(
+      Job<?> job, int shard, History known, long number, Map<Integer, Long> eras, Runnable next) {
     long asOf = catalog.revision();
     if (!history(shard).equals(known)) {
       // Another call may have reopened the shard since the survey.
       job.refuse(Refusal.UNAVAILABLE);
       return;
     }
-    var edits = new ArrayList<>(eras);
+    var edits = new ArrayList<Edit>();
+    eras.forEach((group, era) -> edits.add(catalog.tables().eras.put(group, era)));
+    edits.add(catalog.tables().lossNumbers.put(shard, number));
     edits.add(catalog.tables().losses.put(shard, QueueEntry.THIS_REVISION));
     catalog.write(
         job,
@@ -224,23 +249,31 @@ final class LastResort {
         edits,
         revision -> {
           if (revision == 0) {
-            closeSubjects(job, shard, known, eras, next);
+            closeSubjects(job, shard, known, number, eras, next);
           } else {
             next.run();
           }
         });
   }
 
-  private void crownSurvivors(Job<List<Integer>> job, List<Integer> groups, Survey survey) {
+  private void crownSurvivors(
+      Job<List<Integer>> job,
+      List<Integer> groups,
+      long number,
+      Map<Integer, Long> eras,
+      Survey survey) {
     Gather.<Integer, Integer>all(
         groups,
         (group, done) -> {
           int node = survivor(survey, group);
+          var seen = Invariant.present(survey.view(group, node), "the survivor").status();
+          long term = Math.max(survey.term(group), eras.getOrDefault(group, 0L));
           control.order(
               job,
               node,
               Orders.ACCEPT_LOSS,
-              new Orders.ForGroup(group),
+              new Orders.AcceptLoss(
+                  group, number, survey.momentOf(node), term, seen.lastTerm(), seen.lastIndex()),
               ANSWER_MILLIS,
               answer -> done.accept(answer != null && answer.set() ? node : 0));
         },

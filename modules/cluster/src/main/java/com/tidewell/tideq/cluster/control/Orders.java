@@ -6,6 +6,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.cluster.placement.Placement;
 import com.tidewell.tideq.cluster.rpc.Exchange;
+import com.tidewell.tideq.raft.ReplicaStatus;
 import com.tidewell.tideq.raft.Verdict;
 import com.tidewell.tideq.stream.BodyHealth;
 import com.tidewell.tideq.stream.LocalCopies;
@@ -22,15 +23,15 @@ final class Orders {
           2, in -> new Align(in.smallNumber(), Placement.decode(in)), Flag::decode);
   static final Exchange.Method<ForGroup, Compared> VERIFY =
       new Exchange.Method<>(3, ForGroup::decode, Compared::decode);
-  static final Exchange.Method<ForGroup, Flag> ACCEPT_LOSS =
-      new Exchange.Method<>(4, ForGroup::decode, Flag::decode);
+  static final Exchange.Method<AcceptLoss, Flag> ACCEPT_LOSS =
+      new Exchange.Method<>(4, AcceptLoss::decode, Flag::decode);
 
   static final Exchange.Method<CheckBodies, Bodies> CHECK_BODIES =
       new Exchange.Method<>(
           6, in -> new CheckBodies(in.smallNumber(), in.fixed64()), Bodies::decode);
 
-  static final Exchange.Method<ForGroup, Deleted> DELETE_LOST =
-      new Exchange.Method<>(7, ForGroup::decode, in -> new Deleted(in.number(), in.bool()));
+  static final Exchange.Method<DeleteLost, Deleted> DELETE_LOST =
+      new Exchange.Method<>(7, DeleteLost::decode, in -> new Deleted(in.number(), in.bool()));
 
   static final Exchange.Method<ForNode, Relayed> RELAY_REPORT =
       new Exchange.Method<>(
@@ -141,6 +142,47 @@ final class Orders {
 
     static ForGroup decode(Decoder in) {
       return new ForGroup(in.smallNumber());
+    }
+  }
+
+  /**
+   * Void once its command has given up, or the survivor is no longer as it was surveyed.
+   *
+   * @param losses the number of this loss
+   * @param term the latest that the survey saw, or that the command left in the catalog
+   */
+  record AcceptLoss(
+      int group, long losses, Moment surveyed, long term, long lastTerm, long lastIndex)
+      implements Encodable {
+    /** Takes the group's era as the survivor's catalog has it. */
+    boolean holdsFor(ReplicaStatus survivor, long notedEra, Moment now) {
+      return surveyed.isRecentAt(now)
+          && Math.max(survivor.term(), notedEra) <= term
+          && survivor.lastTerm() == lastTerm
+          && survivor.lastIndex() == lastIndex;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(group).number(losses).value(surveyed);
+      out.number(term).number(lastTerm).number(lastIndex);
+    }
+
+    static AcceptLoss decode(Decoder in) {
+      return new AcceptLoss(
+          in.smallNumber(), in.number(), Moment.decode(in), in.number(), in.number(), in.number());
+    }
+  }
+
+  /** Void once its command has given up: the operator has not agreed to later losses. */
+  record DeleteLost(int shard, Moment surveyed) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(shard).value(surveyed);
+    }
+
+    static DeleteLost decode(Decoder in) {
+      return new DeleteLost(in.smallNumber(), Moment.decode(in));
     }
   }
 

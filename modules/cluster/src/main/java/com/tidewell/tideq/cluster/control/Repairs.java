@@ -136,12 +136,12 @@ final class Repairs {
     } else if (!survey.isLed(shard)) {
       job.refuse(Refusal.UNAVAILABLE);
     } else {
-      int group = Groups.state(shard);
+      int leader = Invariant.present(survey.leader(Groups.state(shard)), "the leader").node();
       control.order(
           job,
-          Invariant.present(survey.leader(group), "the leader").node(),
+          leader,
           Orders.DELETE_LOST,
-          new Orders.ForGroup(group),
+          new Orders.DeleteLost(shard, survey.momentOf(leader)),
           Job.PATIENCE_MILLIS,
           deleted -> {
             if (deleted != null && deleted.isSure()) job.succeed(deleted.messages());

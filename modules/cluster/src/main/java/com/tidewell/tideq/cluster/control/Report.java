@@ -21,6 +21,7 @@ import java.util.TreeMap;
  */
 record Report(
     int node,
+    Moment moment,
     long cpuMillis,
     long roomBytes,
     boolean exhausted,
@@ -105,6 +106,7 @@ record Report(
   @Override
   public void encode(Encoder out) {
     out.number(node)
+        .value(moment)
         .number(cpuMillis)
         .number(roomBytes)
         .bool(exhausted)
@@ -117,6 +119,7 @@ record Report(
   static Report decode(Decoder in) {
     return new Report(
         in.smallNumber(),
+        Moment.decode(in),
         in.number(),
         in.number(),
         in.bool(),

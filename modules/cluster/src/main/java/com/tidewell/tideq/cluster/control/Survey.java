@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.api.ClusterStatus;
+import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Loads;
@@ -77,6 +78,10 @@ final class Survey {
 
   boolean isUp(int node) {
     return byNode.containsKey(node);
+  }
+
+  Moment momentOf(int node) {
+    return Invariant.present(byNode.get(node), "the node's report").moment();
   }
 
   /** The report of the node whose copy of the catalog is newest. */
@@ -358,7 +363,7 @@ final class Survey {
     return replicas(group).stream().filter(seen -> seen.node() == node).findFirst().orElse(null);
   }
 
-  private long term(int group) {
+  long term(int group) {
     return replicas(group).stream().mapToLong(seen -> seen.status().term()).max().orElse(0);
   }
 

@@ -46,6 +46,7 @@ class JointMajorityTest {
             .mapToObj(node ->
                 new Report(
                     node,
+                    new Moment(0, 0),
                     0,
                     0,
                     false,

@@ -1,0 +1,28 @@
+package com.tidewell.tideq.cluster.control;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
+import com.tidewell.tideq.cluster.rpc.Job;
+
+/**
+ * When a node made a {@link Report}, by its own steady clock. An order that would do harm if it
+ * came late brings this back to that node.
+ *
+ * @param run tells that node's runs apart, whose clocks cannot be compared
+ */
+record Moment(long run, long millis) implements Encodable {
+  /** Whether the command that asked for the report may still be waiting at that later moment. */
+  boolean isRecentAt(Moment now) {
+    return run == now.run && now.millis - millis <= Job.PATIENCE_MILLIS;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.fixed64(run).fixed64(millis);
+  }
+
+  static Moment decode(Decoder in) {
+    return new Moment(in.fixed64(), in.fixed64());
+  }
+}

@@ -1,0 +1,61 @@
+package com.tidewell.tideq.cluster;
+
+import com.tidewell.tideq.base.Decoder;
+import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Loop;
+import com.tidewell.tideq.base.Peers;
+import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.simkit.TappedPeers;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps one node's orders of one kind in the network, until the test lets them arrive. */
+final class HeldOrders {
+  static final int ACCEPT_LOSS = 4;
+  static final int DELETE_LOST = 7;
+  static final int RECOMMEND = 20;
+
+  private final List<Runnable> held = new ArrayList<>();
+  private int sender;
+  private int code;
+
+  void hold(int node, int orderCode) {
+    sender = node;
+    code = orderCode;
+  }
+
+  boolean isEmpty() {
+    return held.isEmpty();
+  }
+
+  void release() {
+    sender = 0;
+    held.forEach(Runnable::run);
+    held.clear();
+  }
+
+  Peers around(Peers peers, Loop loop) {
+    return new TappedPeers(
+        peers,
+        new TappedPeers.Tap() {
+          private boolean mayBeHeld;
+
+          @Override
+          public boolean carriesBulk(int to, int port) {
+            mayBeHeld = port == Ports.CONTROL && peers.self() == sender;
+            return true;
+          }
+
+          @Override
+          public boolean letsPass(int to, Encodable message) {
+            if (!mayBeHeld) return true;
+            mayBeHeld = false;
+            var bytes = message.toBytes();
+            if (new Decoder(bytes).u8() != code) return true;
+            held.add(
+                () -> loop.execute(() -> peers.send(to, Ports.CONTROL, out -> out.raw(bytes))));
+            return false;
+          }
+        });
+  }
+}
