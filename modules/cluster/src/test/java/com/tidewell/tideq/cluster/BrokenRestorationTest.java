@@ -120,12 +120,14 @@ class BrokenRestorationTest {
     cluster.network.heal();
     cluster.orders.hold(4, HeldOrders.RECOMMEND);
     cluster.refusal(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2, 5)));
+    List.of(3, 4).forEach(node -> cluster.starvePort(node, Ports.CATALOG));
     cluster.start(5);
     cluster.orders.hold(3, HeldOrders.ACCEPT_LOSS);
     var _ = cluster.begin(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
     cluster.simulation.runFor(7_000);
 
     cluster.network.isolate(5);
+    cluster.feedAll();
     cluster.orders.release();
     cluster.simulation.runFor(6_000);
     cluster.network.heal();

@@ -2,10 +2,13 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +79,36 @@ class GoneNodesTest {
     cluster.simulation.runFor(20_000);
 
     assertThat(cluster.drain(2, fresh)).endsWith("after");
+  }
+
+  @Test
+  void catalogsSurvivorThatDiedBeforeItCouldTellAnyoneYieldsToTheNext() {
+    var cluster = new TestCluster(1, 5, 2);
+    cluster.create(1, "before");
+    cluster.simulation.runFor(2_000);
+    List.of(1, 2).forEach(cluster::wipe);
+    cluster.simulation.runFor(3_000);
+    cluster.on(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+    var replica = cluster.node(3).replicas().get(Groups.CATALOG);
+    cluster.simulation.runUntil(replica::isLeader);
+    long begun = replica.appliedIndex();
+    cluster.simulation.runUntil(() -> replica.appliedIndex() > begun);
+    cluster.kill(3);
+    List.of(4, 5).forEach(cluster::cutPower);
+    cluster.start(1, 2, 4, 5);
+    cluster.simulation.runFor(15_000);
+    cluster.on(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(3)));
+    cluster.simulation.runFor(15_000);
+    var after = cluster.create(4, "after");
+
+    cluster.start(3);
+    cluster.simulation.runFor(20_000);
+
+    var later = cluster.create(4, "later");
+    assertThat(
+            cluster.<List<Queue>>on(
+                3, node -> node.directory().list(TestCluster.ACCOUNT, "", "", 10)))
+        .contains(after, later);
   }
 
   private static boolean isOpen(TestCluster cluster, String name) {

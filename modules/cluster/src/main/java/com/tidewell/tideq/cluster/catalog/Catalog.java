@@ -304,6 +304,16 @@ public final class Catalog {
     return copy().wholeRevision();
   }
 
+  /** As {@link Tables#lossNumbers}, for the catalog's own losses. Call it on the home loop. */
+  public long lossNumber() {
+    return copy().lossNumber();
+  }
+
+  /** Call it on the home loop. */
+  public void raiseLossNumber(long number, Runnable durable) {
+    copy().raiseLossNumber(number, durable);
+  }
+
   /** Not null if this node leads a catalog whose loss was accepted. Call it on the home loop. */
   public @Nullable Restoration restoration() {
     return server != null && server.replica().isLeader() && server.awaitsRestoration()

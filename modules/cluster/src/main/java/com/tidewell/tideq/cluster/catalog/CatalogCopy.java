@@ -27,6 +27,7 @@ final class CatalogCopy {
   private static final Bytes FOUNDING_KEY = Bytes.wrap(new byte[] {1});
 
   private static final Bytes REMOVED_KEY = Bytes.wrap(new byte[] {2});
+  private static final Bytes LOSS_NUMBER_KEY = Bytes.wrap(new byte[] {3});
 
   /** The removals in one record of the log, which has a limit. */
   private static final int REMOVALS_PER_RECORD = 10_000;
@@ -124,6 +125,16 @@ final class CatalogCopy {
   /** For good: this node gets no further changes, among them the one that removed it. */
   void markRemoved(Runnable durable) {
     position.put(REMOVED_KEY, Bytes.wrap(new byte[1]));
+    storage.checkpoint(durable);
+  }
+
+  long lossNumber() {
+    var stored = position.get(LOSS_NUMBER_KEY);
+    return stored == null ? 0 : new Decoder(stored).number();
+  }
+
+  void raiseLossNumber(long number, Runnable durable) {
+    position.put(LOSS_NUMBER_KEY, new Encoder(10).number(Math.max(number, lossNumber())).toBytes());
     storage.checkpoint(durable);
   }
 

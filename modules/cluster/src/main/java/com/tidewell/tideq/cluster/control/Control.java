@@ -125,6 +125,10 @@ public final class Control {
         (_, _, answer) -> answer.accept(catalog.topology().placement(Groups.CATALOG_SHARD)));
     exchange.serve(Orders.PING, (_, _, answer) -> answer.accept(Orders.NOTHING));
     exchange.serve(Orders.DELETE_LOST, (_, order, answer) -> deleteLost(order, answer));
+    exchange.serve(
+        Orders.TAKE_LOSS_NUMBER,
+        (_, order, answer) ->
+            catalog.raiseLossNumber(order.number(), () -> answer.accept(Orders.NOTHING)));
     donors.serveOn(exchange);
     exchange.start();
     lookout.start();
@@ -245,6 +249,7 @@ public final class Control {
                     storage.roomForMovesBytes(),
                     storage.isExhausted(),
                     catalog.restorableRevision(),
+                    catalog.lossNumber(),
                     groups,
                     shards,
                     vitals()))));

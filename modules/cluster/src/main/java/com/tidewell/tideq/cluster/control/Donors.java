@@ -127,7 +127,7 @@ final class Donors {
    * Goes on once the survivor knows of the best copy that this node can find. Every node that is
    * not gone must answer: those in sight may all have borrowed one old copy.
    */
-  void recommendTo(Job<?> job, int survivor, Set<Integer> goneNodes, Runnable next) {
+  void recommendTo(Job<?> job, int survivor, Set<Integer> goneNodes, Consumer<Survey> next) {
     surveyEveryone(
         job,
         survey -> {
@@ -145,7 +145,7 @@ final class Donors {
           var best = survey.newestCopy().orElse(null);
           var peer = best == null ? null : nodes.get(best.node());
           if (best == null || peer == null) {
-            next.run();
+            next.accept(survey);
             return;
           }
           control.order(
@@ -156,7 +156,7 @@ final class Donors {
               ANSWER_MILLIS,
               answer -> {
                 if (answer == null) job.refuse(Refusal.UNAVAILABLE);
-                else next.run();
+                else next.accept(survey);
               });
         });
   }

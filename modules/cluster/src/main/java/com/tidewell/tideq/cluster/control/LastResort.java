@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LastResort {
   private static final long ANSWER_MILLIS = 5_000;
+  private static final long SYNC_MILLIS = 1_000;
 
   private final Catalog catalog;
   private final Control control;
@@ -96,13 +97,43 @@ final class LastResort {
                 Groups.describe(shard));
             return;
           }
-          long number = nextLossNumber(shard, survey);
+          if (shard == Groups.CATALOG_SHARD) {
+            control
+                .donors()
+                .recommendTo(
+                    job,
+                    survivor(survey, Groups.CATALOG),
+                    goneNodes,
+                    everyone -> reopenCatalog(job, survey, everyone));
+            return;
+          }
+          long taken = Objects.requireNonNullElse(catalog.tables().lossNumbers.get(shard), 0L);
+          long number = nextLossNumber(shard, taken, survey);
           var eras = fence(shard, lost, goneNodes, number);
-          Runnable crown = () -> crownSurvivors(job, lost, number, eras, survey);
-          if (shard == Groups.CATALOG_SHARD)
-            control.donors().recommendTo(job, survivor(survey, Groups.CATALOG), goneNodes, crown);
-          else closeSubjects(job, shard, known, number, eras, crown);
+          closeSubjects(
+              job,
+              shard,
+              known,
+              number,
+              eras,
+              () -> crownSurvivors(job, lost, number, eras, survey));
         });
+  }
+
+  /**
+   * The catalog cannot be written while it is lost, so every node keeps the number. One whose disk
+   * is stalled does not hold the command up.
+   */
+  private void reopenCatalog(Job<List<Integer>> job, Survey survey, Survey everyone) {
+    long number = nextLossNumber(Groups.CATALOG_SHARD, everyone.catalogLossNumber(), survey);
+    var eras = Map.of(Groups.CATALOG, catalog.topology().era(Groups.CATALOG));
+    var order = new Orders.LossNumber(number);
+    Gather.<Integer, Boolean>all(
+        everyone.up(),
+        (node, done) ->
+            control.order(
+                job, node, Orders.TAKE_LOSS_NUMBER, order, SYNC_MILLIS, _ -> done.accept(true)),
+        _ -> crownSurvivors(job, List.of(Groups.CATALOG), number, eras, survey));
   }
 
   /** A node that has been away may look for the replicas where they no longer are. */
@@ -203,8 +234,8 @@ final class LastResort {
    * Above that of every earlier acceptance, whose survivor may have begun its era and died before
    * it could tell anyone.
    */
-  private long nextLossNumber(int shard, Survey survey) {
-    long latest = Objects.requireNonNullElse(catalog.tables().lossNumbers.get(shard), 0L);
+  private long nextLossNumber(int shard, long taken, Survey survey) {
+    long latest = taken;
     for (int group : Groups.of(shard)) {
       long term = Math.max(survey.term(group), catalog.topology().era(group));
       latest = Math.max(latest, Terms.lossesAccepted(term));
@@ -219,14 +250,11 @@ final class LastResort {
   private Map<Integer, Long> fence(
       int shard, List<Integer> lost, Set<Integer> goneNodes, long number) {
     var topology = catalog.topology();
-    // The catalog cannot be written while it is lost.
-    boolean isNeeded =
-        shard != Groups.CATALOG_SHARD
-            && !Collections.disjoint(topology.placement(shard).hosts(), goneNodes);
+    boolean anyIsGone = !Collections.disjoint(topology.placement(shard).hosts(), goneNodes);
     return Maps.toMap(
         Groups.of(shard),
         group ->
-            isNeeded && lost.contains(group)
+            anyIsGone && lost.contains(group)
                 ? Terms.firstOfInterregnum(number - 1)
                 : topology.era(group));
   }

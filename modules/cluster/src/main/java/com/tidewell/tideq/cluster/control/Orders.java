@@ -60,7 +60,18 @@ final class Orders {
   static final Exchange.Method<ForNode, Flag> PROBE =
       new Exchange.Method<>(14, RELAY_REPORT.question(), Flag::decode);
 
+  /** Answered once the node will remember that an acceptance of the catalog's loss has taken it. */
+  static final Exchange.Method<LossNumber, Encodable> TAKE_LOSS_NUMBER =
+      new Exchange.Method<>(15, in -> new LossNumber(in.number()), _ -> NOTHING);
+
   private Orders() {}
+
+  record LossNumber(long number) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(number);
+    }
+  }
 
   record ForNode(int node) implements Encodable {
     @Override

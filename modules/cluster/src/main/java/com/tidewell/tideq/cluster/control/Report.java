@@ -26,6 +26,7 @@ record Report(
     long roomBytes,
     boolean exhausted,
     long restorableRevision,
+    long catalogLossNumber,
     List<Seen> groups,
     List<Usage> shards,
     SortedMap<String, Long> vitals)
@@ -111,6 +112,7 @@ record Report(
         .number(roomBytes)
         .bool(exhausted)
         .number(restorableRevision)
+        .number(catalogLossNumber)
         .list(groups)
         .list(shards);
     out.list(vitals.entrySet(), (to, vital) -> to.text(vital.getKey()).number(vital.getValue()));
@@ -123,6 +125,7 @@ record Report(
         in.number(),
         in.number(),
         in.bool(),
+        in.number(),
         in.number(),
         in.list(Seen::decode),
         in.list(Usage::decode),

@@ -84,6 +84,10 @@ final class Survey {
     return Invariant.present(byNode.get(node), "the node's report").moment();
   }
 
+  long catalogLossNumber() {
+    return byNode.values().stream().mapToLong(Report::catalogLossNumber).max().orElse(0);
+  }
+
   /** The report of the node whose copy of the catalog is newest. */
   Optional<Report> newestCopy() {
     return byNode.values().stream().max(Comparator.comparingLong(Report::restorableRevision));

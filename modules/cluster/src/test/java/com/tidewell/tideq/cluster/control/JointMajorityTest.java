@@ -51,6 +51,7 @@ class JointMajorityTest {
                     0,
                     false,
                     0,
+                    0,
                     List.of(new Report.Seen(node, GROUP, JOINT)),
                     List.of(),
                     new TreeMap<>()))
