@@ -19,10 +19,10 @@ record Moment(long run, long millis) implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.fixed64(run).fixed64(millis);
+    out.signed(run).signed(millis);
   }
 
   static Moment decode(Decoder in) {
-    return new Moment(in.fixed64(), in.fixed64());
+    return new Moment(in.signed(), in.signed());
   }
 }
