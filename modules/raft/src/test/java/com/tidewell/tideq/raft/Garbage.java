@@ -17,7 +17,7 @@ public final class Garbage {
   public static <T extends Encodable> void assertReadBackOrRefused(Function<Decoder, T> decode) {
     var random = new SplittableRandom(1);
     int valid = 0;
-    for (int input = 0; input < 20_000; input++) {
+    for (int input = 0; input < 30_000; input++) {
       var bytes = new byte[random.nextInt(64)];
       for (int i = 0; i < bytes.length; i++)
         bytes[i] = (byte) random.nextInt(random.nextInt(10) == 0 ? 256 : 5);
