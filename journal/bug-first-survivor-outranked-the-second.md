@@ -13,6 +13,10 @@ When the node started all the same, they were erased. If it had died a little ea
 **The same in the catalog.** In simulation its first survivor overwrote the second, and the catalog then refused a new queue. It cannot be written while it is lost, so every running node keeps that number on its disk.
 Every node that is not named as gone must answer the next command, which takes a higher one. That fails only if no node that kept the number is left.
 
+**What that left.** The tester's script for the catalog still failed. The first survivor yielded, but its *copy* had the higher revision, so the other nodes borrowed it and then refused every call.
+The second survivor had been wiped, and a leader with an empty log began no epoch. One that accepts a loss now always does, so its revisions follow the time of day as the first one's did.
+If its clock is behind the first one's by more than the time between the two commands, that copy should still win. We have not tried it.
+
 **What would not have done.** To skip a number after an era that nobody leads: there is none if the first command named no node.
 
 **Tests.** `GoneNodesTest.survivorThatDiedBeforeItCouldTellAnyoneYieldsToTheNext` failed in all four cases before. The next one there, for the catalog, failed with only the shards' fix.

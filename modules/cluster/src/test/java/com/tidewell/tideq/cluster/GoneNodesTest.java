@@ -8,7 +8,6 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,8 +80,10 @@ class GoneNodesTest {
     assertThat(cluster.drain(2, fresh)).endsWith("after");
   }
 
-  @Test
-  void catalogsSurvivorThatDiedBeforeItCouldTellAnyoneYieldsToTheNext() {
+  /** If it goes on alone for a while, its own copy gets revisions that nobody else has seen. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void catalogsSurvivorThatDiedBeforeItCouldTellAnyoneYieldsToTheNext(int aloneMillis) {
     var cluster = new TestCluster(1, 5, 2);
     cluster.create(1, "before");
     cluster.simulation.runFor(2_000);
@@ -93,7 +94,10 @@ class GoneNodesTest {
     cluster.simulation.runUntil(replica::isLeader);
     long begun = replica.appliedIndex();
     cluster.simulation.runUntil(() -> replica.appliedIndex() > begun);
+    cluster.network.isolate(3);
+    cluster.simulation.runFor(aloneMillis);
     cluster.kill(3);
+    cluster.network.heal();
     List.of(4, 5).forEach(cluster::cutPower);
     cluster.start(1, 2, 4, 5);
     cluster.simulation.runFor(15_000);

@@ -120,7 +120,8 @@ final class Core<W extends Waiter> {
     leadership = new Leadership(this);
     // A group that has no past has given nothing out. One that accepts a loss has forgotten some.
     boolean mayHaveForgotten = !hasCurrentEpoch || !Terms.sameEra(term(), log.lastTerm());
-    leadership.begin(membership, mayHaveForgotten && log.lastIndex() > 0);
+    boolean hasPast = log.lastIndex() > 0 || Terms.lossesAccepted(term()) > 0;
+    leadership.begin(membership, mayHaveForgotten && hasPast);
     setLeader(group.self);
   }
 
