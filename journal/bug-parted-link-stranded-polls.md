@@ -11,6 +11,10 @@ A poll could always be lost so, as when two nodes dial each other at once. The n
 
 **Tests.** `FailoverTest.pollThatWasDroppedWithAPartedLinkIsRepeatedAtOnce` and `MeshTest.aStaleLinkCarriesNothingUntilItsEndsHaveGreetedAgain` failed before. In the tester's script the longest wait fell from 23 s to 3.1 s.
 
+**The first fix made it worse.** An independent tester of it found polls stranded that had been alive. The other end began its new run a moment later and parted the new link too, and the next repeat fell into the 50 ms between dials, where messages are dropped.
+The first attempt then claimed a message, and its answer was thrown away as not the latest. With `maxReceiveCount` 1, 4 of 40 messages were dead-lettered that no worker had seen.
+Now only a failed dial is followed by a pause, and an answer that is thrown away has its poll repeated within 0.2 s. `MeshTest.aLinkThatIsPartedAsSoonAsItOpensIsDialledAgainByTheNextMessage` and `FailoverTest.pollWhoseRepeatIsLostFetchesWhatItsFirstAttemptClaimed` failed before.
+
 **Why the simulator missed it.** Its sender greets again without dropping anything, and no check times a poll.
 
 **Cost.** A link that is closed for idleness repeats the polls to its node too. A relayed poll that is dropped between its relay and the leader still waits out its time.

@@ -169,6 +169,26 @@ class FailoverTest {
   }
 
   @Test
+  void pollWhoseRepeatIsLostFetchesWhatItsFirstAttemptClaimed() {
+    var wider = new TestCluster(3, 6, 1);
+    var jobs = wider.create(GATEWAY, "jobs");
+    assertThat(wider.drain(GATEWAY, jobs)).isEmpty();
+    int leader = wider.leader(0);
+    var poll = wider.poll(GATEWAY, jobs, 20_000);
+    wider.simulation.runFor(500);
+    wider.network.cut(GATEWAY, leader);
+    wider.network.partLink(GATEWAY, leader);
+    wider.simulation.runFor(20);
+    wider.network.heal();
+
+    wider.send(leader, jobs, "job");
+    wider.simulation.runFor(500);
+
+    assertThat(poll).isDone();
+    assertThat(bodies(poll.join())).containsExactly("job");
+  }
+
+  @Test
   void relayIsBelievedWhenItNamesANewLeader() {
     var wider = new TestCluster(3, 6, 1);
     var jobs = wider.create(GATEWAY, "jobs");

@@ -141,6 +141,8 @@ final class OutboundLink {
   private void begin(Open link) {
     open = link;
     fullWhileOpening = false;
+    // Only a failed dial is worth a pause, in which messages are dropped.
+    redialAtMillis = 0;
     flush();
   }
 

@@ -88,6 +88,20 @@ class MeshTest {
   }
 
   @Test
+  void aLinkThatIsPartedAsSoonAsItOpensIsDialledAgainByTheNextMessage() throws Exception {
+    var one = network.start(1);
+    var two = network.start(2);
+    for (int i = 0; i < 20; i++) {
+      one.send(2, Bytes.utf8("kept"));
+      assertThat(two.received.poll(10, TimeUnit.SECONDS)).isEqualTo(Bytes.utf8("kept"));
+
+      one.news.incrementAndGet();
+      one.send(2, Bytes.utf8("dropped"));
+      assertThat(one.parted.poll(10, TimeUnit.SECONDS)).isEqualTo(2);
+    }
+  }
+
+  @Test
   void anAnswerComesBackOnTheSameConnection() throws Exception {
     var one = network.start(1);
     var two = network.start(2);

@@ -317,7 +317,13 @@ final class Route {
     if (call == null || !equals(call.route)) return;
     boolean latest = attempt.number == call.attempts;
     windowOf(call).losses.answered(call, latest, now);
-    if (!latest && call.needsLatestAnswer()) return;
+    if (!latest && call.needsLatestAnswer()) {
+      // It may have claimed messages. The latest attempt would have got them too, unless it is
+      // lost.
+      if (call.parks() && call.sentTo != 0)
+        postpone(call, Math.min(call.dueMillis, now + QUIET_MILLIS));
+      return;
+    }
     var kind = ReplyKind.peek(reply);
     if (kind == ReplyKind.RETRY) {
       if (latest && call.sentTo != 0) handedBack(call, now);
