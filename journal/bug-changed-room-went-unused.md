@@ -16,3 +16,6 @@
 The enlarged device was shown only on a simulated disk, since a mounted file system could not be enlarged on our machine.
 
 **Cost.** Such a node can pass `maxDiskMb` by what it copies between two checkpoints. After a device is enlarged, the reserve and the segments keep their sizes until the next start.
+
+**A limit that left a node short, but not full.** The next tester lowered the limit to just over the reserve. The node refused its largest tenant, so it never became full, and only a full node copied old large segments. A short one now does too.
+`ReclaimTest.soDoesOneThatIsOnlyShortOfRoom` failed before. Its first two versions also failed with the fix, on figures that we had guessed. It now asks the node whether it is short.

@@ -152,6 +152,22 @@ class ReclaimTest {
     assertGetsRoomBack(history);
   }
 
+  @Test
+  void soDoesOneThatIsOnlyShortOfRoom() {
+    node.startWith(withSegmentsOf(256 << 10));
+    var history = fillAndPurge(512, 1);
+    long limitBytes = node.storage.stats().logBytes() * 6 / 5;
+    do {
+      limitBytes += 4 << 10;
+      node.startWith(SETTINGS.withMaxDiskBytes(limitBytes));
+    } while (node.storage.stats().full());
+    assertThat(node.storage.stats().shortOfRoom()).isTrue();
+
+    assertGetsRoomBack(history);
+
+    assertThat(node.storage.stats().shortOfRoom()).isFalse();
+  }
+
   private static StorageSettings withSegmentsOf(int bytes) {
     return new StorageSettings(
         SETTINGS.blockBytes(),
