@@ -52,7 +52,9 @@ public final class Admission implements Greeter {
   public Bytes greeting(int peer) {
     var known = revocations;
     long revision = known == null || known.isRemoved(peer) ? 0 : known.accessRevision();
-    return new Greeting(isRemoved(peer), revision, site(), inner.greeting(peer)).toBytes();
+    // A new node has yet to hear which founders were removed.
+    var told = site().without(this::isRemoved);
+    return new Greeting(isRemoved(peer), revision, told, inner.greeting(peer)).toBytes();
   }
 
   @Override

@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.base.Decoder;
@@ -66,12 +67,14 @@ record Site(SortedMap<Integer, Place> founders) implements Encodable {
   }
 
   /** Nobody edits the addresses of a removed founder, so those count only if no other is left. */
+  Site without(IntPredicate isRemoved) {
+    var left = Maps.filterKeys(founders, isRemoved.negate()::test);
+    return left.isEmpty() ? this : new Site(left);
+  }
+
   private Stream<Views> views(Site told, IntPredicate isRemoved) {
-    var all = told.founders.entrySet();
-    var left = all.stream().filter(founder -> !isRemoved.test(founder.getKey())).toList();
-    return (left.isEmpty() ? all : left)
-        .stream()
-            .map(each -> new Views(founders.getOrDefault(each.getKey(), NOWHERE), each.getValue()));
+    return told.without(isRemoved).founders.entrySet().stream()
+        .map(each -> new Views(founders.getOrDefault(each.getKey(), NOWHERE), each.getValue()));
   }
 
   @Override

@@ -40,6 +40,16 @@ class SiteTest {
   }
 
   @Test
+  void norDoesItForANewNodeThatHasNotHeardOfTheRemoval() {
+    var told = at("moved", "old2", "old3").without(node -> node == 1);
+
+    assertThat(original.agreesButForProxies(told, _ -> false)).isTrue();
+    assertThat(original.agreesWith(told, _ -> false)).isTrue();
+    assertThat(original.agreesWith(at("new1", "new2", "new3").without(_ -> true), _ -> false))
+        .isFalse();
+  }
+
+  @Test
   void addressOfARemovedFounderDoesNotCount() {
     assertThat(original.agreesWith(at("gone", "old2", "old3"), node -> node == 1)).isTrue();
   }
