@@ -87,3 +87,7 @@ and the bug fails 11 of the first 57 seeds.
 `late-visibility-change` survived the simulator and every test on `757266d1`. Its test delays one link by 1.2 s, so that a change's first attempt is answered while its repeat is on the way.
 We infer that relaying after 0.7 s, which came with quicker failovers, now lets the repeat arrive first. The test still passed, and proved less.
 A new case delays both of the gateway's links. It passes on the product, and fails with the bug at each of three delays.
+
+## Two that had gone stale
+
+`epoch-only-after-a-copy` still applied, but no longer compiled. With `move-ignores-gaps`, a test of `MoveSafetyTest` waited for ever for a step that the bug skips, so the run never ended. That wait now has a limit.

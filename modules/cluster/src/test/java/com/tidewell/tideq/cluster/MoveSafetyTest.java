@@ -245,8 +245,8 @@ class MoveSafetyTest {
     cluster.kill(3);
     cluster.join(1, 4, "");
     cluster.on(1, node -> node.admin().setDraining(3, true));
-    while (shard.status().joining() != 4) cluster.simulation.runFor(1);
-    while (shard.status().joining() == 4) cluster.simulation.runFor(1);
+    cluster.eventually(60_000, 1, () -> shard.status().joining() == 4);
+    cluster.eventually(60_000, 1, () -> shard.status().joining() != 4);
     cluster.simulation.runFor(delayMillis);
 
     cluster.kill(4);

@@ -357,12 +357,16 @@ final class TestCluster {
 
   /** Looks now and then, for conditions that are too costly to test after every event. */
   void eventually(long limitMillis, BooleanSupplier condition) {
+    eventually(limitMillis, 100, condition);
+  }
+
+  void eventually(long limitMillis, long stepMillis, BooleanSupplier condition) {
     long deadline = simulation.nowMillis() + limitMillis;
     while (!condition.getAsBoolean()) {
       assertThat(simulation.nowMillis())
           .as("seed %d: time taken", simulation.seed())
           .isLessThan(deadline);
-      simulation.runFor(100);
+      simulation.runFor(stepMillis);
     }
   }
 }
