@@ -5,13 +5,13 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 ## Open, or fixed only in part
 
 - [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
-- [A flood of changes let a retried purge empty the name's next queue](bug-busy-tenant-forgot-a-deletion.md)
+- [`accept-loss catalog` took a copy that was older than the joins](bug-catalog-older-than-joins.md)
 - [A Kotlin clone's change of a queue got 200 and did nothing](bug-clones-change-did-nothing.md)
-- [A copy of a cluster at new addresses talked to the original](bug-copy-reaches-original.md)
+- [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
 - [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
+- [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
 - [A device with no room stalls its node](bug-device-with-no-room.md)
 - [A node that only offered its bodies stayed unready](bug-drained-node-stayed-unready.md)
-- [Checks that were eased after failing](bug-eased-checks.md)
 - [A receive was empty while a message waited](bug-empty-while-a-message-waited.md)
 - [The example worker waited on a hung node for longer than its lease](bug-example-worker-outwaited-lease.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bug-failed-reads-and-syncs.md)
@@ -19,11 +19,13 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [One start on another cluster's data closed every shard](bug-foreign-data-directory.md)
 - [Forks that all created one queue under one ID waited in line to write a note](bug-forks-queued-for-one-note.md)
 - [A founder took a joined node's old data for its own, and `join` admitted a node that it could not create](bug-founder-adopted-joined-data.md)
+- [Comparing founders shut out nodes of the same cluster](bug-founders-compared-too-strictly.md)
 - [Replicas that were named as gone served their old state](bug-gone-replicas-served.md)
 - [What the harness and the simulator left out](bug-harness-blind-spots.md)
 - [With no invocation ID, a change that the network held undid a newer one](bug-held-change-with-no-id.md)
 - [A request that was held for over five minutes was taken for a new call](bug-held-past-its-key.md)
 - [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
+- [A late packet from a restarted node failed a call in a sound cluster](bug-late-first-frame-makes-a-gap.md)
 - [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
 - [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [Markers of deleted queues stay for ever](bug-markers-stay.md)
@@ -31,25 +33,21 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bug-named-receive-has-no-order.md)
 - [A node that had woken refused new heartbeats as late](bug-new-change-refused-after-pause.md)
 - [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
-- [Late calls for an ended wide move task spoiled a newer one's count, or ran it again](bug-old-task-reached-other-parts.md)
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
-- [A jump of the wall clock let a late purge reach the name's next queue](bug-purge-lock-out-by-wall-clocks.md)
 - [A refusal can follow an unmarked attempt that took effect](bug-refusal-after-unmarked-attempt.md)
-- [A dead host's replacement, with an equal and empty disk, never got a large shard](bug-replacement-got-no-large-shard.md)
+- [After a restart, new purges of an often reused name are refused](bug-restart-refuses-purges.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bug-restarts-after-a-clock-step.md)
 - [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
+- [A machine that is restored with its memory can lose sends](bug-restored-with-memory.md)
 - [A late receive claimed for nobody after a failover](bug-retries-forgotten-at-a-failover.md)
 - [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
 - [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
-- [After a loss, a wide move task starts again on the salvaged part](bug-salvaged-part-restarted-its-task.md)
-- [After a loss, a wide move task was listed as COMPLETED with messages left](bug-salvaged-wide-task-completed.md)
-- [A loss that was accepted twice brought back a message that had moved](bug-second-acceptance-revived-messages.md)
 - [A second loss took messages that its survivor held](bug-second-loss-undid-the-copy.md)
 - [The SDKs for PHP and Kotlin stored a send twice when a node died](bug-silent-resends.md)
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bug-slow-clock-change-refused.md)
-- [A stalled shard fails large receives on its leader's other shards](bug-stalled-shard-holds-large-replies.md)
+- [Five failures of earlier builds that were never explained](bug-stalls-of-earlier-builds.md)
 - [Stalls on starved machines, and when a zone returns](bug-starved-machines.md)
-- [`status` says that every queue is served while a shard commits nothing](bug-status-called-a-stuck-shard-served.md)
+- [The cluster's tidying after a widening stopped a queue with one shard down](bug-tidying-stopped-a-wide-queue.md)
 - [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
 
@@ -60,11 +58,16 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A small call wrote a large audit line](bug-audit-log-has-no-budget.md)
 - [A backup that went on at another node could lack queues](bug-backup-switched-nodes.md)
 - [A batch took its own stamp for an earlier attempt's](bug-batch-meets-own-stamp.md)
+- [`bench --dead-letter` ended on a 503](bug-bench-ended-on-a-release.md)
 - [A one-way cut of only the bulk link failed all calls between two ready nodes](bug-bulk-link-cut.md)
 - [Bursts of small changes ran nodes out of heap](bug-bursts-of-queue-changes.md)
+- [A flood of changes let a retried purge empty the name's next queue](bug-busy-tenant-forgot-a-deletion.md)
+- [`can-stop` allowed a stop after which every send was refused](bug-can-stop-beside-a-full-disk.md)
 - [`can-stop` said yes though the replicas that would remain could not reach each other](bug-can-stop-beside-cut-followers.md)
 - [A cancelled wide move task went on](bug-cancel-overtook-start.md)
+- [Sends stayed refused after a limit was lowered, or a device enlarged](bug-changed-room-went-unused.md)
 - [Thousands of pending changes on dead shards kept the catalog's leader from all others](bug-chores-starved.md)
+- [Two commands failed for want of a count, and the example worker could call AWS](bug-cli-needed-counts.md)
 - [A second press of Purge in the console took newer messages](bug-console-purged-twice.md)
 - [A node away from the catalog kept old routes, and beside a busy one old keys](bug-copy-not-borrowed.md)
 - [A node cut from a shard's three replicas refused its calls](bug-cut-from-all-replicas.md)
@@ -75,11 +78,13 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Changes on a dead shard held up their tenant's other changes](bug-dead-shard-held-turns.md)
 - [Dead letters for a dead shard held up others](bug-dead-shard-held-up-moves.md)
 - [Calls for a dead shard got a healthy queue's calls refused](bug-dead-shard-refused-healthy-calls.md)
+- [One dead shard stopped the `stored-mb` meter for all tenants](bug-dead-shard-stopped-the-meter.md)
 - [`AddPermission` answered 500 after a deeply nested policy](bug-deep-policy.md)
 - [Delayed messages expired with no warning](bug-delayed-messages-not-nearing.md)
 - [`tideq dev` exited once its first tenant's key was revoked](bug-dev-needed-its-first-tenant.md)
 - [The SDK for .NET repeats a call as attempt 1](bug-dotnet-unnumbered-repeats.md)
 - [A long poll that its leader had dropped was not sent again](bug-dropped-poll-not-sent-again.md)
+- [Checks that were eased after failing](bug-eased-checks.md)
 - [Accepting the catalog's loss reopened an empty one](bug-empty-catalog-reopened.md)
 - [The last good copy of a body was deleted on the word of an empty replica, or with no word at all](bug-empty-replica-vouched-for-bodies.md)
 - [A nearly full disk and one crash closed a stream](bug-exhausted-replica-left-out.md)
@@ -88,6 +93,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A FIFO receive claimed messages for nobody](bug-fifo-claimed-for-nobody.md)
 - [A FIFO move task completed with nothing moved](bug-fifo-redrive-completed-early.md)
 - [A FIFO redrive moved messages past their group's first](bug-fifo-redrive-overtook.md)
+- [The survivor of an earlier acceptance overwrote that of a later one](bug-first-survivor-outranked-the-second.md)
 - [A disk that came back was trusted by a follower that had helped to replace it](bug-follower-missed-the-empty-run.md)
 - [A forked worker's heartbeat was refused for a dead worker's call](bug-fork-met-a-dead-workers-stamp.md)
 - [A full target was sent a whole batch of moves every second](bug-full-target-sent-every-batch.md)
@@ -106,14 +112,17 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Lapsed leases stayed charged](bug-lapsed-leases-stayed-charged.md)
 - [A late send or purge reached the name's next queue](bug-late-call-reached-next-queue.md)
 - [A refused or repeated start of a move task moved messages](bug-late-move-task.md)
+- [A late order to accept a loss overwrote a sound majority](bug-late-order-to-accept-a-loss.md)
 - [A purge's late first attempt emptied the name's next queue](bug-late-purge-beside-a-deletion.md)
 - [A receive's late first attempt claimed from the name's next queue](bug-late-receive-beside-a-deletion.md)
 - [A removal that got 503 took later sends](bug-late-removal-took-sends.md)
+- [A held start of a move task began a second task on the name's next queue](bug-late-task-reached-next-queue.md)
 - [A late heartbeat undid the worker's next extension](bug-late-visibility-change.md)
 - [Leases ran out while a shard's disks were stalled](bug-leases-ran-out-in-a-stall.md)
 - [The smallest node refused a legal message for ever](bug-legal-message-never-fitted.md)
 - [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
 - [A message that went round a cycle during its own move was listed twice](bug-listed-twice-while-moving.md)
+- [A command's log lines broke its JSON](bug-log-lines-in-output.md)
 - [A restarted leader set log time back](bug-log-time-lost-at-a-restart.md)
 - [A node exited with "log time would fall"](bug-loop-clock-fell.md)
 - [`accept-loss` could go on from a replica that had been replaced](bug-loss-accepted-by-replaced-node.md)
@@ -132,13 +141,18 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Just after an outage, a new change of visibility was refused as late](bug-new-change-refused-after-outage.md)
 - [A new purge with an ID and no number was refused](bug-new-purge-with-no-number-refused.md)
 - [No queue could be created on slow links, and no wide one beside eight dead shards](bug-no-shard-for-a-new-queue.md)
+- [An unreadable old segment stopped every start once the size of segments had changed](bug-old-bad-sector-stopped-starts.md)
 - [A damaged node deleted the last good copy of a body](bug-old-log-deleted-for-room.md)
+- [Late calls for an ended wide move task spoiled a newer one's count, or ran it again](bug-old-task-reached-other-parts.md)
 - [A shard with one replica raised no alert](bug-one-replica-no-alert.md)
 - [A late first attempt brought back a deleted queue, or a withdrawn grant](bug-overtaken-catalog-change.md)
 - [A first attempt was stored after its own retry](bug-overtaken-first-attempt.md)
+- [After a short freeze, messages waited 20 s beside a waiting worker](bug-parted-link-stranded-polls.md)
 - [`tideq peek` called a queue of 5,000 messages empty](bug-peek-said-empty.md)
 - [A long poll got 503 after 32 changes of its queue](bug-poll-outlived-changes.md)
+- [A move task never ended while polls kept trying an unreadable message](bug-polls-kept-a-task-running.md)
 - [A purge took sends that followed its answer](bug-purge-after-its-answer.md)
+- [A jump of the wall clock let a late purge reach the name's next queue](bug-purge-lock-out-by-wall-clocks.md)
 - [A purged message appeared later in its move's target](bug-purged-message-appeared-in-target.md)
 - [`queue set --dead-letter` silently reset `maxReceiveCount`](bug-queue-set-reset-deliveries.md)
 - [Two racing move tasks on a wide queue both started](bug-racing-move-tasks.md)
@@ -147,45 +161,62 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A shorter retention that the catalog had no room for stopped its queue for 2.5 s](bug-refused-change-left-its-hold.md)
 - [A refused purge of a wide queue took newer messages](bug-refused-wide-purge-took-messages.md)
 - [CreateQueue took another region in an ARN for other settings](bug-region-made-settings-differ.md)
+- [A relayed poll claimed for a dead gateway](bug-relayed-poll-claimed-for-nobody.md)
 - [A node that had missed very many deletions stopped at each start](bug-reload-outgrew-a-record.md)
 - [A partner's retried purge emptied the queue of a tenant that was removed and created again](bug-removed-tenants-queue-left-no-note.md)
+- [A dead host's replacement, with an equal and empty disk, never got a large shard](bug-replacement-got-no-large-shard.md)
 - [A replayed FIFO receive left out a message](bug-replay-cut-short.md)
 - [A replayed receive hid a message for over 12 hours](bug-replay-past-twelve-hours.md)
+- [After a change of scope, a resend got another message's ID](bug-resend-got-another-groups-id.md)
 - [The resend of a stored message was refused](bug-resend-refused.md)
 - [Records were retired late](bug-retired-late.md)
 - [A replaced node deleted the last good copy of a body on its return](bug-returning-node-deleted-last-copy.md)
 - [Sends under one invocation ID froze every replica](bug-reused-invocation-id.md)
 - [Going back to 0.1.0 by the manual's install ran a mixture of both builds](bug-rollback-mixed-jars.md)
+- [A power cut after a rotation brought back the expired admin key](bug-rotation-not-durable.md)
 - [Every first attempt of the current SDK for Ruby was taken for a retry](bug-ruby-first-attempts.md)
 - [After `accept-loss`, moves hung or were made twice, and delays were forgotten](bug-salvage-forgot-what-was-under-way.md)
 - [`accept-loss` never ended for a deep queue, or one with an unreadable dead letter](bug-salvage-never-ended.md)
+- [After a loss, a wide move task started again on the salvaged part](bug-salvaged-part-restarted-its-task.md)
+- [Just after a salvage, a dead-letter queue had no sources](bug-salvaged-queue-had-no-sources.md)
+- [After a loss, a wide move task was listed as COMPLETED with messages left](bug-salvaged-wide-task-completed.md)
+- [A loss that was accepted twice brought back a message that had moved](bug-second-acceptance-revived-messages.md)
 - [`tideq send` exited with 0, having mangled an attribute or sent nothing](bug-send-command-mangled.md)
+- [A short poll seemed up to 20 s younger than it was](bug-short-poll-seemed-young.md)
 - [A suspended node woke to a restarted peer, and ran its old calls](bug-sleeper-met-a-restarted-node.md)
 - [With commits of over 3 s, receives claimed messages and got 503](bug-slow-commits-failed-receives.md)
 - [A deleter's slow clock let a repeated purge empty the next queue](bug-slow-deleter-unguarded-purge.md)
 - [One tenant's slow uploads got a neighbour's sends refused](bug-slow-uploads-refused-prompt-ones.md)
 - [A snapshot on a slow disk outgrew the heap](bug-snapshot-outgrew-the-heap.md)
 - [`accept-loss` overwrote a complete replica with a stale one](bug-stale-survivor-chosen.md)
+- [A stalled shard failed large receives on its leader's other shards](bug-stalled-shard-holds-large-replies.md)
 - [A new heartbeat was taken for a late attempt at another](bug-stamps-collided.md)
 - [A start deleted its own copy of RocksDB's library](bug-start-deleted-its-library.md)
 - [One turn's state writes outgrew a simulated link](bug-state-entry-outgrew-its-link.md)
+- [`status` said that every queue was served while a shard committed nothing](bug-status-called-a-stuck-shard-served.md)
 - [`status` gave wrong advice on lost bodies, and after an accepted loss](bug-status-gave-wrong-advice.md)
 - [`can-stop` and `status` called a replica up to date that was not](bug-status-missed-stalls-and-cuts.md)
 - [A stuck dead letter blocked its queue for a tenant past its memory share](bug-stuck-moves-blocked-receives.md)
 - [A move task waited for a dead letter, or slept on an empty queue](bug-task-waited-for-a-dead-letter.md)
 - [An unnumbered repeat of a purge emptied the name's next queue](bug-unnumbered-purge-hit-next-queue.md)
+- [A directory that could not be read was taken for missing](bug-unreadable-directory-taken-for-missing.md)
 - [Shards stayed closed after their volumes came back](bug-volumes-brought-back.md)
 - [A rolled-back replica voted before its witness was heard](bug-vote-before-the-witness.md)
 - [A wide move task began with a burst](bug-wide-move-task-burst.md)
 - [A wide move task ran on its first part only, and showed COMPLETED](bug-wide-move-task-half-started.md)
 - [On a wide queue a long poll outlived its retry](bug-wide-poll-outlived-its-retry.md)
 - [Long polls on wide queues got a neighbour's calls refused](bug-wide-polls-shut-out-neighbours.md)
+- [With one part's shard down, three SDKs received nothing from a wide queue](bug-wide-receive-needed-every-part.md)
 - [A wide move task did not end while its first part's leader was cut off from another part](bug-wide-task-never-ended.md)
 - [After widenings, idle small nodes refused a large send](bug-widened-refuses-large-send.md)
 - [Replicas that shared a zone were never moved apart](bug-zones-never-parted.md)
 
 ## Not bugs
 
+- [A count had one message more than were live](bug-counted-after-its-target-deleted-it.md)
+- [`CreateQueue` got 503 just after two nodes paused](bug-creation-just-after-a-pause.md)
+- [`join --replaces` cannot reuse the dead node's address in a cluster of three](bug-join-at-a-dead-nodes-address.md)
 - [Long walks in the queue engine, and two leads apart](bug-long-walks.md)
 - [Two statements that the engine did not keep to the letter](bug-past-max-receive-count.md)
+- [Three pages of the manual left a case out](bug-three-pages-said-too-little.md)
 - [Two failures of the fault harness that nobody had judged](bug-unjudged-harness-failures.md)

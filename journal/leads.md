@@ -2,6 +2,13 @@
 
 Suspicions that nobody has followed to an end. Most come from reading, or were seen once. None has a test.
 
+## Loss and wrong answers
+
+- The catalog's own survivor could obey an old order to accept a loss after its machine was suspended.
+- A second survivor of the catalog whose clock is far behind could lose to the first one's copy.
+- A late order that a replica's bodies can be spared could apply if the very same move is made again.
+- A new leader of the catalog may clear a tenant's full mark after two rounds while its shard is silent.
+
 ## Stalls and refusals
 
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bug-stalls-of-earlier-builds.md).
@@ -13,4 +20,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
 - An unready node that was cut from the catalog and its neighbours took over 10 s to mend a stale route, and up to 22 s to learn of a resume.
 - `shard verify` failed once after a run with many faults, and its output was not kept. In 1,100 more it showed no difference, and once `UNCHECKED` during a move.
+- Two small replacements may be able to fill a shard's majority. A node that is short of room may copy segments round and round under a very small `maxDiskMb`.
+- The notes of retried calls can take three times the room that they did, which nobody has measured on a node of 256 MB.
+- A plain first start once logged that a peer "may belong to a copy".
 - After the last fix for small uploads, a neighbour's large send was refused once, on a very busy machine.

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.BlockingClient;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -103,6 +105,41 @@ class CopiedClusterTest {
       DevCluster.await("both reach it", () -> isUp(cluster, 2, 1) && isUp(cluster, 3, 1));
 
       assertThat(nodeIn("ListNodes", cluster, 2, 1).path("peer").asString()).isEqualTo(moved);
+    }
+  }
+
+  @Test
+  @KnownBug("A removed node that returns after a founder has moved does not exit")
+  void aRemovedNodeIsToldSoThoughAFounderHasMovedSince() throws Exception {
+    try (var cluster = DevCluster.start(3, "--shards", "1")) {
+      int removed = cluster.join(newDir);
+      cluster.tideq("nodes", "drain", "" + removed, "--wait");
+      cluster.kill(removed);
+      cluster.admin("RemoveNode", Map.of("id", removed));
+      cluster.stop(1);
+      var moved = "127.0.0.1:" + FreePorts.take(1);
+      var endpoint = "localhost:" + cluster.endpoint(1).getPort();
+      for (int node = 1; node <= 3; node++)
+        edit(
+            cluster,
+            node,
+            text ->
+                text.replace(peerOf(cluster, 1), moved)
+                    .replace("http://" + cluster.endpoint(1).getAuthority(), "http://" + endpoint));
+      cluster.restart(1);
+      DevCluster.await("both reach it", () -> isUp(cluster, 2, 1) && isUp(cluster, 3, 1));
+
+      var node =
+          new ProcessBuilder(DevCluster.LAUNCHER.toString(), "node", "--dir", newDir.toString())
+              .redirectErrorStream(true)
+              .redirectOutput(newDir.resolve("node.log").toFile())
+              .start();
+      try {
+        assertThat(node.onExit()).succeedsWithin(Duration.ofSeconds(20));
+        assertThat(node.exitValue()).isEqualTo(78);
+      } finally {
+        node.destroyForcibly().waitFor();
+      }
     }
   }
 

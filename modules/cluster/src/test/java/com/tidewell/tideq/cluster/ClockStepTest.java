@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.simkit.KnownBug;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -49,5 +50,25 @@ class ClockStepTest {
       one.hear(other.reading());
       other.hear(one.reading());
     }
+  }
+
+  @Test
+  @KnownBug("A late packet from a node that has just restarted can fail its peers' calls")
+  void aLateFirstFrameOfARestartedNodeMakesNoGap() {
+    var trueMillis = new AtomicLong(1_800_000_000_000L);
+    var gateway = new ClusterClock(trueMillis::get, trueMillis::get);
+    trueMillis.addAndGet(5_000);
+    var restarted = new ClusterClock(trueMillis::get, trueMillis::get);
+    var held = restarted.reading();
+    gateway.hear(restarted.reading());
+    restarted.hear(gateway.reading());
+    trueMillis.addAndGet(2_000);
+    long arrived = gateway.nowMillis();
+    gateway.hear(restarted.reading());
+    assertThat(gateway.isBeforeGap(arrived)).isFalse();
+
+    gateway.hear(held);
+
+    assertThat(gateway.isBeforeGap(arrived)).isFalse();
   }
 }
