@@ -18,4 +18,4 @@ The enlarged device was shown only on a simulated disk, since a mounted file sys
 **Cost.** Such a node can pass `maxDiskMb` by what it copies between two checkpoints. After a device is enlarged, the reserve and the segments keep their sizes until the next start.
 
 **A limit that left a node short, but not full.** The next tester lowered the limit to just over the reserve. The node refused its largest tenant, so it never became full, and only a full node copied old large segments. A short one now does too.
-`ReclaimTest.soDoesOneThatIsOnlyShortOfRoom` failed before. Its first two versions also failed with the fix, on figures that we had guessed. It now asks the node whether it is short.
+`ReclaimTest.soDoesOneThatIsOnlyShortOfRoom` failed before. Its first two versions also failed with the fix, on figures that we had guessed. The third passed without it: a node counts its open segment only after a moment, and was full by then.

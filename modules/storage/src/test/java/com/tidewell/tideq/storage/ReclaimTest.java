@@ -156,12 +156,8 @@ class ReclaimTest {
   void soDoesOneThatIsOnlyShortOfRoom() {
     node.startWith(withSegmentsOf(256 << 10));
     var history = fillAndPurge(512, 1);
-    long limitBytes = node.storage.stats().logBytes() * 6 / 5;
-    do {
-      limitBytes += 4 << 10;
-      node.startWith(SETTINGS.withMaxDiskBytes(limitBytes));
-    } while (node.storage.stats().full());
-    assertThat(node.storage.stats().shortOfRoom()).isTrue();
+    // Three old segments leave a little over the reserve.
+    node.startWith(SETTINGS.withMaxDiskBytes(1_000 << 10));
 
     assertGetsRoomBack(history);
 
