@@ -7,6 +7,10 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - The catalog's own survivor could obey an old order to accept a loss after its machine was suspended.
 - A second survivor of the catalog whose clock is far behind could lose to the first one's copy.
 - A late order that a replica's bodies can be spared could apply if the very same move is made again.
+- The notes of a salvage could make a later one skip live messages: a stretch that a note covers and did not copy counts as gone for good. Try a second loss in mid-copy with a change of leader, and a third with another survivor.
+- A copy that was dead-lettered, and whose record has been retired, counts as ended. A second loss that undoes its arrival could then lose it.
+- In a move task's detour, a message for a sound source that becomes visible behind the mark waits for the dead shard. Nobody has tried a purge, a cancellation or two dead shards during one.
+- About eight different calls that are each repeated with no ID could still fill a row of notes.
 - A new leader of the catalog may clear a tenant's full mark after two rounds while its shard is silent.
 
 ## Stalls and refusals
@@ -20,6 +24,7 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - With syncs of 1.5 s, a wide purge got its 503 after 13 s. A retried `SetQueueAttributes` got one after 0.2 s, 8 s after a full restart.
 - An unready node that was cut from the catalog and its neighbours took over 10 s to mend a stale route, and up to 22 s to learn of a resume.
 - `shard verify` failed once after a run with many faults, and its output was not kept. In 1,100 more it showed no difference, and once `UNCHECKED` during a move.
+- On a quiet node a dead part may take long to count as down, and two short stalls with no call between them count as one.
 - Two small replacements may be able to fill a shard's majority. A node that is short of room may copy segments round and round under a very small `maxDiskMb`.
 - The notes of retried calls can take three times the room that they did, which nobody has measured on a node of 256 MB.
 - A plain first start once logged that a peer "may belong to a copy".
