@@ -11,5 +11,5 @@
 
 **Tests.** Two of `StorageMeterTest` failed before, and the third holds that bytes on a dead shard still count. Both of the tester's scripts pass, with their controls.
 
-**Cost.** The catalog's leader keeps a number for each part of a full tenant that holds messages. A new leader has none, so from its second round a part that is still silent counts as empty.
+**Cost.** The catalog's leader keeps a number for each part of a full tenant that holds messages. A leader that [has started since](bug-new-leader-cleared-a-full-mark.md) has none, so from its second round a part that is still silent counts as empty.
 A full tenant can then store its quota once more on the other shards, as one that was not yet full always could.

@@ -9,8 +9,11 @@ import com.tidewell.tideq.api.Scope;
 import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Quotas of 1 MB, while one of two shards has no majority. */
 class StorageMeterTest {
@@ -56,6 +59,30 @@ class StorageMeterTest {
     killDoomedShard();
 
     assertThat(isFull(tenant)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewLeaderKnowsWhatAFullTenantHoldsOnADeadShard(boolean holdsItThere) {
+    var tenant = tenant(1);
+    var sound = queueOn(SOUND, tenant);
+    var doomed = queueOn(DOOMED, tenant);
+    fill(holdsItThere ? doomed : sound);
+    cluster.eventually(5_000, () -> isFull(tenant));
+    cluster.simulation.runFor(5_000);
+    killDoomedShard();
+
+    int leader = cluster.leader(Groups.CATALOG_SHARD);
+    cluster.kill(leader);
+    cluster.simulation.runFor(5_000);
+    assertThat(cluster.leader(Groups.CATALOG_SHARD)).isNotEqualTo(leader);
+    cluster.start(leader);
+    cluster.simulation.runFor(15_000);
+    assertThat(isFull(tenant)).isTrue();
+
+    delete(tenant, sound);
+    cluster.simulation.runFor(10_000);
+    assertThat(isFull(tenant)).isEqualTo(holdsItThere);
   }
 
   private void killDoomedShard() {

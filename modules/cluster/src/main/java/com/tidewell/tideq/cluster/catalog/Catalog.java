@@ -291,6 +291,11 @@ public final class Catalog {
     server = null;
   }
 
+  /** Whether this node runs a replica of the catalog. Call it on the home loop. */
+  public boolean isHosted() {
+    return server != null;
+  }
+
   /** Whether this node leads the catalog. Only a hint. Call it on the home loop. */
   public boolean isLeader() {
     return server != null && server.replica().isLeader();

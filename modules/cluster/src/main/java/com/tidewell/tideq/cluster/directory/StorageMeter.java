@@ -13,12 +13,12 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import com.tidewell.tideq.queue.Engine;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * On the catalog's leader, adds up the bytes of each tenant that has a limit on them, and writes to
- * the catalog only when one crosses it. A tenant with no limit costs nothing.
+ * the catalog only when one crosses it. A tenant with no limit costs nothing. The other replicas
+ * add up only full tenants, so that the next leader knows what those hold on a shard that is down.
  */
 final class StorageMeter {
   private static final long REST_MILLIS = 2_000;
@@ -76,12 +76,19 @@ final class StorageMeter {
   }
 
   void round() {
-    ofFullTenants.keySet().retainAll(catalog.isLeader() ? index.metered() : Set.of());
+    ofFullTenants.keySet().removeIf(account -> !isMeasuredHere(account));
     measureAfter(-1);
   }
 
+  private boolean isMeasuredHere(long account) {
+    if (!catalog.isHosted() || !index.metered().contains(account)) return false;
+    var tenant = tenants.withAccount(account);
+    return catalog.isLeader() || (tenant != null && tenant.full());
+  }
+
   private void measureAfter(long lastAccount) {
-    var account = catalog.isLeader() ? index.metered().higher(lastAccount) : null;
+    var account = catalog.isHosted() ? index.metered().higher(lastAccount) : null;
+    while (account != null && !isMeasuredHere(account)) account = index.metered().higher(account);
     if (account == null) {
       home.schedule(REST_MILLIS, this::round);
     } else {
@@ -128,8 +135,11 @@ final class StorageMeter {
 
   private void judge(long account, Tally tally) {
     var known = tenants.withAccount(account);
-    if (known != null && tally.fills(known)) ofFullTenants.put(account, tally.byPart);
+    boolean leads = catalog.isLeader();
+    if (known != null && tally.fills(known) && (leads || !tally.hasGap))
+      ofFullTenants.put(account, tally.byPart);
     else ofFullTenants.remove(account);
-    tenants.update(Job.detached(home), account, tenant -> tenant.withFull(tally.fills(tenant)));
+    if (leads)
+      tenants.update(Job.detached(home), account, tenant -> tenant.withFull(tally.fills(tenant)));
   }
 }
