@@ -32,6 +32,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Starting a move task needed the catalog's majority](bug-move-task-needed-the-catalog.md)
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bug-named-receive-has-no-order.md)
 - [A node that had woken refused new heartbeats as late](bug-new-change-refused-after-pause.md)
+- [A new leader of the catalog let a full tenant send again](bug-new-leader-cleared-a-full-mark.md)
 - [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
 - [A refusal can follow an unmarked attempt that took effect](bug-refusal-after-unmarked-attempt.md)
@@ -164,6 +165,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A relayed poll claimed for a dead gateway](bug-relayed-poll-claimed-for-nobody.md)
 - [A node that had missed very many deletions stopped at each start](bug-reload-outgrew-a-record.md)
 - [A partner's retried purge emptied the queue of a tenant that was removed and created again](bug-removed-tenants-queue-left-no-note.md)
+- [Eight repeated calls with no ID let a retried deletion take a new queue](bug-repeats-filled-a-row.md)
 - [A dead host's replacement, with an equal and empty disk, never got a large shard](bug-replacement-got-no-large-shard.md)
 - [A replayed FIFO receive left out a message](bug-replay-cut-short.md)
 - [A replayed receive hid a message for over 12 hours](bug-replay-past-twelve-hours.md)

@@ -10,8 +10,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 - The notes of a salvage could make a later one skip live messages: a stretch that a note covers and did not copy counts as gone for good. Try a second loss in mid-copy with a change of leader, and a third with another survivor.
 - A copy that was dead-lettered, and whose record has been retired, counts as ended. A second loss that undoes its arrival could then lose it.
 - In a move task's detour, a message for a sound source that becomes visible behind the mark waits for the dead shard. Nobody has tried a purge, a cancellation or two dead shards during one.
-- About eight different calls that are each repeated with no ID could still fill a row of notes.
-- A new leader of the catalog may clear a tenant's full mark after two rounds while its shard is silent.
 
 ## Stalls and refusals
 

@@ -204,7 +204,6 @@ class LatePurgeTest {
   }
 
   @Test
-  @KnownBug("Purges of a name that is reused very often can be refused")
   void aRestartRefusesNoNewPurgeOfANameThatIsOftenReused() {
     for (int i = 0; i < 130; i++) {
       cluster.create(1, "jobs");
@@ -217,6 +216,39 @@ class LatePurgeTest {
     cluster.start(3);
     cluster.awaitReady();
     cluster.on(3, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", null));
+    cluster.create(3, "jobs");
+
+    assertThat(mayHavePurgedFormer(20)).isFalse();
+  }
+
+  @Test
+  void aNameIsDeletedNoMoreOftenThanItsRowOfNotesAssumes() {
+    cluster.create(1, "jobs");
+    long beganMillis = cluster.simulation.nowMillis();
+
+    for (int i = 0; i < 110; i++) {
+      int via = 1 + (i % 3);
+      cluster.on(via, node -> node.directory().delete(TestCluster.ACCOUNT, "jobs", null));
+      cluster.create(1 + (via % 3), "jobs");
+    }
+
+    assertThat(cluster.simulation.nowMillis() - beganMillis)
+        .isGreaterThan(1000L * AttemptTag.LOCK_OUT_SECONDS);
+  }
+
+  @Test
+  @KnownBug("Purges of a name that is reused very often can be refused")
+  void twoNamesThatAreOftenReusedRefuseNoNewPurge() {
+    var other = NameRows.sharingARowWith(TestCluster.ACCOUNT, "jobs").findFirst().orElseThrow();
+    for (int i = 0; i < 70; i++) {
+      var second =
+          cluster.begin(
+              2, node -> node.directory().create(TestCluster.ACCOUNT, other, TestCluster.SETTINGS));
+      cluster.create(1, "jobs");
+      cluster.finish(second);
+      delete("jobs");
+      delete(other);
+    }
     cluster.create(3, "jobs");
 
     assertThat(mayHavePurgedFormer(20)).isFalse();

@@ -53,6 +53,23 @@ class RetriedChangeTest {
   }
 
   @Test
+  void aFewChangesThatAreRepeatedWithNoIdMakeNoRetriedDeleteANewOne() {
+    cluster.create(1, "jobs");
+    cluster.finish(delete(1, unique(1)));
+    cluster.send(2, cluster.create(2, "jobs"), "newer");
+    for (int second = 0; second < 10; second++)
+      for (long kind = 1; kind <= 8; kind++) {
+        long inItsRow = 1 + (kind << 20);
+        long tag = AttemptTag.doubtful(AttemptTag.ANONYMOUS, ++requests);
+        cluster.finish(retain(2, 345_600, new CallStamp(inItsRow, tag, NOW_SECONDS + second)));
+      }
+
+    cluster.finish(delete(3, unique(1)));
+
+    assertThat(cluster.drain(3, cluster.lookUp(3, "jobs"))).containsExactly("newer");
+  }
+
+  @Test
   void aNoteIsKeptWhateverItsClientsClockSays() {
     var slow = new CallStamp(1, AttemptTag.ANY, 0);
     cluster.create(1, "jobs");

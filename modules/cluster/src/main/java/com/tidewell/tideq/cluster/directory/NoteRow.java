@@ -29,10 +29,15 @@ final class NoteRow {
   /** Stands for the revision of the row's last write, as a writer cannot know its own. */
   static final long THIS_REVISION = 0;
 
-  /** One name has at most 105 young deletions, since it stays free for 3 s after each. */
   private static final int MOST_NAMES = 128;
 
-  /** Equal calls with no ID leave a note each second. Those past so many give way to others. */
+  /** A name stays free for 3 s after each deletion, so 106 of them span a dedup window. */
+  private static final int MOST_YOUNG_OF_A_NAME = 110;
+
+  /**
+   * Equal calls with no ID leave a note each second. Those past so many give way to others, and so
+   * do fewer once repeats take over half of the row.
+   */
   private static final int MOST_REPEATS = 8;
 
   /** Whether a write, of which a node's wall clock said that second, may be of the last 315 s. */
@@ -181,14 +186,17 @@ final class NoteRow {
     if (rivals.size() <= (isOfName ? MOST_NAMES : mostCalls)) return;
     var byAccount = HashMultiset.create(Lists.transform(rivals, Note::account));
     var byKind = HashMultiset.create(Lists.transform(rivals, Note::kind));
-    int spared = isOfName ? 0 : MOST_REPEATS;
+    int repeats = rivals.size() - byKind.elementSet().size();
+    int spared = isOfName || repeats > mostCalls / 2 ? 0 : MOST_REPEATS;
     var order =
         Comparator.<Note>comparingInt(note -> byAccount.count(note.account))
             .thenComparing(note -> !note.isOfYoungDeletion(youth))
             .thenComparingInt(note -> Math.max(spared, byKind.count(note.kind())));
     var dropped = Collections.max(rivals.subList(0, rivals.size() - 1), order);
     notes.remove(dropped);
-    if (!dropped.isOfYoungDeletion(youth)) return;
+    // To a node that has just started all seem young, but the oldest of so many cannot be.
+    if (!dropped.isOfYoungDeletion(youth) || byKind.count(dropped.kind()) > MOST_YOUNG_OF_A_NAME)
+      return;
     if (forgotten == null) forgotten = new Forgotten(dropped.account, false, 0, 0);
     forgotten = forgotten.and(dropped);
   }

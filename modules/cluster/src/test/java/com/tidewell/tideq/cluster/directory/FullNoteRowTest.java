@@ -9,6 +9,9 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.directory.NoteRow.Note;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullNoteRowTest {
   private static final FormerQueue FORMER = new FormerQueue(new Part(0, 1), List.of(1));
@@ -50,6 +53,39 @@ class FullNoteRowTest {
     for (; nowSeconds < 300; nowSeconds++) add(1, false, /* hash= */ -1);
 
     assertThat(notes()).containsAll(others).hasSize(64);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8, 16, 24})
+  void manyChangesThatAreRepeatedWithNoIdLeaveHalfTheRowToDifferentCalls(int repeated) {
+    for (int i = repeated; i < 32; i++) add(1, false);
+    var others = notes();
+
+    for (; nowSeconds < 300; nowSeconds++)
+      for (int hash = -repeated; hash < 0; hash++) add(1, false, hash);
+
+    assertThat(notes()).containsAll(others).hasSize(64);
+    assertThat(notes()).filteredOn(note -> note.notedSeconds() == 299).hasSize(repeated);
+  }
+
+  @Test
+  void aCallWithAFewNotesKeepsThemWhileOlderCallsCanGo() {
+    for (int i = 0; i < 64; i++) add(1, false);
+
+    for (; nowSeconds < 4; nowSeconds++) for (int hash = -8; hash < 0; hash++) add(1, false, hash);
+
+    assertThat(notes()).filteredOn(note -> note.call().hash() < 0).hasSize(32);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"111, false", "110, true"})
+  void aDeletionThatSeemsYoungIsOldIfItsNameHasHadTooManySince(int ofTheName, boolean inDoubt) {
+    for (int i = 1; i < ofTheName; i++) add(1, true, /* hash= */ -1);
+    for (int i = ofTheName; i <= 128; i++) add(1, true);
+
+    add(1, true, /* hash= */ -1);
+
+    assertThat(row.mayHaveForgotten(1, youth)).isEqualTo(inDoubt);
   }
 
   @Test
