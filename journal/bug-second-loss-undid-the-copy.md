@@ -42,4 +42,4 @@ A later salvage follows the notes from heir to heir, and leaves out a message th
 - a leader changed between a page and its note, or the page had an unreadable body or was sent twice. That affects the one page;
 - an earlier release made the copy.
 
-A copy that was moved to another queue returns too while its record lasts, on purpose: the loss may have taken its arrival.
+A copy that was moved to another queue returns too while its record lasts, on purpose: the loss may have taken its arrival. After that it returns [if its target lacks a move](bug-moved-and-lost.md).

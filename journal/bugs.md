@@ -137,6 +137,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A move task moved expired messages](bug-move-task-moved-expired.md)
 - [A held-up move task spent its count on newer messages](bug-move-task-took-newer-messages.md)
 - [Move tasks ran nodes out of heap](bug-move-tasks-stopped-nodes.md)
+- [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
 - [After a move, discovery and new certificates named a node's old host](bug-moved-node-kept-old-host.md)
 - [Moves filled the disks that they went to, and then never ended](bug-moves-filled-their-targets.md)
 - [Just after an outage, a new change of visibility was refused as late](bug-new-change-refused-after-outage.md)

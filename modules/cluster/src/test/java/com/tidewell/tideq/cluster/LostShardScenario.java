@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Five nodes with a queue on each of two shards. Shard 1, on nodes 1, 4 and 5, loses two disks. */
 abstract class LostShardScenario {
@@ -64,6 +66,31 @@ abstract class LostShardScenario {
     return send(name, count, 0, "");
   }
 
+  final void link(String source, String dead) {
+    var rule = new Rules.DeadLetter(queue(dead).parts().getFirst(), 1);
+    cluster.on(
+        1, node -> node.directory().update(ACCOUNT, source, old -> old.withDeadLetter(dead, rule)));
+    cluster.simulation.runFor(500);
+  }
+
+  /** A message's first receive fails at once, and its second makes a dead letter of it. */
+  final Call.Receive failingReceive() {
+    return new Call.Receive(10, 0, 0, cluster.simulation.random().nextLong() | 1, false);
+  }
+
+  final void failAll(String name) {
+    while (call(name, new Call.Count()).visible() > 0) call(name, failingReceive());
+  }
+
+  final void startRedrive(String name, @Nullable String destination, int perSecond) {
+    var part = destination == null ? null : queue(destination).parts().getFirst();
+    call(name, new Call.StartRedrive(1, part, perSecond, 0));
+  }
+
+  final void awaitVisible(String name, int count) {
+    cluster.eventually(60_000, () -> call(name, new Call.Count()).visible() == count);
+  }
+
   /** Nothing commits without node 1 from here on, so it will have every entry. */
   final void loseFirstDisk() {
     cluster.wipe(5);
@@ -100,10 +127,14 @@ abstract class LostShardScenario {
   }
 
   final void awaitSalvage() {
+    awaitSalvage(lost);
+  }
+
+  final void awaitSalvage(String name) {
     cluster.eventually(
         120_000,
         () -> {
-          var lookUp = cluster.begin(2, node -> node.directory().queue(ACCOUNT, lost));
+          var lookUp = cluster.begin(2, node -> node.directory().queue(ACCOUNT, name));
           return succeeds(lookUp) && succeeds(cluster.call(2, lookUp.join(), new Call.Count()));
         });
   }

@@ -7,13 +7,11 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Message;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Redrive;
-import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,31 +20,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** What becomes of messages, moves and delays when their shard's loss is accepted. */
 class SalvageTest extends LostShardScenario {
   private static final long DISK_BYTES = 8 << 20;
-
-  private void link(String source, String dead) {
-    var rule = new Rules.DeadLetter(queue(dead).parts().getFirst(), 1);
-    cluster.on(
-        1, node -> node.directory().update(ACCOUNT, source, old -> old.withDeadLetter(dead, rule)));
-    cluster.simulation.runFor(500);
-  }
-
-  /** A message's first receive fails at once, and its second makes a dead letter of it. */
-  private Call.Receive failingReceive() {
-    return new Call.Receive(10, 0, 0, cluster.simulation.random().nextLong() | 1, false);
-  }
-
-  private void failAll(String name) {
-    while (call(name, new Call.Count()).visible() > 0) call(name, failingReceive());
-  }
-
-  private void startRedrive(String name, @Nullable String destination, int perSecond) {
-    var part = destination == null ? null : queue(destination).parts().getFirst();
-    call(name, new Call.StartRedrive(1, part, perSecond, 0));
-  }
-
-  private void awaitVisible(String name, int count) {
-    cluster.eventually(60_000, () -> call(name, new Call.Count()).visible() == count);
-  }
 
   @Test
   void deadLettersThatWaitedForTheLostShardArriveInTheirSalvagedQueue() {

@@ -64,12 +64,14 @@ final class Lineage {
 
   private final Stores stores;
   private final Engine.Names names;
+  private final Handovers handovers;
   private final MessageRecord record = new MessageRecord();
 
   /** Messages are asked for in order, so the next is most likely in the same stretch. */
   private final Map<Route, Stretch> lastRead = new HashMap<>();
 
-  Lineage(Stores stores, Engine.Names names) {
+  Lineage(Stores stores, Engine.Names names, Handovers handovers) {
+    this.handovers = handovers;
     this.stores = stores;
     this.names = names;
   }
@@ -99,11 +101,13 @@ final class Lineage {
 
   /** Whether the state store shows that it, or a copy of it, was deleted, purged or has expired. */
   boolean isGone(long subject, long sequence) {
-    if (hasEnded(subject, sequence)) return true;
+    boolean mayBeUndone = handovers.mayBeUndone(subject, sequence);
+    if (!mayBeUndone && hasEnded(subject, sequence)) return true;
     for (int generation = names.heirsOf(subject).size(); generation > 0; generation--) {
       var stretch = stretchAround(new Route(subject, generation), sequence);
       if (stretch == null) continue;
       int place = stretch.copied().indexOf(sequence);
+      if (place < 0 && mayBeUndone) continue;
       if (place < 0) return true;
       long heir = stretch.heir();
       if (!names.isRefilled(heir) && isGone(heir, stretch.firstCopy() + place)) return true;
@@ -113,7 +117,7 @@ final class Lineage {
 
   /** One that was moved away does not count, since the loss may have taken its arrival. */
   private boolean hasEnded(long subject, long sequence) {
-    if (stores.read(subject, sequence, record) && record.isFinished()) return record.claim() != 0;
+    if (stores.read(subject, sequence, record) && record.isFinished()) return !record.isMovedAway();
     if (stores.state().retiredAfter(Spaces.messages(subject), sequence - 1) == sequence)
       return true;
     var floor = stores.state().get(Spaces.profile(subject), Spaces.OWN_FLOOR_KEY);

@@ -188,6 +188,10 @@ final class MessageRecord implements Encodable {
     return kind == FINISHED;
   }
 
+  boolean isMovedAway() {
+    return kind == FINISHED && claim == 0;
+  }
+
   /** Whether it looks like what {@link #undoMove} leaves. */
   boolean isFromAMove() {
     return kind == LEASED && attempt == 0 && untilMillis == sinceMillis;

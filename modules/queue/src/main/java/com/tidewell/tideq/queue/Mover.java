@@ -148,7 +148,7 @@ final class Mover {
     long untilQuietMillis = lane.triedMillis + QUIET_MILLIS - stores.loop().nowMillis();
     if (purged.isEmpty()) seekMemory(lane, nextBatch(lane));
     else if (untilQuietMillis > 0) stores.loop().schedule(untilQuietMillis, () -> step(lane));
-    else replace(lane, purged, null, (record, _) -> record.finish(stores.stateMillis()));
+    else replace(lane, purged, 0, null, (record, _) -> record.finish(stores.stateMillis()));
   }
 
   private Collection<Long> waiting(Lane lane) {
@@ -304,7 +304,7 @@ final class Mover {
             .mapToObj(moves::get)
             .toList();
     if (unreadable.isEmpty()) retryLater(lane);
-    else replace(lane, unreadable, null, (record, _) -> record.undoMove(stores.stateMillis()));
+    else replace(lane, unreadable, 0, null, (record, _) -> record.undoMove(stores.stateMillis()));
   }
 
   /**
@@ -313,10 +313,10 @@ final class Mover {
   private void reroute(Lane lane, List<Move> moves) {
     var heir = names.heirOf(lane.target);
     if (isSourceClosed(lane))
-      replace(lane, moves, null, (record, _) -> record.undoMove(stores.stateMillis()));
+      replace(lane, moves, 0, null, (record, _) -> record.undoMove(stores.stateMillis()));
     else if (heir == null) end(lane, moves, 0);
     else if (heir.equals(lane.target)) retryLater(lane);
-    else replace(lane, moves, null, (record, _) -> record.move(heir, record.isRedrive()));
+    else replace(lane, moves, 0, null, (record, _) -> record.move(heir, record.isRedrive()));
   }
 
   private boolean isSourceClosed(Lane lane) {
@@ -381,6 +381,7 @@ final class Mover {
     replace(
         lane,
         moves,
+        admitted,
         Redrive.Status.FAILED_DESTINATION_GONE,
         (record, i) -> {
           if (i < admitted) record.finish(nowMillis);
@@ -391,10 +392,13 @@ final class Mover {
   /**
    * Changes each move's record, given its index, and goes on with the lane. Redriven messages that
    * come back leave their task's count in the same write, and end it with that status, if any.
+   *
+   * @param admitted how many of the first moves the target has taken
    */
   private void replace(
       Lane lane,
       List<Move> moves,
+      int admitted,
       Redrive.@Nullable Status ifReturned,
       ObjIntConsumer<MessageRecord> change) {
     if (!stores.isLeader()) {
@@ -427,7 +431,14 @@ final class Mover {
           Replica.NO_DEADLINE,
           WriteListener.of(outcomes.slot(i)));
     }
+    if (admitted > 0) noteHandover(lane, moves.subList(0, admitted));
     stores.state().endTogether();
+  }
+
+  private void noteHandover(Lane lane, List<Move> taken) {
+    long lastSequence = taken.stream().mapToLong(move -> move.entry.sequence()).max().orElseThrow();
+    Handovers.note(
+        stores, lane.subject, lane.target, taken.getLast().record.revision(), lastSequence);
   }
 
   private void retryLater(Lane lane) {

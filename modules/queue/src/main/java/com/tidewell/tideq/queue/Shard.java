@@ -6,6 +6,7 @@ import com.tidewell.tideq.api.Part;
 final class Shard implements Views.Observer {
   private final int id;
   private final Stores stores;
+  private final Engine.Courier courier;
   private final Engine.Names names;
   private final Quota openReceives;
   private final Quota openOtherCalls;
@@ -35,6 +36,7 @@ final class Shard implements Views.Observer {
     openReceives = new Quota(limits.receives());
     openOtherCalls = limits.otherCalls().newPart();
     this.stores = stores;
+    this.courier = courier;
     this.names = names;
     bodyBytes = new BodyBudget(stores.loop(), limits.bodyBytes());
     offers = new Offers(stores.loop());
@@ -42,7 +44,7 @@ final class Shard implements Views.Observer {
     views = new Views(stores, this, limits);
     retention = new Retention(stores);
     waitingRooms = new WaitingRooms(stores.loop(), retention, bodyBytes, workspace.rooms);
-    sweeper = new Sweeper(stores, views, retention, this::lastSurelyCopied);
+    sweeper = new Sweeper(stores, views, retention, this::lastReleasable);
     deadLetters = new DeadLetters(this);
     mover = new Mover(id, stores, views, courier, names, limits.bodyBytes().moves);
     redriver = new Redriver(this, courier, names, limits.bodyBytes().moves);
@@ -83,8 +85,25 @@ final class Shard implements Views.Observer {
         .orElseThrow();
   }
 
+  /** Whether it is closed, and only its {@link Transfer} can tell which bodies are still needed. */
+  boolean mayHoldUndoneMoves(long subject) {
+    return names.isClosed(part(subject))
+        && Handovers.hasAny(stores, subject)
+        && !stores.profile(subject).dropped();
+  }
+
+  /** How far the sweeper may release, or {@link SequenceSet#NONE} if no loss limits that. */
+  private long lastReleasable(long subject) {
+    long copied = lastSurelyCopied(subject);
+    return copied == SequenceSet.NONE && mayHoldUndoneMoves(subject) ? 0 : copied;
+  }
+
   Stores stores() {
     return stores;
+  }
+
+  Engine.Courier courier() {
+    return courier;
   }
 
   Engine.Names names() {

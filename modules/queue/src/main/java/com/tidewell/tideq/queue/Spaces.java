@@ -2,7 +2,7 @@ package com.tidewell.tideq.queue;
 
 /** Where a subject's records lie in the state store: each subject has two spaces. */
 final class Spaces {
-  /** The other keys of a profile space hold the {@link Lineage} of a salvaged subject. */
+  /** The other keys of a profile space hold its {@link Handovers} and its {@link Lineage}. */
   static final long PROFILE_KEY = 1;
 
   static final long OWN_FLOOR_KEY = 2;
@@ -19,6 +19,11 @@ final class Spaces {
   /** Holds the {@link Profile}, out of reach of the floor that a purge raises. */
   static long profile(long subject) {
     return subject << 1 | 1;
+  }
+
+  /** Below every stretch's. */
+  static long handoverKey(long targetSubject) {
+    return OWN_FLOOR_KEY + targetSubject;
   }
 
   static long stretchKey(int generation, long lastSequence) {

@@ -144,15 +144,24 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
 
   /** Adds a record beside the profile, unless the key has one. False means "not known". */
   void note(long subject, long key, Encodable value, Consumer<Boolean> done) {
+    putNote(
+        subject,
+        key,
+        0,
+        value,
+        WriteListener.of(outcome -> done.accept(!(outcome instanceof WriteOutcome.Failed))));
+  }
+
+  void putNote(long subject, long key, long revision, Encodable value, WriteListener listener) {
     state.put(
         Spaces.profile(subject),
         key,
-        0,
+        revision,
         value,
         /* pinned= */ false,
         position(stream.replica()),
         Replica.NO_DEADLINE,
-        WriteListener.of(outcome -> done.accept(!(outcome instanceof WriteOutcome.Failed))));
+        listener);
   }
 
   Profile profile(long subject) {

@@ -29,8 +29,8 @@ final class Sweeper {
   private final Retirement retirement;
   private final Agenda agenda;
 
-  /** See {@link Shard#lastSurelyCopied}. */
-  private final LongUnaryOperator lastSurelyCopied;
+  /** See {@link Shard#lastReleasable}. */
+  private final LongUnaryOperator lastReleasable;
 
   private Loop.@Nullable Timer timer;
   private long timerMillis = Chores.NEVER;
@@ -42,8 +42,8 @@ final class Sweeper {
   private final Runnable endOne = this::endOne;
   private boolean closed;
 
-  Sweeper(Stores stores, Views views, Retention retention, LongUnaryOperator lastSurelyCopied) {
-    this.lastSurelyCopied = lastSurelyCopied;
+  Sweeper(Stores stores, Views views, Retention retention, LongUnaryOperator lastReleasable) {
+    this.lastReleasable = lastReleasable;
     this.stores = stores;
     this.loop = stores.loop();
     this.views = views;
@@ -143,8 +143,8 @@ final class Sweeper {
       var enforced = begin();
       retention.enforce(view, _ -> enforced.run());
     }
-    releases.takeFinished(view);
-    long limit = lastSurelyCopied.applyAsLong(view.subject());
+    long limit = lastReleasable.applyAsLong(view.subject());
+    if (limit == SequenceSet.NONE) releases.takeFinished(view);
     releases.addPrefix(view, limit);
     boolean wrote = retirement.step(view, budget);
     if (budget.isSpent()) return 0;

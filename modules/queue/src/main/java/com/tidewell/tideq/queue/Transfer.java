@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * nothing comes or goes by another way. Its floor follows the copy, which so needs little room.
  *
  * <p>A second loss can leave that floor ahead of the copy. The stream then says what is left, and
- * the {@link Lineage} which of that was deleted.
+ * the {@link Lineage} which of that was deleted. A message whose move a loss has undone is live
+ * again: see {@link Handovers}.
  */
 public final class Transfer {
   private static final Logger LOG = LoggerFactory.getLogger(Transfer.class);
@@ -43,6 +44,7 @@ public final class Transfer {
 
   private final Shard shard;
   private final Stores stores;
+  private final Handovers handovers;
   private final Lineage lineage;
   private final long from;
   private final long to;
@@ -51,7 +53,8 @@ public final class Transfer {
   Transfer(Shard shard, long from, long to, Rules rules) {
     this.shard = shard;
     this.stores = shard.stores();
-    this.lineage = new Lineage(stores, shard.names());
+    this.handovers = new Handovers(stores, shard.courier());
+    this.lineage = new Lineage(stores, shard.names(), handovers);
     this.from = from;
     this.to = to;
     this.rules = rules;
@@ -136,6 +139,8 @@ public final class Transfer {
     /** What lies between this and the first entry has been released. */
     private long after;
 
+    private boolean isCopyDoubted;
+    private boolean mayHoldUndoneMoves;
     private long first;
     private long through;
     private long bytes;
@@ -150,21 +155,29 @@ public final class Transfer {
     void copy() {
       old.catchUpWithTime();
       after = shard.lastSurelyCopied(from);
-      if (after == SequenceSet.NONE)
-        after = Math.max(old.floor(), stores.stream().lastNumber(to, from));
+      isCopyDoubted = after != SequenceSet.NONE;
+      mayHoldUndoneMoves = shard.mayHoldUndoneMoves(from);
+      if (!isCopyDoubted) {
+        long floor = mayHoldUndoneMoves ? 0 : old.floor();
+        after = Math.max(floor, stores.stream().lastNumber(to, from));
+      }
       stores.stream().scan(from, after, this);
-      if (steps == 0) complete();
+      if (handovers.hasQuestions()) handovers.ask(ifSure(() -> step(skipsUnreadable, done), done));
+      else if (steps == 0) complete();
       else if (entries.isEmpty()) passOver();
       else stores.readBodies(from, entries, this::append);
     }
 
     @Override
     public boolean visit(long sequence, long timeMillis, long tag, int bodyBytes) {
+      var state = old.stateOf(sequence);
+      boolean isUnknown = state == null && mayBeLive(sequence);
+      boolean isCopied = state != null || isUnknown;
+      // What the sweeper has left must go first, since the copies may need its room.
+      if (isCopied && mayHoldUndoneMoves && steps > 0 && entries.isEmpty()) return false;
       if (steps == 0) first = sequence;
       through = sequence;
-      var state = old.stateOf(sequence);
-      boolean isUnknown = sequence <= old.floor() && !lineage.isGone(from, sequence);
-      if (state != null || isUnknown) {
+      if (isCopied) {
         long dueMillis = timeMillis + Tag.delaySeconds(tag) * 1000L;
         long leftMillis =
             isUnknown || state == Message.State.DELAYED
@@ -175,6 +188,13 @@ public final class Transfer {
         bytes += bodyBytes;
       }
       return ++steps < PAGE_STEPS && entries.size() < PAGE_MESSAGES && bytes < PAGE_BYTES;
+    }
+
+    /** For a message that the view has as gone. */
+    private boolean mayBeLive(long sequence) {
+      boolean isInDoubt =
+          (isCopyDoubted && sequence <= old.floor()) || handovers.mayBeUndone(from, sequence);
+      return isInDoubt && !lineage.isGone(from, sequence);
     }
 
     private void append(List<@Nullable Bytes> bodies) {

@@ -89,6 +89,10 @@ final class ShardCommand extends Subcommand {
     var preview = tideq().admin("PreviewLoss", Map.of("shard", shard, "goneNodes", goneNodes));
     if (shard.equals("catalog")) requireNoneForgotten(goneNodes);
     remnants(preview).toString().lines().forEach(output::note);
+    if (!shard.equals("catalog"))
+      output.note(
+          "What the kept stream lacks is lost. That includes old messages that were redriven or"
+              + " dead-lettered to this shard, unless their source still has their bodies.");
     var keep =
         preview
             .path("replicas")
