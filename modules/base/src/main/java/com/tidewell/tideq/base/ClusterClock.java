@@ -49,6 +49,12 @@ public final class ClusterClock {
     }
   }
 
+  /** One process of a peer. Its frames come by several links, and so overtake each other. */
+  public static final class Sender {
+    /** Its {@link #nowMillis} in some frame that has been heard: the latest, but for races. */
+    private volatile long latestMillis = NEVER;
+  }
+
   /** Without it, rounding alone would have two nodes push each other ahead. */
   private static final long TOLERANCE_MILLIS = CallLimits.SLACK_MILLIS / 10;
 
@@ -147,8 +153,9 @@ public final class ClusterClock {
   }
 
   /** Call it before the frame's messages are delivered. */
-  public void hear(Reading peer) {
+  public void hear(Sender sender, Reading peer) {
     hear(
+        sender,
         peer.origin,
         peer.millis,
         peer.gapMillis,
@@ -157,12 +164,19 @@ public final class ClusterClock {
         peer.missedMillis);
   }
 
+  /** Hears a process of which nothing else is known. */
+  public void hear(Reading peer) {
+    hear(new Sender(), peer);
+  }
+
   /** Hears an encoded {@link Reading}, and makes no object unless it is news. */
-  public void hear(Decoder in) {
-    hear(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+  public void hear(Sender sender, Decoder in) {
+    hear(
+        sender, in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
   }
 
   private void hear(
+      Sender sender,
       long origin,
       long millis,
       long peersGapMillis,
@@ -170,6 +184,8 @@ public final class ClusterClock {
       long wallMillis,
       long missedMillis) {
     var known = count;
+    // A later frame has told all that this one knew, and its delay would look like a sleep.
+    if (origin > known.origin && sendersMillis < sender.latestMillis) return;
     long own = monotonicMillis.getAsLong();
     boolean isNoNews =
         own - heardMillis < CallLimits.SLACK_MILLIS
@@ -178,6 +194,7 @@ public final class ClusterClock {
             && peersGapMillis <= known.gapMillis;
     if (!isNoNews)
       learn(new Reading(origin, millis, peersGapMillis, sendersMillis, wallMillis, missedMillis));
+    if (sendersMillis > sender.latestMillis) sender.latestMillis = sendersMillis;
   }
 
   /** Other threads skip this once they see its count, so the count is published last. */

@@ -125,6 +125,21 @@ class ClusterClockTest {
     assertThat(sleeperToo.doubts(arrivedToo)).isTrue();
   }
 
+  @Test
+  void aPeerThatNeverTookTheSharedCountStillShowsASleep() {
+    talk(5_000, gateway, leader);
+    var deaf = new Machine(0);
+    var sender = new ClusterClock.Sender();
+    gateway.clock.hear(sender, deaf.clock.reading());
+    talk(1_000);
+    long arrived = gateway.clock.nowMillis();
+    sleep(gateway, deaf);
+
+    gateway.clock.hear(sender, deaf.clock.reading());
+
+    assertThat(gateway.doubts(arrived)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 900, -900})
   void aRestartCostsTheOthersNothing(long skewMillis) {

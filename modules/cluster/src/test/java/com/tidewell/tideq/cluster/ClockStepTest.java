@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.simkit.KnownBug;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -53,22 +52,31 @@ class ClockStepTest {
   }
 
   @Test
-  @KnownBug("A late packet from a node that has just restarted can fail its peers' calls")
   void aLateFirstFrameOfARestartedNodeMakesNoGap() {
-    var trueMillis = new AtomicLong(1_800_000_000_000L);
-    var gateway = new ClusterClock(trueMillis::get, trueMillis::get);
-    trueMillis.addAndGet(5_000);
-    var restarted = new ClusterClock(trueMillis::get, trueMillis::get);
+    assertThat(lateFrameMakesAGap(true)).isFalse();
+  }
+
+  @Test
+  @KnownBug("A late packet from a node that has just restarted can fail its peers' calls")
+  void aLateFirstFrameThatNoOtherHasOvertakenMakesNoGap() {
+    assertThat(lateFrameMakesAGap(false)).isFalse();
+  }
+
+  private boolean lateFrameMakesAGap(boolean isOvertaken) {
+    var gateway = startClock();
+    trueMillis += 5_000;
+    var restarted = startClock();
+    var sender = new ClusterClock.Sender();
     var held = restarted.reading();
-    gateway.hear(restarted.reading());
+    if (isOvertaken) gateway.hear(sender, restarted.reading());
     restarted.hear(gateway.reading());
-    trueMillis.addAndGet(2_000);
+    trueMillis += 2_000;
     long arrived = gateway.nowMillis();
-    gateway.hear(restarted.reading());
+    if (isOvertaken) gateway.hear(sender, restarted.reading());
     assertThat(gateway.isBeforeGap(arrived)).isFalse();
 
-    gateway.hear(held);
+    gateway.hear(sender, held);
 
-    assertThat(gateway.isBeforeGap(arrived)).isFalse();
+    return gateway.isBeforeGap(arrived);
   }
 }

@@ -27,13 +27,15 @@ public final class SimHost {
     private final int peer;
     private final Meeting sender;
     private final Meeting receiver;
+    private final ClusterClock.Sender clock;
     private final List<Runnable> held = new ArrayList<>();
     private boolean greeted;
 
-    Connection(int peer, Meeting sender, Meeting receiver) {
+    Connection(int peer, Meeting sender, Meeting receiver, ClusterClock.Sender clock) {
       this.peer = peer;
       this.sender = sender;
       this.receiver = receiver;
+      this.clock = clock;
     }
 
     void take(Stamp stamp, List<Parcel> parcels) {
@@ -43,7 +45,7 @@ public final class SimHost {
       }
       receiver.stamped(stamp.position());
       if (receiver.isStale()) return;
-      process.clusterClock().hear(stamp.clock());
+      process.clusterClock().hear(clock, stamp.clock());
       deliver(peer, parcels);
     }
 
@@ -136,7 +138,8 @@ public final class SimHost {
         new Connection(
             from.node,
             from.greeter.meet(node, greeting, answer),
-            greeter.meet(from.node, answer, greeting));
+            greeter.meet(from.node, answer, greeting),
+            known == null ? new ClusterClock.Sender() : known.clock);
     connections.put(from, connection);
     greeter.greeted(from.node, greeting, () -> reader.execute(connection::proceed));
     return connection;

@@ -3,6 +3,7 @@ package com.tidewell.tideq.transport;
 import static java.util.Objects.requireNonNull;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Greeter.Meeting;
@@ -38,6 +39,7 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
 
   private @Nullable Bytes peersChallenge;
   private @Nullable Hello hello;
+  private ClusterClock.@Nullable Sender peersClock;
 
   /** TLS may keep a closed channel open a little longer. */
   private boolean refused;
@@ -100,7 +102,8 @@ abstract class LinkHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void deliverMessages(Channel channel, int from) {
-    mesh.group().clusterClock().hear(batch.clock());
+    if (peersClock == null) peersClock = mesh.peer(from).clockOf(peersProcess());
+    mesh.group().clusterClock().hear(peersClock, batch.clock());
     mesh.peer(from).hasActiveThreads(batch.threads());
     int passedBytes = 0;
     while (batch.next()) {

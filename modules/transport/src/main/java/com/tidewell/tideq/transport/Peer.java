@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport;
 
+import com.tidewell.tideq.base.ClusterClock;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +20,11 @@ final class Peer {
   private final CallBack callBack;
   private volatile int activeThreads = 1;
 
+  /** The last process that has opened a link as that node. */
+  private long process;
+
+  private ClusterClock.Sender clock = new ClusterClock.Sender();
+
   Peer(Mesh mesh, int node) {
     this.mesh = mesh;
     this.node = node;
@@ -29,6 +35,13 @@ final class Peer {
 
   CallBack callBack() {
     return callBack;
+  }
+
+  /** What the links with that process of the node share. */
+  synchronized ClusterClock.Sender clockOf(long peersProcess) {
+    if (peersProcess != process) clock = new ClusterClock.Sender();
+    process = peersProcess;
+    return clock;
   }
 
   /** Takes what the last frame from that node said. */

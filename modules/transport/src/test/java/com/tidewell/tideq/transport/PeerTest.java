@@ -1,0 +1,31 @@
+package com.tidewell.tideq.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.base.ClusterClock;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class PeerTest {
+  @Test
+  void frameCountsAsOvertakenOnlyByThoseOfItsOwnProcess() throws Exception {
+    try (var network = new TestNetwork()) {
+      var one = network.start(1);
+      var two = network.start(2);
+      one.assertReaches(two);
+      one.group.close();
+      long process = LinkSecurity.processOf(one.mesh.newChallenge());
+      var clock = two.group.clusterClock();
+      long longAgo = one.group.clusterClock().nowMillis() - 600_000;
+      var late = new ClusterClock.Reading(Long.MAX_VALUE, 0, 0, longAgo, longAgo, 0);
+      long before = clock.disagreementMillis();
+
+      clock.hear(two.mesh.peer(1).clockOf(process), late);
+      assertThat(clock.disagreementMillis()).isEqualTo(before);
+
+      clock.hear(two.mesh.peer(1).clockOf(process + 1), late);
+      assertThat(clock.disagreementMillis()).isGreaterThan(before);
+    }
+  }
+}
