@@ -15,7 +15,7 @@ Every node that is not named as gone must answer the next command, which takes a
 
 **What that left.** The tester's script for the catalog still failed. The first survivor yielded, but its *copy* had the higher revision, so the other nodes borrowed it and then refused every call.
 The second survivor had been wiped, and a leader with an empty log began no epoch. One that accepts a loss now always does, so its revisions follow the time of day as the first one's did.
-If its clock is behind the first one's by more than the time between the two commands, that copy should still win. We have not tried it.
+That [was not enough](bug-first-survivors-copy-looked-newer.md).
 
 **What would not have done.** To skip a number after an era that nobody leads: there is none if the first command named no node.
 

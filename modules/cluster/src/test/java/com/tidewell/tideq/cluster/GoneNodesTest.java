@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.Set;
@@ -113,6 +114,52 @@ class GoneNodesTest {
             cluster.<List<Queue>>on(
                 3, node -> node.directory().list(TestCluster.ACCOUNT, "", "", 10)))
         .contains(after, later);
+  }
+
+  /** After a full restart the revisions are at the time of day, and a leap takes them beyond it. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 600000", "false, 36000000", "true, 0", "true, 36000000"})
+  void catalogsSecondSurvivorOutranksTheFirstOnesCopy(boolean restarted, long slowMillis) {
+    var cluster = new TestCluster(1, 5, 2);
+    if (restarted) {
+      cluster.start(1, 2, 3, 4, 5);
+      cluster.awaitReady();
+    }
+    var before = cluster.create(1, "before");
+    cluster.simulation.runFor(2_000);
+    List.of(1, 2).forEach(cluster::wipe);
+    cluster.simulation.runFor(3_000);
+    List.of(4, 5).forEach(node -> cluster.starvePort(node, Ports.CATALOG));
+    cluster.on(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+    var replica = cluster.node(3).replicas().get(Groups.CATALOG);
+    cluster.simulation.runUntil(replica::isLeader);
+    long begun = replica.appliedIndex();
+    cluster.simulation.runUntil(() -> replica.appliedIndex() > begun);
+    cluster.network.isolate(3);
+    cluster.simulation.runFor(2_000);
+    for (int i = 0; i < 20; i++) {
+      boolean drains = i % 2 == 0;
+      cluster.on(3, node -> node.admin().setDraining(5, drains));
+    }
+    cluster.kill(3);
+    cluster.network.heal();
+    cluster.feedAll();
+    cluster.start(1, 2);
+    List.of(1, 2).forEach(node -> cluster.process(node).jumpWallClock(-slowMillis));
+    cluster.simulation.runFor(15_000);
+    cluster.on(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(3)));
+    cluster.simulation.runFor(15_000);
+    var after = cluster.create(4, "after");
+
+    cluster.start(3);
+    cluster.simulation.runFor(20_000);
+
+    var later = cluster.create(4, "later");
+    for (int id : cluster.running()) {
+      List<Queue> listed =
+          cluster.on(id, node -> node.directory().list(TestCluster.ACCOUNT, "", "", 100));
+      assertThat(listed).containsExactly(after, before, later);
+    }
   }
 
   private static boolean isOpen(TestCluster cluster, String name) {

@@ -30,6 +30,8 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   /** More than the writes that a loss can have taken, so that no revision is used twice. */
   private static final long LEAP = 1L << 32;
 
+  private static final int BITS_PER_MILLI = 6;
+
   private static final int ROWS_PER_STEP = 128;
 
   /** Below every key, since tables are numbered from 1. */
@@ -161,7 +163,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   @Override
   public void begin(Epoch epoch) {
-    epochStart = epoch.skipFrom(Math.max(revision, epochStart), 6);
+    epochStart = epoch.skipFrom(Math.max(revision, epochStart), BITS_PER_MILLI);
   }
 
   private Answer.Confirmed outcome(boolean written) {
@@ -234,6 +236,16 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   /** Only a restoration that has not ended leaves entries that are newer than the catalog. */
   boolean isHalfRestored() {
     return !byRevision.isEmpty() && byRevision.last().revision() > revision;
+  }
+
+  /**
+   * The survivor of an earlier acceptance may have gone on alone, from the same revision or from
+   * its time of day, and its copy must not look newer. So each number of a loss leaps once more,
+   * which allows for clocks that are 19 hours apart.
+   */
+  static Command.Reopen reopening(long losses, long newestKnown, long wallMillis) {
+    long byClock = new Epoch(wallMillis, 0).skipFrom(0, BITS_PER_MILLI);
+    return new Command.Reopen(losses, Math.max(newestKnown, byClock - LEAP) + (losses - 1) * LEAP);
   }
 
   private boolean reopen(Command.Reopen reopen) {

@@ -60,6 +60,10 @@ final class CatalogServer {
     return machine.revision();
   }
 
+  long wallMillis() {
+    return loop.wallMillis();
+  }
+
   /** From an accepted loss until the catalog has been restored, it answers nobody. */
   boolean awaitsRestoration() {
     return replica.lossesAccepted() > machine.losses();

@@ -46,7 +46,7 @@ public final class Restoration {
     if (donorRevision > ownRevision()) {
       copyAfter(Bytes.EMPTY, donor, donorRevision, done);
     } else {
-      propose(new Command.Reopen(losses, donorRevision), done, done);
+      reopen(ownRevision(), done);
     }
   }
 
@@ -63,12 +63,16 @@ public final class Restoration {
           }
           Runnable next =
               page.complete()
-                  ? () -> propose(new Command.Reopen(losses, revision), done, done)
+                  ? () -> reopen(revision, done)
                   : () -> copyAfter(page.entries().getLast().key(), donor, revision, done);
           var entries = new ArrayList<>(page.entries());
           if (key.length() == 0 && !page.complete()) entries.addFirst(mark());
           propose(new Command.Restore(losses, key, entries), next, done);
         });
+  }
+
+  private void reopen(long newestKnown, Runnable done) {
+    propose(CatalogMachine.reopening(losses, newestKnown, server.wallMillis()), done, done);
   }
 
   /** Shows that the catalog is half restored, even if its first pages only remove entries. */
