@@ -21,4 +21,4 @@ The last passed at first, because the survivor had borrowed the better copy whil
 
 **Cost.** Reports and both orders are longer, in peer protocol 7. Of two acceptances at once, one or both can get 503. A better copy's node that is named as gone by a second command delays the restoration by up to 15 s.
 
-**What is left**, by reading. The steady clock stops with a suspended machine. A shard's survivor asks the catalog first, but the catalog's own survivor could obey an order that had waited through its sleep.
+**What that left.** An order could [wait through a suspension](bug-order-waited-through-a-sleep.md), and a move's last word could [reach the same move again](bug-late-word-spared-bodies.md).

@@ -13,6 +13,7 @@ import java.util.List;
 final class HeldOrders {
   static final int ACCEPT_LOSS = 4;
   static final int DELETE_LOST = 7;
+  static final int SPARE_BODIES = 13;
   static final int RECOMMEND = 20;
 
   private final List<Runnable> held = new ArrayList<>();

@@ -58,6 +58,41 @@ class LateAcceptanceTest extends LostShardScenario {
     assertThat(cluster.node(3).replicas().get(Groups.CATALOG).status().lossesAccepted()).isZero();
   }
 
+  /** Its own clock has stood still, so the order looks new to it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orderThatWaitedThroughASuspensionUndoesNoChangeOfTheCatalog(boolean hearsPeersFirst) {
+    cluster.kill(1, 2);
+    cluster.simulation.runFor(3_000);
+    cluster.orders.hold(4, HeldOrders.ACCEPT_LOSS);
+    var acceptance = cluster.begin(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2)));
+    cluster.eventually(9_000, () -> !cluster.orders.isEmpty());
+    cluster.process(3).suspend();
+    if (!hearsPeersFirst) cluster.orders.release();
+    assertThat(cluster.refusal(acceptance)).isEqualTo(Refusal.UNAVAILABLE);
+    cut(3, 1, 2);
+    cluster.start(1, 2);
+    cluster.simulation.runFor(10_000);
+    var created = cluster.create(1, "meanwhile");
+    cluster.send(1, created, "kept");
+    cluster.simulation.runFor(10_000);
+
+    cluster.process(3).resume();
+    cluster.simulation.runFor(2_000);
+    cluster.orders.release();
+    cluster.simulation.runFor(2_000);
+    var apart = cluster.create(1, "apart");
+    cluster.network.heal();
+    cluster.simulation.runFor(20_000);
+
+    cluster.create(3, "later");
+    for (int node : cluster.running()) {
+      assertThat(cluster.lookUp(node, "meanwhile")).isEqualTo(created);
+      assertThat(cluster.lookUp(node, "apart")).isEqualTo(apart);
+    }
+    assertThat(cluster.drain(3, created)).containsExactly("kept");
+  }
+
   @Test
   void orderThatIsHeldBrieflyIsCarriedOut() {
     var sent = send(lost, 1);

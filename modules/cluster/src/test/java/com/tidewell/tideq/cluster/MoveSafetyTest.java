@@ -201,6 +201,40 @@ class MoveSafetyTest {
   }
 
   @Test
+  void aLateWordOnAnEarlierMoveSparesNoBodyInTheSameMoveAgain() {
+    var shard = new Shard();
+    var cluster = shard.cluster;
+    cluster.join(1, 4, "");
+    cluster.orders.hold(cluster.leader(Admin.CATALOG), HeldOrders.SPARE_BODIES);
+    for (int node : List.of(3, 4)) {
+      cluster.on(1, backend -> backend.admin().setDraining(node, true));
+      shard.awaitMoveOff(node);
+      cluster.eventually(60_000, () -> cluster.node(node).replicas().isEmpty());
+      if (node == 4) cluster.starve(4, Groups.state(SHARD));
+      cluster.on(1, backend -> backend.admin().setDraining(node, false));
+    }
+    assertThat(cluster.orders.isEmpty()).isFalse();
+    cluster.on(1, node -> node.admin().setDraining(3, true));
+    cluster.eventually(30_000, () -> shard.status().joining() == 4);
+    cluster.simulation.runFor(3_000);
+    cluster.network.isolate(3);
+    cluster.simulation.runFor(2 * TestCluster.REPLACE_AFTER_MILLIS);
+    cluster.feedAll();
+    cluster.simulation.runUntil(() -> hasVote(cluster, Groups.stream(SHARD), 4));
+    cluster.network.heal();
+    cluster.network.isolate(4);
+    List.of(1, 2, 4).forEach(shard::damage);
+
+    cluster.orders.release();
+    cluster.simulation.runFor(10_000);
+    cluster.network.heal();
+    shard.awaitMoveOff(3);
+
+    assertThat(shard.goodCopies()).hasSizeGreaterThan(1);
+    assertThat(cluster.drain(1, shard.queue)).contains(VICTIM);
+  }
+
+  @Test
   void aReplacedNodeThatReturnsTakesNoEmptyReplicaForAWholeOne() {
     var shard = new Shard();
     var cluster = shard.cluster;

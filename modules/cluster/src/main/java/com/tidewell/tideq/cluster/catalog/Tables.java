@@ -41,7 +41,8 @@ public final class Tables {
 
   /** The shards that have ever left their first placement. An entry is never removed. */
   public final Table<Integer, Placement> placements =
-      new Table<>(6, ID, new Codec<>(Encoder::value, Placement::decode));
+      new Table<>(6, ID, new Codec<Placement>(Encoder::value, Placement::decode))
+          .keepingRevisions();
 
   /**
    * For a shard whose loss was accepted, the revision of that write. The value written is unused.

@@ -93,8 +93,8 @@ public final class Control {
                 answer));
     exchange.serve(
         Orders.ACCEPT_LOSS,
-        (_, order, answer) ->
-            acceptLoss(order, accepted -> answer.accept(new Orders.Flag(accepted))));
+        (from, order, answer) ->
+            acceptLoss(from, order, accepted -> answer.accept(new Orders.Flag(accepted))));
     exchange.serve(Orders.CHECK_BODIES, (_, order, answer) -> checkBodies(order, answer));
     exchange.serve(
         Orders.OFFER_BODIES,
@@ -108,7 +108,7 @@ public final class Control {
     exchange.serve(
         Orders.SPARE_BODIES,
         (_, order, answer) -> {
-          hosting.noteSpared(Groups.shardOf(order.group()), order.placement());
+          hosting.noteSpared(order.shard(), order.revision());
           answer.accept(Orders.NOTHING);
         });
     exchange.serve(
@@ -124,7 +124,9 @@ public final class Control {
         Orders.FIND_CATALOG,
         (_, _, answer) -> answer.accept(catalog.topology().placement(Groups.CATALOG_SHARD)));
     exchange.serve(Orders.PING, (_, _, answer) -> answer.accept(Orders.NOTHING));
-    exchange.serve(Orders.DELETE_LOST, (_, order, answer) -> deleteLost(order, answer));
+    exchange.serve(
+        Orders.DELETE_LOST,
+        (from, order, answer) -> afterHearingTheTime(from, () -> deleteLost(order, answer)));
     exchange.serve(
         Orders.TAKE_LOSS_NUMBER,
         (_, order, answer) ->
@@ -233,12 +235,27 @@ public final class Control {
         found -> next.accept(found.stream().flatMap(Optional::stream).collect(Collectors.toSet())));
   }
 
-  private Moment now() {
-    return new Moment(run, home.nowMillis());
+  /**
+   * An order may have waited in a socket while this machine was suspended, and only a later frame
+   * shows that. If its sender does not answer, it is dropped.
+   */
+  private void afterHearingTheTime(int sender, Runnable next) {
+    exchange.ask(
+        sender,
+        Orders.PING,
+        Orders.NOTHING,
+        Job.PATIENCE_MILLIS,
+        pong -> {
+          if (pong != null) next.run();
+        });
+  }
+
+  private boolean isRecent(Moment surveyed) {
+    return surveyed.isRecent(run, home.clusterClock());
   }
 
   private void report(Consumer<Report> done) {
-    var moment = now();
+    var moment = new Moment(run, home.clusterClock().nowMillis());
     viewGroups(groups ->
         readMeters(shards ->
             done.accept(
@@ -298,7 +315,7 @@ public final class Control {
 
   private void deleteLost(Orders.DeleteLost order, Consumer<Orders.Deleted> done) {
     local(order.shard())
-        .filter(_ -> order.surveyed().isRecentAt(now()))
+        .filter(_ -> isRecent(order.surveyed()))
         .ifPresentOrElse(
             found -> LostMessages.delete(found, count -> home.execute(() -> done.accept(count))),
             () -> done.accept(Orders.Deleted.IN_DOUBT));
@@ -346,7 +363,7 @@ public final class Control {
   }
 
   /** A shard must know for good that its old subjects are closed before it serves again. */
-  private void acceptLoss(Orders.AcceptLoss order, Consumer<Boolean> done) {
+  private void acceptLoss(int sender, Orders.AcceptLoss order, Consumer<Boolean> done) {
     int group = order.group();
     Runnable accept =
         () ->
@@ -355,11 +372,12 @@ public final class Control {
                 false,
                 (replica, accepted) ->
                     accepted.accept(
-                        order.holdsFor(replica.status(), catalog.topology().era(group), now())
+                        isRecent(order.surveyed())
+                            && order.holdsFor(replica.status(), catalog.topology().era(group))
                             && replica.acceptLoss(order.losses())),
                 done);
     if (group == Groups.CATALOG) {
-      accept.run();
+      afterHearingTheTime(sender, accept);
       return;
     }
     Job<Boolean> job = Job.detached(home);

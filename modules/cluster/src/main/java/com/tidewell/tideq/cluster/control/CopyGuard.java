@@ -1,6 +1,7 @@
 package com.tidewell.tideq.cluster.control;
 
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.cluster.catalog.Table;
 import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.cluster.placement.Health;
 import com.tidewell.tideq.cluster.placement.Placement;
@@ -25,9 +26,11 @@ final class CopyGuard {
   private record Check(Placement move, long ticket) {}
 
   private final Control control;
+  private final Table<Integer, Placement> placements;
   private final Map<Integer, Check> checks = new HashMap<>();
 
-  CopyGuard(Control control) {
+  CopyGuard(Control control, Table<Integer, Placement> placements) {
+    this.placements = placements;
     this.control = control;
   }
 
@@ -70,6 +73,7 @@ final class CopyGuard {
           });
     } else {
       var order = new Orders.CheckBodies(shard, ticket(shard, move));
+      var named = new Orders.Move(shard, placements.revisionOf(shard));
       step.accept(caughtUp -> {
         // The others read while it copies. It has nothing to read before that is over.
         if (caughtUp) stayers.add(move.joining());
@@ -79,7 +83,7 @@ final class CopyGuard {
             order,
             leaving,
             spared -> {
-              if (caughtUp && spared) tellSpared(round, shard, move);
+              if (caughtUp && spared) tellSpared(round, leaving, named);
               done.accept(caughtUp && spared);
             });
       });
@@ -87,9 +91,8 @@ final class CopyGuard {
   }
 
   /** A node that misses this offers its bodies again before it deletes them. */
-  private void tellSpared(Job<?> round, int shard, Placement move) {
-    var order = new Orders.Align(Groups.stream(shard), move);
-    control.order(round, move.leaving(), Orders.SPARE_BODIES, order, ANSWER_MILLIS, _ -> {});
+  private void tellSpared(Job<?> round, int leaving, Orders.Move move) {
+    control.order(round, leaving, Orders.SPARE_BODIES, move, ANSWER_MILLIS, _ -> {});
   }
 
   private long ticket(int shard, Placement move) {

@@ -1,20 +1,21 @@
 package com.tidewell.tideq.cluster.control;
 
+import com.tidewell.tideq.base.ClusterClock;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.cluster.rpc.Job;
 
 /**
- * When a node made a {@link Report}, by its own steady clock. An order that would do harm if it
- * came late brings this back to that node.
+ * When a node made a {@link Report}, by its cluster clock. An order that would do harm if it came
+ * late brings this back to that node.
  *
  * @param run tells that node's runs apart, whose clocks cannot be compared
  */
 record Moment(long run, long millis) implements Encodable {
-  /** Whether the command that asked for the report may still be waiting at that later moment. */
-  boolean isRecentAt(Moment now) {
-    return run == now.run && now.millis - millis <= Job.PATIENCE_MILLIS;
+  /** Whether the command that asked for the report may still be waiting. */
+  boolean isRecent(long presentRun, ClusterClock clock) {
+    return run == presentRun && !clock.isOlderThan(millis, Job.PATIENCE_MILLIS);
   }
 
   @Override

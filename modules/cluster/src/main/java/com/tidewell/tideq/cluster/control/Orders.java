@@ -53,8 +53,8 @@ final class Orders {
       new Exchange.Method<>(12, CHECK_BODIES.question(), CHECK_BODIES.answer());
 
   /** Tells the node that leaves in this move that the others have read their bodies. */
-  static final Exchange.Method<Align, Encodable> SPARE_BODIES =
-      new Exchange.Method<>(13, ALIGN.question(), _ -> NOTHING);
+  static final Exchange.Method<Move, Encodable> SPARE_BODIES =
+      new Exchange.Method<>(13, in -> new Move(in.smallNumber(), in.number()), _ -> NOTHING);
 
   /** Whether the asked node gets an answer from that one. */
   static final Exchange.Method<ForNode, Flag> PROBE =
@@ -93,6 +93,14 @@ final class Orders {
     @Override
     public void encode(Encoder out) {
       out.number(group).value(placement);
+    }
+  }
+
+  /** Named by the revision of its placement, since the same move can be made again. */
+  record Move(int shard, long revision) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.number(shard).number(revision);
     }
   }
 
@@ -166,9 +174,8 @@ final class Orders {
       int group, long losses, Moment surveyed, long term, long lastTerm, long lastIndex)
       implements Encodable {
     /** Takes the group's era as the survivor's catalog has it. */
-    boolean holdsFor(ReplicaStatus survivor, long notedEra, Moment now) {
-      return surveyed.isRecentAt(now)
-          && Math.max(survivor.term(), notedEra) <= term
+    boolean holdsFor(ReplicaStatus survivor, long notedEra) {
+      return Math.max(survivor.term(), notedEra) <= term
           && survivor.lastTerm() == lastTerm
           && survivor.lastIndex() == lastIndex;
     }

@@ -77,7 +77,7 @@ public final class Steward {
     this.home = control.home();
     watch = new Watch(replaceAfterMillis);
     scales = new Scales(weighing);
-    copies = new CopyGuard(control);
+    copies = new CopyGuard(control, catalog.tables().placements);
   }
 
   public void start() {

@@ -184,10 +184,9 @@ public final class Hosting {
         });
   }
 
-  /** The replicas that stay in this move have read their bodies, and need none from here. */
-  public void noteSpared(int shard, Placement move) {
-    var known = topology.placement(shard);
-    if (known.equals(move) || known.equals(move.advanced())) checked.add(shard);
+  /** The others have read their bodies for the move of that revision, and need none from here. */
+  public void noteSpared(int shard, long moveRevision) {
+    if (catalog.tables().placements.revisionOf(shard) == moveRevision) checked.add(shard);
   }
 
   private void placementChanged(int shard, @Nullable Placement after) {
