@@ -95,6 +95,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A FIFO move task completed with nothing moved](bug-fifo-redrive-completed-early.md)
 - [A FIFO redrive moved messages past their group's first](bug-fifo-redrive-overtook.md)
 - [The survivor of an earlier acceptance overwrote that of a later one](bug-first-survivor-outranked-the-second.md)
+- [The copy of the catalog's first survivor looked newer than the second one's catalog](bug-first-survivors-copy-looked-newer.md)
 - [A disk that came back was trusted by a follower that had helped to replace it](bug-follower-missed-the-empty-run.md)
 - [A forked worker's heartbeat was refused for a dead worker's call](bug-fork-met-a-dead-workers-stamp.md)
 - [A full target was sent a whole batch of moves every second](bug-full-target-sent-every-batch.md)
@@ -119,6 +120,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A removal that got 503 took later sends](bug-late-removal-took-sends.md)
 - [A held start of a move task began a second task on the name's next queue](bug-late-task-reached-next-queue.md)
 - [A late heartbeat undid the worker's next extension](bug-late-visibility-change.md)
+- [A late word on an earlier move let a node delete the last good copy of a body](bug-late-word-spared-bodies.md)
 - [Leases ran out while a shard's disks were stalled](bug-leases-ran-out-in-a-stall.md)
 - [The smallest node refused a legal message for ever](bug-legal-message-never-fitted.md)
 - [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
@@ -147,6 +149,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A damaged node deleted the last good copy of a body](bug-old-log-deleted-for-room.md)
 - [Late calls for an ended wide move task spoiled a newer one's count, or ran it again](bug-old-task-reached-other-parts.md)
 - [A shard with one replica raised no alert](bug-one-replica-no-alert.md)
+- [The catalog's survivor obeyed an order that had waited through its sleep](bug-order-waited-through-a-sleep.md)
 - [A late first attempt brought back a deleted queue, or a withdrawn grant](bug-overtaken-catalog-change.md)
 - [A first attempt was stored after its own retry](bug-overtaken-first-attempt.md)
 - [After a short freeze, messages waited 20 s beside a waiting worker](bug-parted-link-stranded-polls.md)
