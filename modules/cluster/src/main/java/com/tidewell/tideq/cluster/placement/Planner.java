@@ -133,7 +133,8 @@ public final class Planner {
         change(shard, placement.abandoned());
     } else if (placement.leaving() != 0 && !health.isDown(placement.leaving())) {
       placement.replicas().stream()
-          .filter(node -> health.isHopeless(shard, node))
+          .filter(node ->
+              health.isHopeless(shard, node) || (isGone(node) && restsOnLeaver(shard, placement)))
           .findFirst()
           .ifPresent(dead -> change(shard, placement.swapping(dead, placement.leaving())));
     } else if (isGone(placement.leaving())
@@ -142,6 +143,14 @@ public final class Planner {
       // Neither can hand a vote to the other, so a third node takes over from both.
       repair(shard, placement.advanced());
     }
+  }
+
+  /** As after an accepted loss: the shard is led, though most of those that stay are down. */
+  private boolean restsOnLeaver(int shard, Placement placement) {
+    return !health.leaderless().contains(shard)
+        && !health.isHopeless(shard, placement.leaving())
+        && 2 * placement.replicas().stream().filter(health::isDown).count()
+            > placement.replicas().size();
   }
 
   private boolean isGone(int node) {
