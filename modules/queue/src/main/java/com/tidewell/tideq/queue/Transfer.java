@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * again: see {@link Handovers}.
  */
 public final class Transfer {
+  /** After this long, a body that no replica could give is taken for part of the loss. */
+  public static final long UNREADABLE_MILLIS = 20_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(Transfer.class);
   private static final int PAGE_MESSAGES = 256;
   private static final int PAGE_BYTES = 256 << 10;
@@ -60,7 +63,7 @@ public final class Transfer {
     this.rules = rules;
   }
 
-  /** Copies at most a page. */
+  /** Copies at most a page. Bodies that have long been known as lost are skipped in any case. */
   public void step(boolean skipsUnreadable, Consumer<Outcome> done) {
     if (!shard.leads()) {
       done.accept(Outcome.WAITING);
@@ -199,18 +202,20 @@ public final class Transfer {
 
     private void append(List<@Nullable Bytes> bodies) {
       var messages = new ArrayList<Stream.Numbered>();
+      boolean mayTurnUp = false;
       for (int i = 0; i < entries.size(); i++) {
         var entry = entries.get(i);
         var body = bodies.get(i);
         if (body != null)
           messages.add(new Stream.Numbered(entry.sequence(), new Stream.Draft(entry.tag(), body)));
+        else mayTurnUp |= !stores.stream().isLostFor(from, entry.sequence(), UNREADABLE_MILLIS);
       }
       int unreadable = entries.size() - messages.size();
       if (!shard.leads()) {
         done.accept(Outcome.WAITING);
         return;
       }
-      if (unreadable > 0 && !skipsUnreadable) {
+      if (mayTurnUp && !skipsUnreadable) {
         done.accept(Outcome.UNREADABLE);
         return;
       }

@@ -45,6 +45,7 @@ final class Mender {
   private Set<Integer> lastLacking = Set.of();
 
   private long lackingAsOfOpened;
+  private long lostSinceMillis;
   private long loggedLost;
 
   Mender(StreamContext context, BodyFetcher fetcher) {
@@ -89,6 +90,11 @@ final class Mender {
     var lacking = current ? lackingNodes : List.<Integer>of();
     boolean lost = !lacking.isEmpty() && lacking.containsAll(context.otherReplicas(0));
     return new BodyHealth(missing, lost ? missing : 0, lacking);
+  }
+
+  /** Whether every gap has counted as lost for that long. A new one starts the time again. */
+  boolean areAllLostFor(long millis) {
+    return health().lost() > 0 && context.loop().nowMillis() - lostSinceMillis >= millis;
   }
 
   /** Whether bodies count as lost on the earlier word of a replica that is silent now. */
@@ -224,6 +230,7 @@ final class Mender {
 
     private void end() {
       passing = false;
+      if (health().lost() == 0) lostSinceMillis = context.loop().nowMillis();
       lastLacking = lacking == null ? Set.of() : Set.copyOf(lacking);
       // One that has said so and then fallen silent is no copy that anyone can count on.
       if (lacking != null && lackingAsOfOpened == openedBefore) lacking.addAll(lackingNodes);

@@ -230,6 +230,11 @@ public final class ReplicatedStream implements Stream {
   }
 
   @Override
+  public boolean isLostFor(long subject, long sequence, long millis) {
+    return isLost(subject, sequence) && mender.areAllLostFor(millis);
+  }
+
+  @Override
   public void read(long subject, long sequence, Consumer<@Nullable Bytes> done) {
     var ref = context.isClosed() ? null : context.index().find(subject, sequence);
     if (ref == null) {

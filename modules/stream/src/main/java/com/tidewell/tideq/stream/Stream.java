@@ -243,4 +243,7 @@ public interface Stream {
 
   /** Whether this replica lacks the body, and every other has said that it does too. */
   boolean isLost(long subject, long sequence);
+
+  /** Whether they all said so at least that long ago, and none has given it since. */
+  boolean isLostFor(long subject, long sequence, long millis);
 }

@@ -15,9 +15,6 @@ import java.util.function.Consumer;
 final class Survivors {
   private static final long TURN_MILLIS = 500;
 
-  /** After this long, a body that no replica could give is taken for part of the loss. */
-  private static final long UNREADABLE_MILLIS = 20_000;
-
   private final LocalShard local;
 
   /** By old subject, since when every try has failed to read its next page. */
@@ -64,7 +61,8 @@ final class Survivors {
       Job<?> job, Transfer transfer, long from, long endMillis, Consumer<Transfer.Outcome> done) {
     long nowMillis = local.loop().nowMillis();
     boolean givesUp =
-        nowMillis - unreadableSinceMillis.getOrDefault(from, nowMillis) >= UNREADABLE_MILLIS;
+        nowMillis - unreadableSinceMillis.getOrDefault(from, nowMillis)
+            >= Transfer.UNREADABLE_MILLIS;
     transfer.step(
         givesUp,
         outcome -> {
