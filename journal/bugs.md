@@ -122,6 +122,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A late heartbeat undid the worker's next extension](bug-late-visibility-change.md)
 - [A late word on an earlier move let a node delete the last good copy of a body](bug-late-word-spared-bodies.md)
 - [Leases ran out while a shard's disks were stalled](bug-leases-ran-out-in-a-stall.md)
+- [A survivor that was being drained stayed the only voter for ten minutes](bug-leaving-survivor.md)
 - [The smallest node refused a legal message for ever](bug-legal-message-never-fitted.md)
 - [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
 - [A message that went round a cycle during its own move was listed twice](bug-listed-twice-while-moving.md)
@@ -183,6 +184,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Every first attempt of the current SDK for Ruby was taken for a retry](bug-ruby-first-attempts.md)
 - [After `accept-loss`, moves hung or were made twice, and delays were forgotten](bug-salvage-forgot-what-was-under-way.md)
 - [`accept-loss` never ended for a deep queue, or one with an unreadable dead letter](bug-salvage-never-ended.md)
+- [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)
 - [After a loss, a wide move task started again on the salvaged part](bug-salvaged-part-restarted-its-task.md)
 - [Just after a salvage, a dead-letter queue had no sources](bug-salvaged-queue-had-no-sources.md)
 - [After a loss, a wide move task was listed as COMPLETED with messages left](bug-salvaged-wide-task-completed.md)
