@@ -129,6 +129,18 @@ class TlsTest {
     DevCluster.await(
         "node 3 shows the renewed one", () -> !shownBy(3, trust).orElseThrow().equals(before));
     assertThat(nodeInfo(3, trust)).isEqualTo(3);
+    assertThat(envFor(1)).contains("AWS_CA_BUNDLE");
+    assertThat(envFor(3)).contains("AWS_ENDPOINT_URL").doesNotContain("AWS_CA_BUNDLE");
+  }
+
+  private static String envFor(int node) throws Exception {
+    var environment =
+        Map.of(
+            "TIDEQ_ENDPOINT", cluster.endpoint(node).toString(),
+            "TIDEQ_ACCESS_KEY", cluster.file().accessKey(),
+            "TIDEQ_SECRET_KEY", cluster.file().secretKey(),
+            "TIDEQ_CA_FILE", cluster.clusterFile().resolveSibling("ca.pem").toString());
+    return Program.run(environment, "", List.of(DevCluster.LAUNCHER, "env")).succeeds();
   }
 
   private static int nodeInfo(int node, Trust trust) {

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server.cli;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -20,12 +21,11 @@ final class EnvCommand extends Subcommand implements Callable<Integer> {
     var key = TenantSession.key(tideq());
     var given = TenantSession.endpointFromEnvironment();
     var endpoint = given.orElseGet(() -> tideq().cluster().endpoints().getFirst());
+    var url = given.isEmpty() ? publicUrl().map(URI::create).orElse(endpoint) : endpoint;
     var variables =
         JsonMapper.shared()
             .createObjectNode()
-            .put(
-                "AWS_ENDPOINT_URL",
-                given.isEmpty() ? publicUrl().orElse(endpoint.toString()) : endpoint.toString())
+            .put("AWS_ENDPOINT_URL", url.toString())
             .put("AWS_ACCESS_KEY_ID", key.accessKey())
             .put("AWS_SECRET_ACCESS_KEY", key.secretKey())
             .put("AWS_REGION", "us-east-1")
@@ -34,8 +34,12 @@ final class EnvCommand extends Subcommand implements Callable<Integer> {
         given.isEmpty()
             ? tideq().clusterFile().resolveSibling("ca.pem")
             : TenantSession.authorityFromEnvironment().orElse(null);
-    // Nodes behind a TLS proxy speak plain HTTP, and then the certificate is not the cluster's.
-    if (authority != null && endpoint.getScheme().equals("https") && Files.exists(authority)) {
+    // The bundle replaces a client's roots, and a balancer or a node may show another certificate.
+    // Nodes behind a TLS proxy speak plain HTTP, and then it is never the cluster's.
+    if (authority != null
+        && endpoint.getScheme().equals("https")
+        && Files.exists(authority)
+        && !ShownCertificate.isForeignTo(authority, url)) {
       variables.put("AWS_CA_BUNDLE", authority.toAbsolutePath().toString());
       variables.put("NODE_EXTRA_CA_CERTS", authority.toAbsolutePath().toString());
     }
