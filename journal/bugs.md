@@ -51,6 +51,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The cluster's tidying after a widening stopped a queue with one shard down](bug-tidying-stopped-a-wide-queue.md)
 - [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
+- [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bug-uncommitted-tail-outranked-the-copies.md)
 
 ## Fixed
 

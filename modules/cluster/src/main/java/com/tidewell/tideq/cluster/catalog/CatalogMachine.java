@@ -233,6 +233,31 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     return true;
   }
 
+  /**
+   * Whether a page of a copy's dump can be this catalog's past. A write that was never committed
+   * takes a revision here that the lost majority gave to another.
+   */
+  boolean follows(Bytes afterKey, Answer.Changes page) {
+    if (horizon > page.through()) return true;
+    var theirs = new TreeMap<Bytes, Entry>();
+    page.entries().forEach(entry -> theirs.put(entry.key(), entry));
+    var last = page.complete() ? null : theirs.lastKey();
+    var forked = new ArrayList<Entry>();
+    pages()
+        .scanFrom(
+            afterKey,
+            (key, value) -> {
+              if (last != null && key.compareTo(last) > 0) return false;
+              if (key.equals(afterKey) || key.equals(POSITION_KEY)) return true;
+              var own = Entry.decode(new Decoder(value));
+              var copied = theirs.remove(key);
+              boolean agrees = own.isRemoval() ? copied == null : own.equals(copied);
+              if (!agrees && own.revision() <= page.through()) forked.add(own);
+              return forked.isEmpty();
+            });
+    return forked.isEmpty() && theirs.isEmpty();
+  }
+
   /** Only a restoration that has not ended leaves entries that are newer than the catalog. */
   boolean isHalfRestored() {
     return !byRevision.isEmpty() && byRevision.last().revision() > revision;

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.catalog;
 
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.GroupHost;
@@ -69,6 +70,10 @@ final class CatalogServer {
     return replica.lossesAccepted() > machine.losses();
   }
 
+  boolean follows(Bytes afterKey, Answer.Changes page) {
+    return machine.follows(afterKey, page);
+  }
+
   boolean isHalfRestored() {
     return machine.isHalfRestored();
   }
@@ -112,7 +117,8 @@ final class CatalogServer {
 
   /**
    * A write lands in this replica's term or not at all. That term may have begun with a loss that
-   * has not been applied here yet, and the write would then take a revision that was lost.
+   * has not been applied here yet, and the write would then take a revision that was lost. Nor may
+   * a copy see what is applied on the way to that loss, which may never have been committed.
    */
   private boolean wouldFollowLoss() {
     return replica.status().lossesAccepted() > machine.losses();
@@ -152,7 +158,7 @@ final class CatalogServer {
         machine.revision() == asked.poll.since() && machine.revision() >= asked.poll.reloadAt();
     boolean useful = hasNews(asked.poll) || (level && replica.leader() != 0);
     asked.answer.accept(
-        useful && !awaitsRestoration() ? machine.changes(asked.poll, pageBytes) : elsewhere.get());
+        useful && !wouldFollowLoss() ? machine.changes(asked.poll, pageBytes) : elsewhere.get());
   }
 
   private void catchUp(Runnable step) {

@@ -6,6 +6,7 @@ import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import java.util.ArrayList;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,22 +46,39 @@ public final class Restoration {
     // An older copy is better than a mixture, in which entries name others that are not there.
     if (donorRevision > ownRevision()) {
       copyAfter(Bytes.EMPTY, donor, donorRevision, done);
+    } else if (donorRevision > 0) {
+      compareAfter(Bytes.EMPTY, donor, donorRevision, done);
     } else {
       reopen(ownRevision(), done);
     }
   }
 
-  private void copyAfter(Bytes key, int donor, long revision, Runnable done) {
-    exchange.ask(
+  /** What has survived is kept only if it goes on from the copy. */
+  private void compareAfter(Bytes key, int donor, long revision, Runnable done) {
+    fetchAfter(
+        key,
         donor,
-        Contact.METHOD,
-        new Question.Dump(key),
-        PAGE_MILLIS,
-        answer -> {
-          if (!(answer instanceof Answer.Changes page) || page.through() != revision) {
-            done.run();
-            return;
+        revision,
+        done,
+        page -> {
+          if (!server.follows(key, page)) {
+            LOG.warn("Dropping writes of the catalog that were never committed");
+            copyAfter(Bytes.EMPTY, donor, revision, done);
+          } else if (page.complete()) {
+            reopen(ownRevision(), done);
+          } else {
+            compareAfter(page.entries().getLast().key(), donor, revision, done);
           }
+        });
+  }
+
+  private void copyAfter(Bytes key, int donor, long revision, Runnable done) {
+    fetchAfter(
+        key,
+        donor,
+        revision,
+        done,
+        page -> {
           Runnable next =
               page.complete()
                   ? () -> reopen(revision, done)
@@ -68,6 +86,20 @@ public final class Restoration {
           var entries = new ArrayList<>(page.entries());
           if (key.length() == 0 && !page.complete()) entries.addFirst(mark());
           propose(new Command.Restore(losses, key, entries), next, done);
+        });
+  }
+
+  private void fetchAfter(
+      Bytes key, int donor, long revision, Runnable failed, Consumer<Answer.Changes> next) {
+    exchange.ask(
+        donor,
+        Contact.METHOD,
+        new Question.Dump(key),
+        PAGE_MILLIS,
+        answer -> {
+          if (answer instanceof Answer.Changes page && page.through() == revision)
+            next.accept(page);
+          else failed.run();
         });
   }
 
