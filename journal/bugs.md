@@ -134,6 +134,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [`accept-loss` could keep another replica than it had shown](bug-loss-accepted-unlike-its-preview.md)
 - [`accept-loss` kept an empty replica while the whole one was starting](bug-loss-accepted-while-survivor-started.md)
 - [`delete-lost` trusted what a silent replica had once said](bug-lost-on-an-old-word.md)
+- [A leader that had not heard of an accepted loss lost messages](bug-leader-had-not-heard-of-the-loss.md)
 - [A malformed receipt for an absent queue got 404, not 400](bug-malformed-receipt-for-absent-queue.md)
 - [Delays or leases that ended together stalled other tenants](bug-mass-deadlines-stalled-a-loop.md)
 - [A node took more memory than `memoryMb`](bug-memory-off-the-heap.md)

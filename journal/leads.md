@@ -4,7 +4,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- The notes of a salvage could make a later one skip live messages: a stretch that a note covers and did not copy counts as gone for good. Try a second loss in mid-copy with a change of leader, and a third with another survivor.
 - In a move task's detour, a message for a sound source that becomes visible behind the mark waits for the dead shard. Nobody has tried a purge, a cancellation or two dead shards during one.
 
 ## Stalls and refusals

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Receipt;
+import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +168,55 @@ class UndoneMovesTest extends LostShardScenario {
     assertThat(held).doesNotHaveDuplicates().isSubsetOf(jobs);
     held.addAll(drain(target));
     assertThat(held).containsAll(jobs);
+  }
+
+  @Test
+  void leaderThatHasYetToHearOfTheLossReleasesNothing() {
+    var target = neighbour();
+    var jobs = send(lost, 200);
+    letNodeOneFallBehind(SHARD);
+    startRedrive(lost, target, 0);
+    awaitVisible(target, 200);
+    cluster.simulation.runFor(1_000);
+
+    acceptLossUnknownToTheNextLeader();
+    cluster.simulation.runFor(10_000);
+    letEveryoneHear();
+
+    assertThat(drain(lost)).isEqualTo(jobs);
+  }
+
+  /** The state store has finished the numbers that the stream would give out next. */
+  @Test
+  void leaderThatHasYetToHearOfTheLossLosesNoSend() {
+    var route = cluster.lookUp(4, lost);
+    letNodeOneFallBehind(SHARD);
+    send(lost, 10);
+    call(lost, new Call.Purge(new DedupKey(1, 2, 0)));
+    cluster.simulation.runFor(1_000);
+
+    acceptLossUnknownToTheNextLeader();
+    boolean isAcknowledged = succeeds(cluster.call(4, route, cluster.sendOf("job")));
+    letEveryoneHear();
+
+    assertThat(drain(lost)).isEqualTo(isAcknowledged ? List.of("job") : List.of());
+  }
+
+  /** It leaves nodes 1, 2 and 3 down. */
+  private void acceptLossUnknownToTheNextLeader() {
+    cluster.kill(4, 5);
+    cluster.feedAll();
+    loseBothDisks();
+    List.of(4, 5).forEach(node -> cluster.starvePort(node, Ports.CATALOG));
+    cluster.on(2, node -> node.admin().acceptLoss(SHARD, Set.of()));
+    letNodeOneMissTheCopy();
+    cluster.simulation.runFor(5_000);
+  }
+
+  private void letEveryoneHear() {
+    cluster.feedAll();
+    cluster.start(1, 2, 3);
+    cluster.simulation.runFor(10_000);
   }
 
   /** Another queue on the shard that is lost. */

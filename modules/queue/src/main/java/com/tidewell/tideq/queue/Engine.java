@@ -47,6 +47,9 @@ public interface Engine {
     /** Whether a loss was accepted on that shard after a queue got that version. */
     boolean hasLossAfter(int shard, long version);
 
+    /** The number of the latest loss that was accepted on that shard, or 0. */
+    long latestLoss(int shard);
+
     /**
      * The part that a closed one's messages went to, or itself if it is open or they have yet to
      * go. Null if it is closed and they went nowhere, since its queue was deleted.

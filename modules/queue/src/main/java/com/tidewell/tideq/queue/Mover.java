@@ -132,6 +132,10 @@ final class Mover {
       lanes.remove(new Way(lane.subject, lane.target));
       return;
     }
+    if (stores.areAheadOf(names, shard)) {
+      retryLater(lane);
+      return;
+    }
     if (lane.term != term()) {
       lane.term = term();
       lane.triedMillis = stores.loop().nowMillis();

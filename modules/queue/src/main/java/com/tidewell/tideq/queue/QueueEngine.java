@@ -55,7 +55,7 @@ public final class QueueEngine implements Engine {
     var work = shard.workspace();
     var head = work.head.read(call);
     var quota = head.kind() == CallKind.RECEIVE ? shard.openReceives() : shard.openOtherCalls();
-    if (!shard.leads()) {
+    if (!shard.leads() || shard.missesALoss()) {
       responder.reply(new Reply.Retry(stores.state().replica().leader()));
       return null;
     }

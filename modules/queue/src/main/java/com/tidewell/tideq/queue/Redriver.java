@@ -109,7 +109,9 @@ final class Redriver {
         .loop()
         .schedule(
             napMillis,
-            () -> stores.barriers(current -> step(subject, current, delayMillis - napMillis)));
+            () ->
+                stores.barriers(passed ->
+                    step(subject, passed && !shard.missesALoss(), delayMillis - napMillis)));
   }
 
   private void step(long subject, boolean current, long pauseLeftMillis) {

@@ -67,6 +67,11 @@ final class Shard implements Views.Observer {
     return !closed && stores.isLeader();
   }
 
+  /** See {@link Stores#areAheadOf}. */
+  boolean missesALoss() {
+    return stores.areAheadOf(names, id);
+  }
+
   Part part(long subject) {
     return new Part(id, subject);
   }
@@ -94,6 +99,7 @@ final class Shard implements Views.Observer {
 
   /** How far the sweeper may release, or {@link SequenceSet#NONE} if no loss limits that. */
   private long lastReleasable(long subject) {
+    if (missesALoss()) return 0;
     long copied = lastSurelyCopied(subject);
     return copied == SequenceSet.NONE && mayHoldUndoneMoves(subject) ? 0 : copied;
   }

@@ -218,6 +218,15 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
         && position(state.replica()) >= stream.reliedOn();
   }
 
+  /**
+   * Whether a replica has come through a loss of which this node's catalog has yet to hear. Closed
+   * subjects then look open, so a leader must leave them all alone.
+   */
+  boolean areAheadOf(Engine.Names names, int shard) {
+    long latest = Math.max(stream.replica().lossesAccepted(), state.replica().lossesAccepted());
+    return latest > 0 && latest > names.latestLoss(shard);
+  }
+
   /** How far a replica has come. Its index alone would fall when an operator accepts a loss. */
   private static long position(Replica<?> replica) {
     return replica.lossesAccepted() << 48 | replica.appliedIndex();

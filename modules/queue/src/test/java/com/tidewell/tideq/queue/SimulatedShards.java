@@ -62,6 +62,11 @@ final class SimulatedShards {
         }
 
         @Override
+        public long latestLoss(int shard) {
+          return 0;
+        }
+
+        @Override
         public Part heirOf(Part part) {
           return part;
         }

@@ -69,8 +69,12 @@ final class RaftLog {
     return appliedTimeMillis;
   }
 
+  long appliedTerm() {
+    return window.term(appliedIndex);
+  }
+
   Point appliedPoint() {
-    return new Point(appliedIndex, window.term(appliedIndex), appliedTimeMillis, appliedMembership);
+    return new Point(appliedIndex, appliedTerm(), appliedTimeMillis, appliedMembership);
   }
 
   long syncedIndex() {

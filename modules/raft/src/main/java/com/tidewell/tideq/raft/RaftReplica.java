@@ -185,7 +185,7 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
 
   @Override
   public long lossesAccepted() {
-    return Terms.lossesAccepted(core.log.appliedPoint().term());
+    return Terms.lossesAccepted(core.log.appliedTerm());
   }
 
   @Override

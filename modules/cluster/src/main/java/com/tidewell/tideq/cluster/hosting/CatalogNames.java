@@ -5,9 +5,12 @@ import com.tidewell.tideq.cluster.catalog.QueueName;
 import com.tidewell.tideq.cluster.catalog.Tables;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.directory.QueueIndex;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.queue.Engine;
+import com.tidewell.tideq.raft.Terms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells an engine where a queue has gone that was made again, or was salvaged after a loss. */
@@ -42,6 +45,14 @@ record CatalogNames(Tables tables, Topology topology, QueueIndex index) implemen
   public boolean hasLossAfter(int shard, long version) {
     var lostAt = tables.losses.get(shard);
     return lostAt != null && lostAt > version;
+  }
+
+  /** A loss that an earlier release accepted has no number, only its eras. */
+  @Override
+  public long latestLoss(int shard) {
+    long era = Math.max(topology.era(Groups.stream(shard)), topology.era(Groups.state(shard)));
+    return Math.max(
+        Terms.lossesAccepted(era), Objects.requireNonNullElse(tables.lossNumbers.get(shard), 0L));
   }
 
   @Override
