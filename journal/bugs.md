@@ -40,6 +40,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After one step of all clocks, every restart of a node failed calls on the others](bug-restarts-after-a-clock-step.md)
 - [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
 - [A machine that is restored with its memory can lose sends](bug-restored-with-memory.md)
+- [The retry of a cancellation that took effect got 404](bug-retried-cancellation-refused.md)
+- [A retried start of a move task began a second task](bug-retried-start-began-a-second-task.md)
 - [A late receive claimed for nobody after a failover](bug-retries-forgotten-at-a-failover.md)
 - [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
 - [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)

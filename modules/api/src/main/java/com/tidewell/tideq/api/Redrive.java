@@ -131,9 +131,12 @@ public record Redrive(
 
   /** Whether a start with that {@link Start#doubtfulCall} may be another attempt at this one's. */
   public boolean mayBeFrom(long doubtfulCall, long wallMillis) {
-    return doubtfulCall != 0
-        && doubtfulCall == start.doubtfulCall
-        && wallMillis - startedWallMillis < AttemptTag.LOCK_OUT_SECONDS * 1000L;
+    return doubtfulCall != 0 && doubtfulCall == start.doubtfulCall && mayBeRetriedAt(wallMillis);
+  }
+
+  /** Whether another attempt at the call that began this task may still come. */
+  public boolean mayBeRetriedAt(long wallMillis) {
+    return wallMillis - startedWallMillis < AttemptTag.LOCK_OUT_SECONDS * 1000L;
   }
 
   /**

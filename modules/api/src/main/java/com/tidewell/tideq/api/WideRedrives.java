@@ -116,7 +116,15 @@ public final class WideRedrives {
           return onOthers(
               via, queue, first, parts.size(), i -> new Call.CancelRedrive(id, i < barred));
         })
-        .thenApply(all -> find(merged(all), id).filter(WideRedrives::isCancelled));
+        .thenApply(all -> find(merged(all), id).filter(task -> wasCancelled(task, all)));
+  }
+
+  /** A part that has failed hides the cancellation of the others. */
+  private static boolean wasCancelled(Redrive task, List<Reply.Redrives> parts) {
+    return task.status() != Redrive.Status.RUNNING
+        && parts.stream()
+            .flatMap(part -> find(part.tasks(), task.id()).stream())
+            .anyMatch(WideRedrives::isCancelled);
   }
 
   /**

@@ -13,6 +13,7 @@ import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.api.WidePolls;
 import com.tidewell.tideq.api.WideRedrives;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -398,6 +399,51 @@ class WideQueueTest {
     assertThat(latestRedrive())
         .returns(Redrive.Status.COMPLETED, Redrive::status)
         .returns(20L, Redrive::moved);
+  }
+
+  @Test
+  void retriedCancellationSucceedsThoughAnotherPartHadFailed() {
+    send(0, 50);
+    send(1, 1);
+    var start = new Call.StartRedrive(7, target.parts().getFirst(), 1, 0);
+    cluster.finish(cluster.call(1, wide, start));
+    var toSources = new Call.StartRedrive(7, null, 0, 0);
+    cluster.on(1, node -> node.queues().call(wide, wide.parts().get(1), toSources));
+    cluster.simulation.runFor(2_000);
+    cancelRedrive(7);
+    cluster.simulation.runFor(3_000);
+    assertThat(latestRedrive().status()).isEqualTo(Redrive.Status.FAILED_NO_SOURCE);
+
+    assertThat(
+            cluster.<Optional<Redrive>>on(2, node -> WideRedrives.cancel(node.queues(), wide, 7)))
+        .isPresent();
+  }
+
+  @Test
+  void cancellationFindsNoTaskThatHadFailedByItself() {
+    send(1, 1);
+    var toSources = new WideRedrives.Order(7, 0, null, 0);
+    cluster.on(1, node -> WideRedrives.start(node.queues(), wide, toSources));
+    cluster.simulation.runFor(5_000);
+
+    assertThat(
+            cluster.<Optional<Redrive>>on(2, node -> WideRedrives.cancel(node.queues(), wide, 7)))
+        .isEmpty();
+  }
+
+  @Test
+  @KnownBug("A retried start of a move task can begin a second task")
+  void retriedStartTakesNoNewerMessageAfterTenOtherTasks() {
+    for (long id = 1; id <= 11; id++) {
+      assertThat(startRedrive(id, 0)).isTrue();
+      cluster.simulation.runFor(5_000);
+    }
+    send(0, 3);
+
+    assertThat(startRedrive(1, 0)).isTrue();
+
+    cluster.simulation.runFor(5_000);
+    assertThat(cluster.drain(1, target)).isEmpty();
   }
 
   private List<Redrive> tasksOfPart(int index) {

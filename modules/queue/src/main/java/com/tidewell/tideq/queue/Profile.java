@@ -89,7 +89,8 @@ record Profile(
   /**
    * A later part is told of any task that the first has. So it keeps one until the first has long
    * forgotten it, or a call that was held up would run it again. With no room it adds none, and the
-   * first part's leader asks again.
+   * first part's leader asks again. An only part has none to keep in step with, so it keeps a task
+   * for its retries while there is room.
    */
   private Profile withRedriveAdded(int index, Redrive task, boolean isLaterPart) {
     var tasks = new ArrayList<>(redrives);
@@ -97,6 +98,9 @@ record Profile(
     while (tasks.size() > KEPT_REDRIVES) {
       var tenthNewer = tasks.get(tasks.size() - 1 - KEPT_REDRIVES);
       if (isLaterPart && tenthNewer.isStartingAt(task.startedWallMillis())) break;
+      if (task.start().width() == 1
+          && tasks.size() <= MOST_REDRIVES
+          && tasks.getLast().mayBeRetriedAt(task.startedWallMillis())) break;
       tasks.removeLast();
     }
     if (tasks.size() > MOST_REDRIVES) return this;

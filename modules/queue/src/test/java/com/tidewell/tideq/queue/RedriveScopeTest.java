@@ -6,6 +6,7 @@ import static com.tidewell.tideq.queue.TestQueue.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Redrive.Start;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.api.Rules;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,39 @@ class RedriveScopeTest {
 
     assertThat(dead.newestRedrive().status()).isEqualTo(Status.COMPLETED);
     assertThat(dead.drain()).isEqualTo(numbered("new", 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 99})
+  void aRetriedStartTakesNoNewerMessageAfterManyOtherTasks(long doubtfulCall) {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    runNarrowTask(dead, jobs, 1, doubtfulCall);
+    for (long id = 2; id <= 30; id++) runNarrowTask(dead, jobs, id, 0);
+    dead.send(numbered("new", 3));
+
+    runNarrowTask(dead, jobs, doubtfulCall == 0 ? 1 : 31, doubtfulCall);
+
+    assertThat(dead.drain()).isEqualTo(numbered("new", 3));
+  }
+
+  @Test
+  void aFloodOfTasksIsNotRefusedAndIsForgottenOnceNoRetryCanCome() {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    for (long id = 1; id <= 260; id++) runNarrowTask(dead, jobs, id, 0);
+    assertThat(dead.newestRedrive().id()).isEqualTo(260);
+    assertThat(dead.call(new Call.ListRedrives()).tasks()).hasSize(256);
+
+    shards.simulation.runFor(315_000);
+    runNarrowTask(dead, jobs, 261, 0);
+
+    assertThat(dead.call(new Call.ListRedrives()).tasks()).hasSize(10);
+  }
+
+  private void runNarrowTask(TestQueue dead, TestQueue jobs, long id, long doubtfulCall) {
+    dead.call(new Call.StartRedrive(id, jobs.part, 0, 0, new Start(doubtfulCall, 0, 1, "jobs")));
+    shards.simulation.runFor(1_000);
   }
 
   @Test
