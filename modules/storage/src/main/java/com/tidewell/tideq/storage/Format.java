@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all stored structures share: the version, and the checksum. */
 final class Format {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   private Format() {}
 

@@ -15,9 +15,9 @@ record Hello(int from, int to, int thread, Bytes greeting, LinkKind kind) implem
   static final int MAX_BYTES = 64 << 10;
 
   /** The range of peer protocols that this build speaks. Two nodes need one in common. */
-  private static final int OLDEST_PROTOCOL = 7;
+  private static final int OLDEST_PROTOCOL = 8;
 
-  private static final int NEWEST_PROTOCOL = 7;
+  private static final int NEWEST_PROTOCOL = 8;
 
   static Hello decode(Decoder in) {
     int oldest = in.smallNumber();

@@ -103,7 +103,7 @@ class WirePropertiesTest {
   }
 
   @Property(tries = 20)
-  void aPeerWithOnlyOlderProtocolsIsToldApart(@ForAll @IntRange(min = 1, max = 6) int newest) {
+  void aPeerWithOnlyOlderProtocolsIsToldApart(@ForAll @IntRange(min = 1, max = 7) int newest) {
     var hello = new Encoder(16).number(1).number(newest).toBytes();
 
     assertThatThrownBy(() -> Hello.decode(new Decoder(hello)))
