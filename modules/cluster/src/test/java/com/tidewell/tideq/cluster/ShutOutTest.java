@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 1 to 3 hold the catalog and shard 0, and nodes 4 to 6 hold shard 1. */
 class ShutOutTest {
@@ -38,8 +40,11 @@ class ShutOutTest {
     cluster.simulation.runFor(1_000);
   }
 
-  @Test
-  void startingNodeTakesNoClientsUntilItsPeersHaveToldItOfARevocation() {
+  /** A node with replicas also waits for those, which can take as long. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void startingNodeTakesNoClientsUntilItsPeersHaveToldItOfARevocation(boolean hasReplicas) {
+    if (!hasReplicas) drain(6);
     cluster.kill(6);
     revokeAndLoseTheCatalog();
     for (int peer : List.of(4, 5)) cluster.network.delay(peer, 6, 900);
