@@ -54,9 +54,16 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
 - [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bug-uncommitted-tail-outranked-the-copies.md)
+- [On a FIFO queue, an unmarked repeat of a release got a final 400](bug-fifo-repeat-of-a-release.md)
+- [After a step of the clocks, a retried start began a second move task](bug-move-task-after-a-clock-step.md)
+- [A move task counted messages that a purge had taken](bug-task-counted-purged-messages.md)
+- [A dead letter that arrived after its source was created again failed every move task](bug-nameless-dead-letter.md)
+- [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
+- [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)
 
 ## Fixed
 
+- [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [A queue that existed was said not to](bug-absent-after-recreation.md)
 - [A padded URL hid the queue from the audit log](bug-audit-line-hid-queue.md)
 - [A small call wrote a large audit line](bug-audit-log-has-no-budget.md)

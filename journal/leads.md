@@ -4,10 +4,17 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Loss and wrong answers
 
-- In a move task's detour, a message for a sound source that becomes visible behind the mark waits for the dead shard. Nobody has tried a purge, a cancellation or two dead shards during one.
+- Nobody has tried two dead shards during a move task's detour.
+- A replica with no room prunes originals before it has their copies, which a second loss could expose.
+- A refusal for passing the limit of a lease may have the gap of [a repeated release](bug-fifo-repeat-of-a-release.md).
 
 ## Stalls and refusals
 
+- A poll whose answer was thrown away may not be repeated at once on a busy shard, since `RetransmitPolicy.picksToRepeat` allows one repeat in 500 ms.
+- A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
+- A stale membership in mid-move may give "no loss to accept" while nobody can be elected.
+- `examples/worker.py` exits when a receive runs out of retries, as one of four workers did in a full restart.
+- Five calls in recorded runs got a quick 503 that said "No majority" on sound nodes. The four that were traced had raced their own earlier attempt.
 - Never explained: sends of up to 38 s when [a zone returned](the-peak-on-27-nodes.md), the stalls of [starved machines](timing-faults.md), and those of [earlier builds](bug-stalls-of-earlier-builds.md).
 - `GetMessage` searches a dead-letter queue at [about 4.6 million messages a second](bug-long-walks.md), so past some 45 million it should get 503.
 - If one loop stands still for a second while memory for requests is half spent, another may take its uploads for stalled.

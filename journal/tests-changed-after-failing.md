@@ -263,7 +263,11 @@ An independent reviewer, who wrote none of them, read every changed or removed l
 
 The reviewer changed one check: `StallBound` [sets clocks right first](what-the-simulator-found.md#two-failures-of-the-checks-on-26f6c2a6). An independent tester found that **weaker than needed**: it also restarted a node that had wrongly failed to leap. With such a bug planted, the old check failed 4 of 500 seeds and the new one 2.
 Restarting nodes only if none had the right time, as that tester proposed, was wrong in turn. In seed 949 of `f4e6f2f5` all had slept and one had restarted since, so its peers were rightly 10 s behind.
-So the restarts stay, and a new check comes before them: all nodes' shared counts must agree within 0.9 s. With the same planted bug it fails 13 of 300 seeds, and without it none of 1,200. Nobody else has checked this version yet.
+So the restarts stay, and a new check comes before them: all nodes' shared counts must agree within 0.9 s. With the same planted bug it fails 13 of 300 seeds, and without it none of 1,200.
+An independent tester of recovery read this version: the bounds are unchanged, but the new check samples once, so a missed leap that has healed by then passes.
+
+That tester also reviewed four other changes. `a7f7f4c4` is stricter, and `0e5be633` as strict. `a7904a3b` checks the same on more inputs, though its floor for valid ones falls from 5% to 3.3%.
+The test of `d6e3ec8a` fails with its fix undone, but no longer asserts that the node is short of room and not full.
 
 ## Links, clocks and a lowered limit
 
