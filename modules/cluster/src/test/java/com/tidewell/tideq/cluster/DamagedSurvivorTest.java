@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,20 @@ class DamagedSurvivorTest extends LostShardScenario {
     cluster.simulation.runFor(70_000);
 
     assertThat(passedMessages()).isBetween(1L, 3L * PAGE_MESSAGES);
+  }
+
+  @Test
+  @KnownBug(
+      "While a replica is silent, each damaged page of a survivor keeps its queue closed for 20 s")
+  void aReplicaThatIsSilentIsWaitedForOnce() {
+    cluster.setBodyTraffic(5, SHARD, false);
+    acceptLoss();
+
+    cluster.simulation.runFor(60_000);
+
+    assertThat(passedMessages()).as("messages passed").isEqualTo(PAGES * PAGE_MESSAGES);
+    awaitSalvage();
+    assertThat(cluster.drain(2, queue(lost))).isEqualTo(sound);
   }
 
   private long passedMessages() {

@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +106,25 @@ class SlowShardTest {
     cluster.start(1, 2);
     cluster.simulation.runFor(5_000);
     assertThat(isDown.getAsBoolean()).isFalse();
+  }
+
+  @Test
+  @KnownBug("A quiet node takes a wide queue's part for down after it is back")
+  void aShardThatIsBackIsNotDownForANodeThatHasNotCalledItSince() {
+    var cluster = new TestCluster(3, 4, 1);
+    var queue = cluster.create(4, "jobs");
+    cluster.send(4, queue, "before");
+    cluster.kill(1, 2);
+    var _ = cluster.refusal(cluster.call(4, queue, new Call.Count()));
+    cluster.start(1, 2);
+    cluster.simulation.runFor(5_000);
+    cluster.send(3, queue, "after");
+
+    cluster.simulation.runFor(20_000);
+
+    boolean isDown =
+        cluster.on(4, node -> completedFuture(node.calls().isDown(queue.parts().getFirst())));
+    assertThat(isDown).as("down, 20 s after it served another node").isFalse();
   }
 
   @Test
