@@ -2,11 +2,13 @@ package com.tidewell.tideq.cluster;
 
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static com.tidewell.tideq.cluster.TestCluster.shardOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -64,6 +66,31 @@ class DeadLetterLinkTest {
     cluster.simulation.runFor(30_000);
     assertThat(cluster.lookUp(2, "jobs").settings().rules().deadLetter())
         .isEqualTo(new Rules.DeadLetter(cluster.lookUp(2, "dead").parts().getFirst(), 1));
+  }
+
+  @Test
+  @KnownBug("A dead letter that arrives after its source was created again fails its move task")
+  void deadLetterThatArrivesAfterItsSourceWasCreatedAgainIsMovedBack() {
+    createSource();
+    var old = cluster.lookUp(2, "jobs");
+    assertThat(shardOf(old)).isNotEqualTo(shardOf(first));
+    cluster.running().forEach(id -> cluster.starvePort(id, Ports.shard(shardOf(first))));
+    exhaustAMessage();
+    cluster.simulation.runFor(10_000);
+
+    cluster.on(2, node -> node.directory().delete(ACCOUNT, "jobs"));
+    var second = cluster.create(2, "jobs");
+    cluster.feedAll();
+    cluster.simulation.runFor(30_000);
+    assertThat(cluster.finish(cluster.call(2, first, new Call.Count())).visible()).isEqualTo(1);
+
+    cluster.finish(cluster.call(2, first, new Call.StartRedrive(7, null, 0, 0)));
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.finish(cluster.call(2, first, new Call.ListRedrives())).tasks())
+        .extracting(Redrive::status)
+        .containsExactly(Redrive.Status.COMPLETED);
+    assertThat(cluster.drain(3, second)).containsExactly("poison");
   }
 
   @Test

@@ -182,6 +182,41 @@ class MoveTargetsTest {
     assertThat(near.tally().visible()).isEqualTo(10);
   }
 
+  @Test
+  @KnownBug("A source whose shard is down holds up a FIFO queue's move task, and the end of any")
+  void messagesThatWereInFlightAsATaskWentByMoveWhileAnotherSourcesShardIsDown() {
+    var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 2);
+    shards.silentShards.add(1);
+    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    shards.simulation.runFor(200);
+
+    // The first ten wait for the silent shard, so these are the other source's.
+    assertThat(dead.receive(10, 20)).hasSize(10);
+    shards.simulation.runFor(60_000);
+
+    assertThat(source.tally().visible()).as("returned to the sound source").isEqualTo(20);
+  }
+
+  @Test
+  @KnownBug("A move task counts messages that a purge took while they waited for a shard")
+  void redriveCountsNoMessageThatWasPurgedWhileItWaitedForASilentShard() {
+    var away = shards.queueOn(1, STANDARD);
+    var dead = deadLettersInTurns(STANDARD, away, source, 1);
+    shards.silentShards.add(1);
+    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    shards.simulation.runFor(20_000);
+
+    dead.purge();
+    shards.simulation.runFor(20_000);
+    shards.silentShards.clear();
+    shards.simulation.runFor(20_000);
+
+    long arrived = away.tally().visible() + source.tally().visible();
+    assertThat(dead.newestRedrive())
+        .extracting(Redrive::status, Redrive::moved)
+        .containsExactly(Status.COMPLETED, arrived);
+  }
+
   /** Gives a queue that has ten dead letters of each source for every turn. */
   private TestQueue deadLettersInTurns(Rules rules, TestQueue first, TestQueue second, int turns) {
     var dead = shards.queue(rules);
