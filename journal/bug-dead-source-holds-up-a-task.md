@@ -18,4 +18,4 @@
 A FIFO queue is searched by its groups' oldest messages, and passing one over would take memory for each group. We did not build that. `fifoRedriveGoesOnToOneSourceWhileAnothersShardIsDown` is expected to fail.
 
 **A further case is open.** An independent tester of the queue engine let a worker hold messages for 1 s as the task went by. 30 of 130, all for a sound source, then waited for the dead shard, on 3 of 3 queues.
-`Detour.pick` never looks behind its mark while it awaits a shard. No fix was tried.
+`Detour.pick` never looks behind its mark while it awaits a shard. No fix was tried. `MoveTargetsTest.messagesThatWereInFlightAsATaskWentByMoveWhileAnotherSourcesShardIsDown` is expected to fail.

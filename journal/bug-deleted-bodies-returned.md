@@ -8,4 +8,4 @@
 
 **What a fix needs.** Drop closed subjects that no queue has.
 
-**Test.** TEST-deleted-bodies-returned
+**Test.** `MissedDeletionTest.deletionThatTheSurvivorMissedFreesTheBodies` is expected to fail.

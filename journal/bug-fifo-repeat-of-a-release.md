@@ -8,4 +8,4 @@
 
 **What a fix needs.** Answer that the outcome is unknown for a lapsed lease too, if it bears that stamp.
 
-**Test.** TEST-fifo-repeat-of-a-release
+**Test.** `LateChangeTest.unmarkedRepeatOfAReleaseOnAFifoQueueIsNotRefused` is expected to fail.

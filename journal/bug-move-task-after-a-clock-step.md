@@ -8,4 +8,4 @@
 
 **What a fix needs.** Use log time.
 
-**Test.** TEST-move-task-after-a-clock-step
+**Test.** `RedriveScopeTest.aRetriedStartUnderADoubtfulIdTakesNoNewerMessageAfterAStepOfTheClocks` is expected to fail.

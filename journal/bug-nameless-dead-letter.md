@@ -8,4 +8,4 @@
 
 **What a fix needs.** Keep the name in the profile, which outlives the deletion.
 
-**Test.** TEST-nameless-dead-letter
+**Test.** `DeadLetterLinkTest.deadLetterThatArrivesAfterItsSourceWasCreatedAgainIsMovedBack` is expected to fail.

@@ -8,4 +8,4 @@
 
 **What a fix needs.** Count a stall only if it was seen in the last few seconds.
 
-**Test.** TEST-part-stayed-down
+**Test.** `SlowShardTest.aShardThatIsBackIsNotDownForANodeThatHasNotCalledItSince` is expected to fail.

@@ -13,3 +13,5 @@
 **Test.** `DamagedSurvivorTest`, which also shows that nothing goes sooner. A first version mended the damage in place, which failed because the damaged file had been cleaned up.
 
 **Cost.** None. While a replica is silent, as after `--gone`, each such page still waits, since that one may have the bodies. Replacing it ends that.
+
+**Still open** while a replica is silent: `DamagedSurvivorTest.aReplicaThatIsSilentIsWaitedForOnce` is expected to fail. A fix must replace `eachPageWaitsForAReplicaThatIsSilent`, which asserts the wait.

@@ -8,4 +8,4 @@
 
 **What a fix needs.** Take those out too.
 
-**Test.** TEST-task-counted-purged-messages
+**Test.** `MoveTargetsTest.redriveCountsNoMessageThatWasPurgedWhileItWaitedForASilentShard` is expected to fail.

@@ -60,6 +60,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A dead letter that arrived after its source was created again failed every move task](bug-nameless-dead-letter.md)
 - [A quiet node took a wide queue's part for down after it was back](bug-part-stayed-down.md)
 - [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)
+- [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)
+- [After `accept-loss`, one undone dead letter brought back a whole purge](bug-undone-move-revived-a-purge.md)
 
 ## Fixed
 
@@ -195,7 +197,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Every first attempt of the current SDK for Ruby was taken for a retry](bug-ruby-first-attempts.md)
 - [After `accept-loss`, moves hung or were made twice, and delays were forgotten](bug-salvage-forgot-what-was-under-way.md)
 - [`accept-loss` never ended for a deep queue, or one with an unreadable dead letter](bug-salvage-never-ended.md)
-- [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)
 - [After a loss, a wide move task started again on the salvaged part](bug-salvaged-part-restarted-its-task.md)
 - [Just after a salvage, a dead-letter queue had no sources](bug-salvaged-queue-had-no-sources.md)
 - [After a loss, a wide move task was listed as COMPLETED with messages left](bug-salvaged-wide-task-completed.md)

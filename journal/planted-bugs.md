@@ -88,6 +88,11 @@ and the bug fails 11 of the first 57 seeds.
 We infer that relaying after 0.7 s, which came with quicker failovers, now lets the repeat arrive first. The test still passed, and proved less.
 A new case delays both of the gateway's links. It passes on the product, and fails with the bug at each of three delays.
 
+## Another that no longer reached its case
+
+On `efcc2ab6`, 92 of 93 were caught, and `starts-with-old-keys` survived. We infer that a starting node's wait for its replicas now outlasts the test's delay.
+The test has a second case, with a node that holds none. That passes on the product, and fails with the bug.
+
 ## Two that had gone stale
 
 `epoch-only-after-a-copy` still applied, but no longer compiled. With `move-ignores-gaps`, a test of `MoveSafetyTest` waited for ever for a step that the bug skips, so the run never ended. That wait now has a limit.

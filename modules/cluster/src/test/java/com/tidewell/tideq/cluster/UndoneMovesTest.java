@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.base.Ports;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -69,6 +70,23 @@ class UndoneMovesTest extends LostShardScenario {
     loseNodesFourAndFive(target);
 
     assertThat(drain(lost)).isEqualTo(jobs);
+  }
+
+  @Test
+  @KnownBug("After accept-loss, an undone move can bring back other messages of its source")
+  void purgedMessagesBeforeThemStayPurged() {
+    var target = neighbour();
+    var purged = send(lost, 50, 0, " is cancelled");
+    letNodeOneFallBehind(SHARD);
+    call(lost, new Call.Purge(new DedupKey(1, 2, 0)));
+    send(lost, 1);
+    deadLetterAll(lost, target);
+    awaitVisible(target, 1);
+    cluster.simulation.runFor(1_000);
+
+    loseNodesFourAndFive(target);
+
+    assertThat(drain(lost)).doesNotContainAnyElementsOf(purged);
   }
 
   @Test
