@@ -8,6 +8,7 @@ import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Client;
 import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.client.Trust;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -21,6 +22,7 @@ import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.Message;
+import software.amazon.awssdk.services.sqs.model.SqsException;
 
 /** An app that sets no dedup IDs, and leaves the SDK's retries as they are. */
 @ExtendWith(SharedCluster.class)
@@ -75,6 +77,26 @@ class SdkRetryTest {
 
       assertThat(tenant.receive(url)).map(Message::body).containsExactly("meanwhile");
     }
+  }
+
+  @Test
+  @KnownBug("A retried start of a move task can begin a second task")
+  void aRetriedStartBeginsNoTaskOnAQueueThatWasCreatedMeanwhile(DevCluster cluster, Tenant tenant) {
+    String url = tenant.createQueue("dead");
+    tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 1));
+    afterLostReply.set(() -> {
+      tenant.sqs().deleteQueue(r -> r.queueUrl(url));
+      tenant.send(tenant.createQueue("dead"), "meanwhile");
+    });
+    try (var sqs = lossyClient(cluster, tenant)) {
+      sqs.startMessageMoveTask(
+          r -> r.sourceArn(tenant.arn("dead")).destinationArn(tenant.arn("jobs")));
+    } catch (SqsException e) {
+      if (e.statusCode() != 503) throw e;
+    }
+
+    var tasks = tenant.sqs().listMessageMoveTasks(r -> r.sourceArn(tenant.arn("dead")));
+    assertThat(tasks.results()).isEmpty();
   }
 
   @Test

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.api.Receipt;
 import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.simkit.SimNetwork.Weather;
 import java.util.List;
@@ -137,6 +141,27 @@ class LateChangeTest {
     assertThat(change(receipt, 0, release)).isEqualTo(Reply.Verdict.UNKNOWN);
     assertThat(change(receipt, 0, AttemptStamp.of(2 << 10, 1)))
         .isEqualTo(Reply.Verdict.STALE_RECEIPT);
+  }
+
+  @Test
+  @KnownBug("On a FIFO queue, an unmarked repeat of a release gets 400 though it took effect")
+  void unmarkedRepeatOfAReleaseOnAFifoQueueIsNotRefused() {
+    var settings = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);
+    Queue fifo =
+        cluster.on(1, node -> node.directory().create(TestCluster.ACCOUNT, "jobs.fifo", settings));
+    var job = new Call.Outgoing(new DedupKey(1, 1, 0), 0, 1, Bytes.utf8("job"));
+    cluster.finish(cluster.call(gateway, fifo, new Call.Send(List.of(job))));
+    var message = cluster.finish(cluster.poll(gateway, fifo, 0)).messages().getFirst();
+    var change = new Call.Change(new Receipt(message.sequence(), message.claim()), 0);
+    var release = new Call.ChangeVisibility(List.of(change), AttemptStamp.of(1 << 10, 1));
+    assertThat(cluster.finish(cluster.call(gateway, fifo, release)).verdicts())
+        .containsExactly(Reply.Verdict.OK);
+    cluster.simulation.runFor(1_000);
+
+    var repeat = cluster.finish(cluster.call(gateway, fifo, release));
+
+    assertThat(repeat.verdicts().getFirst())
+        .isIn(Reply.Verdict.OK, Reply.Verdict.UNKNOWN, Reply.Verdict.OVERTAKEN);
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Redrive.Start;
 import com.tidewell.tideq.api.Redrive.Status;
 import com.tidewell.tideq.api.Rules;
+import com.tidewell.tideq.simkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,21 @@ class RedriveScopeTest {
     dead.send(numbered("new", 3));
 
     runNarrowTask(dead, jobs, doubtfulCall == 0 ? 1 : 31, doubtfulCall);
+
+    assertThat(dead.drain()).isEqualTo(numbered("new", 3));
+  }
+
+  @Test
+  @KnownBug(
+      "After a step of the clocks, a retried start under a doubtful ID begins a second move task")
+  void aRetriedStartUnderADoubtfulIdTakesNoNewerMessageAfterAStepOfTheClocks() {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    runNarrowTask(dead, jobs, 1, 99);
+    dead.send(numbered("new", 3));
+    shards.nodes.ids().forEach(node -> shards.nodes.process(node).jumpWallClock(400_000));
+
+    runNarrowTask(dead, jobs, 2, 99);
 
     assertThat(dead.drain()).isEqualTo(numbered("new", 3));
   }
