@@ -12,3 +12,6 @@ We did not write a bundle of both, since Java's roots are not the client's, and 
 **Test.** `TlsTest.anOperatorsCertificateIsServedAndThenRenewedWithoutARestart`, which failed before.
 
 **Cost.** One handshake. An endpoint that is silent delays `env` by 3 s, and gets the bundle as before.
+
+**The fix caused a small bug, which is open.** An independent tester of it got a stack trace for a port out of range, a host with an underscore and an empty CA file: `ShownCertificate` lets `IllegalArgumentException` out.
+`TlsTest.envRefusesAPortThatIsOutOfRangeInOneLine` is expected to fail.

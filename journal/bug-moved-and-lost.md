@@ -1,6 +1,6 @@
 # After `accept-loss`, old messages that had been moved were in neither queue
 
-**Fixed,** wherever the source's surviving stream has the body.
+**Fixed in part:** wherever the source's surviving stream has the body. A full replica [drops it within about 20 s](bug-full-replica-dropped-moved-bodies.md). The fix can [revive a purge](bug-undone-move-revived-a-purge.md).
 
 **Found by** an independent tester of recovery, on real processes.
 

@@ -1,6 +1,6 @@
 # A new leader of the catalog let a full tenant send again
 
-**Fixed,** unless that leader too has started since the shard went down. Nothing was lost.
+**Fixed,** unless that leader too has started since the shard went down, or another shard was down first. Nothing was lost.
 
 **Found by** reading [the fix that caused it](bug-dead-shard-stopped-the-meter.md), and then shown in simulation. It was not shown on real processes.
 
@@ -15,3 +15,6 @@
 **Test.** `StorageMeterTest.aNewLeaderKnowsWhatAFullTenantHoldsOnADeadShard` failed before, with the bytes on the dead shard. With them on a sound one it holds that the mark still goes.
 
 **Cost.** A full tenant's queues are counted three times a round instead of once.
+
+**A second gap is open.** An independent tester of the fix showed it on real processes: if another of the tenant's shards was down first, a follower never has a whole count, so no restart is needed.
+It should keep a count whose bytes reach the limit, which is untried. `StorageMeterTest.aLeaderThatHasStartedSinceKnowsItToo` is expected to fail, and shows the first gap only.

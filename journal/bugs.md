@@ -62,10 +62,15 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After `accept-loss`, a deleted queue's bodies came back and took room](bug-deleted-bodies-returned.md)
 - [After `accept-loss`, each page with a lost body closed the queue for another 20 s](bug-salvage-waited-for-each-page.md)
 - [After `accept-loss`, one undone dead letter brought back a whole purge](bug-undone-move-revived-a-purge.md)
+- [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
+- [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
+- [A full replica dropped the bodies of moved messages, which `accept-loss` then needed](bug-full-replica-dropped-moved-bodies.md)
+- [A survivor that was the newcomer of a move stayed the only voter](bug-joining-survivor.md)
+- [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
+- [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 
 ## Fixed
 
-- [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [A queue that existed was said not to](bug-absent-after-recreation.md)
 - [A padded URL hid the queue from the audit log](bug-audit-line-hid-queue.md)
 - [A small call wrote a large audit line](bug-audit-log-has-no-budget.md)
@@ -153,7 +158,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A move task moved expired messages](bug-move-task-moved-expired.md)
 - [A held-up move task spent its count on newer messages](bug-move-task-took-newer-messages.md)
 - [Move tasks ran nodes out of heap](bug-move-tasks-stopped-nodes.md)
-- [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
 - [After a move, discovery and new certificates named a node's old host](bug-moved-node-kept-old-host.md)
 - [Moves filled the disks that they went to, and then never ended](bug-moves-filled-their-targets.md)
 - [Just after an outage, a new change of visibility was refused as late](bug-new-change-refused-after-outage.md)

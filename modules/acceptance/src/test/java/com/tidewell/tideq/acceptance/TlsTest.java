@@ -10,6 +10,7 @@ import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Client;
 import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.client.Trust;
+import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.transport.tls.Authority;
 import com.tidewell.tideq.transport.tls.Identity;
 import java.io.IOException;
@@ -129,18 +130,26 @@ class TlsTest {
     DevCluster.await(
         "node 3 shows the renewed one", () -> !shownBy(3, trust).orElseThrow().equals(before));
     assertThat(nodeInfo(3, trust)).isEqualTo(3);
-    assertThat(envFor(1)).contains("AWS_CA_BUNDLE");
-    assertThat(envFor(3)).contains("AWS_ENDPOINT_URL").doesNotContain("AWS_CA_BUNDLE");
+    assertThat(envFor(cluster.endpoint(1)).succeeds()).contains("AWS_CA_BUNDLE");
+    assertThat(envFor(cluster.endpoint(3)).succeeds())
+        .contains("AWS_ENDPOINT_URL")
+        .doesNotContain("AWS_CA_BUNDLE");
   }
 
-  private static String envFor(int node) throws Exception {
+  @Test
+  @KnownBug("env prints a stack trace for a faulty https endpoint or CA file")
+  void envRefusesAPortThatIsOutOfRangeInOneLine() throws Exception {
+    assertThat(envFor(URI.create("https://127.0.0.1:99999")).fails()).hasLineCount(1);
+  }
+
+  private static Program envFor(URI endpoint) throws Exception {
     var environment =
         Map.of(
-            "TIDEQ_ENDPOINT", cluster.endpoint(node).toString(),
+            "TIDEQ_ENDPOINT", endpoint.toString(),
             "TIDEQ_ACCESS_KEY", cluster.file().accessKey(),
             "TIDEQ_SECRET_KEY", cluster.file().secretKey(),
             "TIDEQ_CA_FILE", cluster.clusterFile().resolveSibling("ca.pem").toString());
-    return Program.run(environment, "", List.of(DevCluster.LAUNCHER, "env")).succeeds();
+    return Program.run(environment, "", List.of(DevCluster.LAUNCHER, "env"));
   }
 
   private static int nodeInfo(int node, Trust trust) {

@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Tenant;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.simkit.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,21 @@ class StorageMeterTest {
     delete(tenant, sound);
     cluster.simulation.runFor(10_000);
     assertThat(isFull(tenant)).isEqualTo(holdsItThere);
+  }
+
+  @Test
+  @KnownBug("A tenant that is full on a dead shard can send again after a failover of the catalog")
+  void aLeaderThatHasStartedSinceKnowsItToo() {
+    var tenant = tenant(1);
+    fill(queueOn(DOOMED, tenant));
+    cluster.eventually(5_000, () -> isFull(tenant));
+    killDoomedShard();
+
+    cluster.kill(1, 2, 3);
+    cluster.start(1, 2, 3);
+    cluster.simulation.runFor(30_000);
+
+    assertThat(isFull(tenant)).isTrue();
   }
 
   private void killDoomedShard() {

@@ -1,0 +1,9 @@
+# Queues that an earlier release had salvaged stayed broken after the upgrade
+
+**Open,** and it has no test yet.
+
+**Found by** an independent tester of upgrades, from both releases. `GetMessage` called listed dead letters gone, messages with a delay of 900 s came after a minute, and a redrive failed with `NonExistentQueue`. That was on real processes, with a control that passed.
+
+**Cause,** by reading. Only a new salvage writes `delaysFrom`, `arrivalsFrom` and `heirs`, and nothing repairs old data.
+
+**What a fix needs.** Find delays and arrivals without those marks. Such a change was begun, and not finished.
