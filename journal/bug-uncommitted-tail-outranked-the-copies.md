@@ -1,6 +1,6 @@
 # `accept-loss catalog` preferred a survivor's uncommitted writes to newer copies
 
-**Fixed**, unless those writes changed again every key on which the two histories differ.
+**Fixed**, unless those writes changed again every key on which the two histories differ, or [no copy saw the majority's writes](bug-tail-took-subjects.md).
 
 **Found by** an independent tester of recovery, on real processes. The catalog's leader crashed with creations in its log that were never committed. The other two went on, and then lost their disks.
 After `accept-loss catalog`, four queues were gone with 60 messages, another tenant received some of those, and a revoked key worked again.

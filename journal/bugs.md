@@ -68,6 +68,8 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A survivor that was the newcomer of a move stayed the only voter](bug-joining-survivor.md)
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
+- [After `accept-loss catalog`, one tenant's queue could show another's messages](bug-tail-took-subjects.md)
+- [`join --replaces` on a cluster of one node never ended](bug-replacing-the-only-node.md)
 
 ## Fixed
 

@@ -10,7 +10,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 ## Stalls and refusals
 
-- `join --replaces` on a cluster of one node may never end, while `status` says that all is well.
 - A poll whose answer was thrown away may not be repeated at once on a busy shard, since `RetransmitPolicy.picksToRepeat` allows one repeat in 500 ms.
 - A move task can fail while moves wait for a dead shard. A new one to a sound destination should then move nothing.
 - A stale membership in mid-move may give "no loss to accept" while nobody can be elected.
