@@ -1,7 +1,14 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 
 /** All that the gateway needs of the cluster. Each loop of a node has its own. */
 public record Backend(
-    Loop loop, Calls calls, Queues queues, Directory directory, Tenants tenants, Admin admin) {}
+    Loop loop,
+    Calls calls,
+    Queues queues,
+    Directory directory,
+    Tenants tenants,
+    Admin admin,
+    ClusterVersion version) {}

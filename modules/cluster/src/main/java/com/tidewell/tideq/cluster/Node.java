@@ -27,6 +27,7 @@ import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardTransport;
 import com.tidewell.tideq.cluster.rpc.Lobby;
+import com.tidewell.tideq.cluster.upgrade.VersionGate;
 import com.tidewell.tideq.queue.QueueMemory;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;
@@ -89,7 +90,8 @@ public final class Node {
     var raft = new RaftNode(spec.id(), storage, home, raftSettings);
     var founders = asMembers(spec.founders());
     var admission = new Admission(spec.id(), founders, raft.greeter());
-    var peers = IntStream.range(0, loops.size()).mapToObj(network.join(admission)).toList();
+    var gate = new VersionGate(storage, admission);
+    var peers = IntStream.range(0, loops.size()).mapToObj(network.join(gate)).toList();
     long requestBytes = spec.memory().bytes(Share.REQUESTS);
     long lobbyBytes = requestBytes / LOBBY_DIVISOR;
     var catalog =
@@ -100,7 +102,8 @@ public final class Node {
             asMembers(spec.moved()),
             spec.shards(),
             spec.cellSize(),
-            CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()));
+            CatalogSizes.of(spec.memoryBytes(), lobbyBytes, raftSettings.batchBytes()),
+            storage.version());
     admission.follow(catalog);
     var index = QueueIndex.of(catalog);
     var tenantIndex = new TenantIndex(catalog.tables());
@@ -148,7 +151,8 @@ public final class Node {
               directory.queues(),
               directory.directory(),
               directory.tenants(),
-              new LaneAdmin(loop, catalog, index, control, directory.backups())));
+              new LaneAdmin(loop, catalog, index, control, directory.backups()),
+              storage.version()));
     }
     return new Node(catalog, hosting, control, backends, sizes, flow);
   }

@@ -16,6 +16,7 @@ import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Ports;
@@ -56,6 +57,7 @@ final class TestCluster {
     final SimDisk disk;
     SimProcess process;
     Node node;
+    NodeStorage storage;
 
     Machine(SimDisk disk) {
       this.disk = disk;
@@ -75,6 +77,7 @@ final class TestCluster {
   private final Set<List<Integer>> starved = new HashSet<>();
   private final int shards;
   private final int cellSize;
+  private final int foundingVersion;
   List<Founder> founders;
   private final Map<Integer, Machine> machines = new TreeMap<>();
 
@@ -87,6 +90,17 @@ final class TestCluster {
   }
 
   TestCluster(long seed, int shards, int cellSize, List<Founder> founders) {
+    this(seed, shards, cellSize, founders, ClusterVersion.CURRENT);
+  }
+
+  /** As if every node had been upgraded from the last release, and none finalized. */
+  static TestCluster unfinalized(long seed, int nodes, int shards) {
+    var founders = IntStream.rangeClosed(1, nodes).mapToObj(id -> founder(id, "")).toList();
+    return new TestCluster(seed, shards, Cells.UNBOUNDED, founders, ClusterVersion.PREVIOUS);
+  }
+
+  private TestCluster(long seed, int shards, int cellSize, List<Founder> founders, int version) {
+    foundingVersion = version;
     this.shards = shards;
     this.cellSize = cellSize;
     this.founders = founders;
@@ -123,6 +137,14 @@ final class TestCluster {
         () ->
             running().stream()
                 .allMatch(id -> node(id) != null && node(id).backend(0).admin().isReady()));
+  }
+
+  /** Returns once every running node has the current version. */
+  void finalizeUpgrade() {
+    running().forEach(id -> machines.get(id).storage.raiseVersion(() -> {}));
+    eventually(
+        10_000,
+        () -> running().stream().allMatch(id -> machines.get(id).storage.version().isCurrent()));
   }
 
   void kill(int... ids) {
@@ -169,8 +191,14 @@ final class TestCluster {
     machine.process = process;
     machine.node = null;
     var disk = machine.disk.mount(process);
-    if (format) NodeStorage.format(disk);
+    if (format)
+      NodeStorage.format(
+          disk,
+          founders.stream().anyMatch(each -> each.id() == id)
+              ? foundingVersion
+              : ClusterVersion.PREVIOUS);
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
+    machine.storage = storage;
     var loops =
         List.<Loop>of(
             process.newLoop(),

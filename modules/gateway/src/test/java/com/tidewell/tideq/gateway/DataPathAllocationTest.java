@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallContext;
 import com.tidewell.tideq.api.Calls;
 import com.tidewell.tideq.api.QueueRoute;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -102,7 +103,14 @@ class DataPathAllocationTest {
     String receipt = "'ReceiptHandle':'" + handle + "','VisibilityTimeout':5";
     node.catalog.onlyRoute = new QueueRoute(node.catalog.known(FakeCatalog.TENANT.account(), name));
     var backend =
-        new Backend(node.loop, shard, node.shards, node.catalog, node.tenants, node.catalog);
+        new Backend(
+            node.loop,
+            shard,
+            node.shards,
+            node.catalog,
+            node.tenants,
+            node.catalog,
+            new ClusterVersion(ClusterVersion.CURRENT));
     new Gateway(new GatewaySettings(TestNode.SECRET, null, 64 << 20, 10), (_, _) -> false, _ -> {})
         .serve(channel, backend, () -> {});
 

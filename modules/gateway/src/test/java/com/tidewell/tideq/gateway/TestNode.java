@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.AccessKey;
 import com.tidewell.tideq.api.Backend;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -34,7 +35,15 @@ final class TestNode {
   final FakeShards shards = new FakeShards(catalog);
 
   final FakeCalls calls = new FakeCalls(loop, shards);
-  private final Backend backend = new Backend(loop, calls, shards, catalog, tenants, catalog);
+  private final Backend backend =
+      new Backend(
+          loop,
+          calls,
+          shards,
+          catalog,
+          tenants,
+          catalog,
+          new ClusterVersion(ClusterVersion.CURRENT));
   private final Gateway gateway;
 
   TestNode() {

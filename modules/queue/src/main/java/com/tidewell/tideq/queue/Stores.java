@@ -2,6 +2,7 @@ package com.tidewell.tideq.queue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
@@ -34,6 +35,10 @@ record Stores(Loop loop, Stream stream, StateStore state, Mishaps mishaps) {
 
   long stateMillis() {
     return state.replica().timeMillis();
+  }
+
+  ClusterVersion version() {
+    return state.replica().version();
   }
 
   boolean isLeader() {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
@@ -53,6 +54,10 @@ public final class RaftNode {
   public GroupHost host(int group, Loop loop, Peers peers, List<Integer> founders) {
     Invariant.check(peers.self() == self, "node %d was given the peers of %d", self, peers.self());
     return new Host(this, group, loop, peers, storage.attach(group, loop), List.copyOf(founders));
+  }
+
+  ClusterVersion version() {
+    return storage.version();
   }
 
   RaftSettings settings() {

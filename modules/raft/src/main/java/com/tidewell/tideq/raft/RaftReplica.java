@@ -1,5 +1,6 @@
 package com.tidewell.tideq.raft;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Ports;
 import java.util.List;
@@ -60,6 +61,11 @@ final class RaftReplica<W extends Waiter> implements Replica<W> {
   @Override
   public void drain(Consumer<Boolean> done) {
     group.loop.atEndOfTurn(() -> core.barriers.addDrain(done));
+  }
+
+  @Override
+  public ClusterVersion version() {
+    return group.node.version();
   }
 
   @Override

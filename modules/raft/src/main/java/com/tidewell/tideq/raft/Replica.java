@@ -1,6 +1,7 @@
 package com.tidewell.tideq.raft;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public interface Replica<W extends Waiter> {
 
   /** Whether this replica leads and has applied all entries of earlier terms. Only a hint. */
   boolean isLeader();
+
+  /** What this node may propose and send. It says nothing of the entries that it applies. */
+  ClusterVersion version();
 
   /** The node that is believed to lead, or 0. */
   int leader();

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.server;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.NodeMemory;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.server.warmup.WarmUp;
@@ -61,7 +62,9 @@ public final class NodeProcess {
   public static void create(Path nodeDir, NodeConfig config) throws IOException {
     requireUnused(nodeDir, config);
     try (var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail)) {
-      NodeStorage.format(disk);
+      // A node that joins learns from its first peer whether the cluster is that far.
+      boolean founds = config.founding().stream().anyMatch(founder -> founder.id() == config.id());
+      NodeStorage.format(disk, founds ? ClusterVersion.CURRENT : ClusterVersion.PREVIOUS);
       new DataOwnership(config, nodeDir, disk).mark();
     }
     HeapCeiling.create(nodeDir);

@@ -97,7 +97,14 @@ public final class NodeServer implements AutoCloseable {
         greeter -> {
           long unsentBytes = spec.memory().offHeap().linkBytes();
           joined.complete(
-              new Mesh(security, config.id(), loopGroup, greeter, addresses, unsentBytes));
+              new Mesh(
+                  security,
+                  config.id(),
+                  loopGroup,
+                  storage.version(),
+                  greeter,
+                  addresses,
+                  unsentBytes));
           return joined.join()::peers;
         };
     node = on(loops.getFirst(), () -> Node.start(spec, raftSettings, storage, loops, network));

@@ -39,9 +39,9 @@ record BatchHeader(
     private final Encoder out = new Encoder(BYTES);
     private final CRC32C crc = new CRC32C();
 
-    void write(long logId, LogBuffer.Batch batch, int fileBytes, ByteBuffer to) {
+    void write(int version, long logId, LogBuffer.Batch batch, int fileBytes, ByteBuffer to) {
       out.clear();
-      out.fixed32(MAGIC).fixed32(Format.VERSION);
+      out.fixed32(MAGIC).fixed32(version);
       out.fixed64(logId).fixed64(batch.start).fixed64(batch.previousEnd);
       out.fixed32(batch.contentBytes).fixed32(batch.paddedBytes).fixed32(fileBytes);
       crc.reset();

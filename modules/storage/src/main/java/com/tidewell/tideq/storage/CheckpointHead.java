@@ -12,11 +12,13 @@ import com.tidewell.tideq.base.disk.PageView;
  * @param logStart the end of a batch; every record before it is in its group's pages
  * @param syncedAddress the log was synced this far, so a bad batch before it is no torn tail
  */
-record CheckpointHead(long number, long logStart, long syncedAddress) {
-  static final CheckpointHead FIRST = new CheckpointHead(0, 0, 0);
+record CheckpointHead(int version, long number, long logStart, long syncedAddress) {
+  static CheckpointHead first(int version) {
+    return new CheckpointHead(version, 0, 0, 0);
+  }
 
   PageChange toChange() {
-    var out = new Encoder(32).number(Format.VERSION);
+    var out = new Encoder(32).number(version);
     return new PageChange.Put(
         Keys.HEAD, out.number(number).number(logStart).number(syncedAddress).toBytes());
   }
@@ -25,7 +27,7 @@ record CheckpointHead(long number, long logStart, long syncedAddress) {
     var row = pages.get(Keys.HEAD);
     if (row == null) throw new CorruptPagesException("the checkpoint's head is missing", null);
     var in = new Decoder(row);
-    Format.requireKnown(in.smallNumber(), "the page database");
-    return new CheckpointHead(in.number(), in.number(), in.number());
+    int version = Format.requireKnown(in.smallNumber(), "the page database");
+    return new CheckpointHead(version, in.number(), in.number(), in.number());
   }
 }

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.storage;
 
 import com.google.common.collect.FluentIterable;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class Checkpointer {
   private volatile long savingPageBytes;
   private volatile boolean changed;
   private volatile long dueAtSyncedBytes;
+  private final ClusterVersion version;
   private volatile CheckpointHead head;
 
   private List<Runnable> waiters = new ArrayList<>();
@@ -75,6 +77,7 @@ final class Checkpointer {
     this.buffer = buffer;
     this.database = recovered.pages();
     this.head = recovered.head();
+    this.version = recovered.version();
     this.groups = groups;
     this.reclaimer = reclaimer;
     this.dueAtSyncedBytes = settings.checkpointBytes();
@@ -180,7 +183,7 @@ final class Checkpointer {
         return;
       }
       long synced = Math.max(head.syncedAddress(), buffer.syncedAddress());
-      var next = new CheckpointHead(head.number() + 1, logStart, synced);
+      var next = new CheckpointHead(version.active(), head.number() + 1, logStart, synced);
       room.insist(
           worker,
           () -> database.write(batch.append(next.toChange())),

@@ -1,6 +1,8 @@
 package com.tidewell.tideq.storage;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.disk.Disk;
@@ -10,16 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What all stored structures share: the version, and the checksum. */
 final class Format {
-  static final int VERSION = 6;
-
   private Format() {}
 
   /** Call only with a version whose checksum held, so that damage is not taken for a new format. */
-  static void requireKnown(int version, String what) {
-    if (version <= VERSION) return;
+  @CanIgnoreReturnValue
+  static int requireKnown(int version, String what) {
+    if (version <= ClusterVersion.CURRENT) return version;
     throw new IllegalStateException(
         "%s has storage format %d, and this build reads up to %d: run a newer Tideq"
-            .formatted(what, version, VERSION));
+            .formatted(what, version, ClusterVersion.CURRENT));
   }
 
   static int checksum(Bytes bytes) {

@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file that says that this directory was formatted, and what has happened to it since.
  *
+ * @param version the newest that this node may have written or been sent
  * @param condition stays as it is until it has been acknowledged
  * @param copied whether the file is not the one that was written
  */
-record Identity(long logId, Condition condition, boolean copied) {
+record Identity(int version, long logId, Condition condition, boolean copied) {
   static final String NAME = "identity";
 
   private static final String DRAFT = "identity.new";
@@ -34,18 +35,20 @@ record Identity(long logId, Condition condition, boolean copied) {
     try (var file = disk.openToRead(NAME)) {
       var in = file == null ? null : Format.verified(file.read(0, MAX_BYTES));
       if (in == null || in.remaining() < Long.BYTES || in.fixed32() != MAGIC) return null;
-      Format.requireKnown(in.fixed32(), "the data directory");
       return new Identity(
-          in.fixed64(), in.choice(Condition.values()), !in.text().equals(disk.fingerprint(NAME)));
+          Format.requireKnown(in.fixed32(), "the data directory"),
+          in.fixed64(),
+          in.choice(Condition.values()),
+          !in.text().equals(disk.fingerprint(NAME)));
     }
   }
 
   /** Replaces the file, atomically and durably. */
-  static Identity save(Disk disk, long logId, Condition condition) {
-    var out = new Encoder(64).fixed32(MAGIC).fixed32(Format.VERSION);
+  static Identity save(Disk disk, int version, long logId, Condition condition) {
+    var out = new Encoder(64).fixed32(MAGIC).fixed32(version);
     out.fixed64(logId).choice(condition);
     Format.replace(disk, NAME, DRAFT, () -> out.text(disk.fingerprint(DRAFT)));
-    return new Identity(logId, condition, false);
+    return new Identity(version, logId, condition, false);
   }
 
   /** The ID in the newest segment that has a sound first header, for when this file is lost. */

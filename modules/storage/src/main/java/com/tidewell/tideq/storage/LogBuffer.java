@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Pool;
 import com.tidewell.tideq.base.disk.Disk;
@@ -39,6 +40,7 @@ final class LogBuffer {
   private final byte[] zeros;
   private final ArrayDeque<Batch> sealed = new ArrayDeque<>();
   private final Pool<Batch> spareBatches = new Pool<>(2, Batch::new);
+  private final ClusterVersion version;
   private final BatchHeader.Writer batchHeader = new BatchHeader.Writer();
 
   private long next;
@@ -63,6 +65,7 @@ final class LogBuffer {
   /** A run never writes to an earlier run's segment, where the rest of a torn batch may lie. */
   LogBuffer(Disk disk, StorageSettings settings, Loop clock, Recovered recovered) {
     this.logId = recovered.identity().logId();
+    this.version = recovered.version();
     this.settings = settings;
     this.clock = clock;
     this.ring = new ChunkRing(disk, settings);
@@ -108,7 +111,8 @@ final class LogBuffer {
 
   /** Fills in the batch's header and writes the batch to its segment. */
   void write(Batch batch, DiskFile file, int fileBytes) {
-    batchHeader.write(logId, batch, fileBytes, ring.unsynced(batch.start, batch.end()));
+    batchHeader.write(
+        version.active(), logId, batch, fileBytes, ring.unsynced(batch.start, batch.end()));
     for (long at = batch.start; at < batch.end(); ) {
       var piece = ring.unsynced(at, batch.end());
       int offset = Addresses.offset(at);

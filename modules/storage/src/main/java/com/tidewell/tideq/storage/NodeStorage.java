@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.storage.Storage.Condition;
@@ -15,6 +16,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
   private final StorageSettings settings;
   private final Loop housekeeper;
   private final long logId;
+  private final ClusterVersion version;
   private final LogBuffer buffer;
   private final Segments segments;
   private final LogWriter writer;
@@ -41,6 +43,7 @@ public final class NodeStorage implements Storage, AutoCloseable {
     this.settings = settings;
     this.housekeeper = housekeeper;
     logId = recovered.identity().logId();
+    version = recovered.version();
     condition = recovered.identity().condition();
     buffer = new LogBuffer(disk, settings, housekeeper, recovered);
     segments = new Segments(disk, settings, housekeeper);
@@ -68,7 +71,12 @@ public final class NodeStorage implements Storage, AutoCloseable {
    * @throws IllegalStateException if the disk holds anything
    */
   public static void format(Disk disk) {
-    Recovery.format(disk, disk.newWorker("format").random());
+    format(disk, ClusterVersion.CURRENT);
+  }
+
+  /** The same, for a node whose cluster may not have that version yet. */
+  public static void format(Disk disk, int version) {
+    Recovery.format(disk, version, disk.newWorker("format").random());
   }
 
   /** Whether it holds no data, and so can be formatted. */
@@ -108,9 +116,27 @@ public final class NodeStorage implements Storage, AutoCloseable {
         () ->
             room.insist(
                 housekeeper,
-                () -> condition = Identity.save(disk, logId, Condition.SOUND).condition(),
+                () ->
+                    condition =
+                        Identity.save(disk, version.active(), logId, Condition.SOUND).condition(),
                 done);
     housekeeper.execute(condition == Condition.SOUND ? done : () -> checkpointer.force(save));
+  }
+
+  @Override
+  public ClusterVersion version() {
+    return version;
+  }
+
+  @Override
+  public void raiseVersion(Runnable done) {
+    Runnable raise =
+        () -> {
+          if (version.isCurrent()) return;
+          Identity.save(disk, ClusterVersion.CURRENT, logId, condition);
+          version.raise();
+        };
+    housekeeper.execute(() -> room.insist(housekeeper, raise, done));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.disk.PageDatabase;
 import java.util.SortedMap;
 
@@ -11,6 +12,7 @@ import java.util.SortedMap;
  */
 record Recovered(
     Identity identity,
+    ClusterVersion version,
     PageDatabase pages,
     CheckpointHead head,
     SortedMap<Integer, SavedGroup> groups,

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
 import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.base.disk.PageDatabase;
@@ -18,26 +19,28 @@ final class Recovery {
 
   private final Disk disk;
   private final long logId;
+  private int version;
   private Condition condition;
 
-  private Recovery(Disk disk, long logId, Condition condition) {
+  private Recovery(Disk disk, Identity identity) {
     this.disk = disk;
-    this.logId = logId;
-    this.condition = condition;
+    logId = identity.logId();
+    version = Math.max(identity.version(), ClusterVersion.PREVIOUS);
+    condition = identity.currentCondition();
   }
 
-  static void format(Disk disk, RandomGenerator random) {
+  static void format(Disk disk, int version, RandomGenerator random) {
     if (!isBlank(disk)) {
       throw new IllegalStateException("the data directory is not empty, so it was not formatted");
     }
-    createPages(disk).close();
-    Identity.save(disk, random.nextLong(), Condition.SOUND);
+    createPages(disk, version).close();
+    Identity.save(disk, version, random.nextLong(), Condition.SOUND);
   }
 
   static Recovered recover(Disk disk, RandomGenerator random) {
     var identity = Identity.load(disk);
     if (identity == null) identity = replaceIdentity(disk, random);
-    return new Recovery(disk, identity.logId(), identity.currentCondition()).recover();
+    return new Recovery(disk, identity).recover();
   }
 
   private Recovered recover() {
@@ -55,14 +58,16 @@ final class Recovery {
   /** Without their index the bodies are of no use to this node, but they may be to a person. */
   private Recovered startAfresh(String reason) {
     if (condition != Condition.EMPTY) damaged(reason + "; it and the log go to damaged/");
-    Identity.save(disk, logId, condition);
+    Identity.save(disk, version, logId, condition);
     disk.setAside(Segments.DIRECTORY);
     disk.setAside(PageDatabase.DIRECTORY);
-    return readLog(createPages(disk));
+    return readLog(createPages(disk, version));
   }
 
   private Recovered readLog(PageDatabase pages) {
     var head = CheckpointHead.load(pages);
+    // The identity may have been lost.
+    version = Math.max(version, head.version());
     var groups = SavedGroup.loadAll(pages);
     var tail = LogTail.read(disk, logId, head, groups);
     String damage = tail.damage();
@@ -71,13 +76,21 @@ final class Recovery {
     if (damage != null) damaged(damage);
     sync(tail.lastSegments());
     // Saved at every start: a file that is new each time also gives away a restore in place.
-    var identity = Identity.save(disk, logId, condition);
+    var identity = Identity.save(disk, version, logId, condition);
     if (!tail.repeatedDrops().isEmpty()) pages.write(tail.repeatedDrops());
 
     long highestSegment =
         Math.max(Segments.highestNumber(disk), Addresses.segment(head.syncedAddress()));
-    var latest = new CheckpointHead(tail.lastCheckpoint(), head.logStart(), head.syncedAddress());
-    return new Recovered(identity, pages, latest, groups, tail.end(), highestSegment + 1);
+    var latest =
+        new CheckpointHead(version, tail.lastCheckpoint(), head.logStart(), head.syncedAddress());
+    return new Recovered(
+        identity,
+        new ClusterVersion(version),
+        pages,
+        latest,
+        groups,
+        tail.end(),
+        highestSegment + 1);
   }
 
   /** After a plain kill, the last batch may have been read from the page cache alone. */
@@ -96,20 +109,20 @@ final class Recovery {
   }
 
   private static Identity replaceIdentity(Disk disk, RandomGenerator random) {
-    if (isBlank(disk)) return new Identity(random.nextLong(), Condition.EMPTY, false);
+    if (isBlank(disk)) return new Identity(0, random.nextLong(), Condition.EMPTY, false);
     LOG.warn("Storage is damaged: its identity file is missing or fails its checksum");
     disk.setAside(Identity.NAME);
     long logId = Identity.logIdOfSegments(disk).orElseGet(random::nextLong);
-    return new Identity(logId, Condition.DAMAGED, false);
+    return new Identity(0, logId, Condition.DAMAGED, false);
   }
 
   static boolean isBlank(Disk disk) {
     return !Identity.exists(disk) && !disk.hasPages() && disk.list(Segments.DIRECTORY).isEmpty();
   }
 
-  private static PageDatabase createPages(Disk disk) {
+  private static PageDatabase createPages(Disk disk, int version) {
     var pages = disk.openPages();
-    pages.write(List.of(CheckpointHead.FIRST.toChange()));
+    pages.write(List.of(CheckpointHead.first(version).toChange()));
     pages.flush();
     return pages;
   }

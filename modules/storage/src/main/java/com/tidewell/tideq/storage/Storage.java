@@ -1,5 +1,6 @@
 package com.tidewell.tideq.storage;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Loop;
 import java.util.List;
 
@@ -22,6 +23,15 @@ public interface Storage {
 
   /** Records that the condition has been acted on durably. The task runs on a disk worker. */
   void acknowledgeCondition(Runnable done);
+
+  /** What this node may write. A disk that was found empty has the previous one. */
+  ClusterVersion version();
+
+  /**
+   * Makes the version current, durably, so that no earlier build opens this disk again. The task
+   * runs on a disk worker.
+   */
+  void raiseVersion(Runnable done);
 
   /** The groups that have data here. That data is kept, whether or not the group is attached. */
   List<Integer> groups();

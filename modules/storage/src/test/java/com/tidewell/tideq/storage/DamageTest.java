@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.disk.CorruptPagesException;
 import com.tidewell.tideq.simkit.KnownBug;
@@ -290,7 +291,8 @@ class DamageTest {
   void newerFormatIsRefusedAndNothingIsChanged() {
     try (var file = node.mount().openToWrite(Identity.NAME, false)) {
       var magic = file.read(0, Integer.BYTES);
-      var newer = Format.withChecksum(new Encoder(16).raw(magic).fixed32(Format.VERSION + 1));
+      var newer =
+          Format.withChecksum(new Encoder(16).raw(magic).fixed32(ClusterVersion.CURRENT + 1));
       file.resize(0);
       file.write(0, newer.asBuffer());
     }

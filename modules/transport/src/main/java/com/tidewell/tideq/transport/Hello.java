@@ -1,6 +1,7 @@
 package com.tidewell.tideq.transport;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
@@ -11,23 +12,39 @@ import com.tidewell.tideq.base.MalformedException;
  *
  * @param thread the index of the thread that dialled
  */
-record Hello(int from, int to, int thread, Bytes greeting, LinkKind kind) implements Encodable {
+record Hello(Protocols protocols, int from, int to, int thread, Bytes greeting, LinkKind kind)
+    implements Encodable {
   static final int MAX_BYTES = 64 << 10;
 
-  /** The range of peer protocols that this build speaks. Two nodes need one in common. */
-  private static final int OLDEST_PROTOCOL = 8;
+  /** The range of peer protocols that a node speaks. Two nodes need one in common. */
+  record Protocols(int oldest, int newest) {
+    /** Cluster version 6 came with protocol 8, and each since has had the next. */
+    private static final int ABOVE_VERSION = 2;
 
-  private static final int NEWEST_PROTOCOL = 8;
+    static final Protocols OF_BUILD = from(ClusterVersion.PREVIOUS);
+
+    static Protocols from(int activeVersion) {
+      return new Protocols(activeVersion + ABOVE_VERSION, ClusterVersion.CURRENT + ABOVE_VERSION);
+    }
+
+    void requireOverlap(Protocols peers) {
+      if (peers.oldest <= newest && peers.newest >= oldest) return;
+      throw new MalformedException(
+          "the peer speaks protocols %d to %d, and this node %d to %d: upgrade %s"
+              .formatted(
+                  peers.oldest,
+                  peers.newest,
+                  oldest,
+                  newest,
+                  peers.newest < oldest ? "the peer" : "this node"));
+    }
+  }
 
   static Hello decode(Decoder in) {
-    int oldest = in.smallNumber();
-    int newest = in.smallNumber();
-    if (oldest > NEWEST_PROTOCOL || newest < OLDEST_PROTOCOL) {
-      throw new MalformedException(
-          "the peer speaks protocols %d to %d, and this node %d to %d"
-              .formatted(oldest, newest, OLDEST_PROTOCOL, NEWEST_PROTOCOL));
-    }
+    var protocols = new Protocols(in.smallNumber(), in.smallNumber());
+    Protocols.OF_BUILD.requireOverlap(protocols);
     return new Hello(
+        protocols,
         in.smallNumber(),
         in.smallNumber(),
         in.smallNumber(),
@@ -37,7 +54,7 @@ record Hello(int from, int to, int thread, Bytes greeting, LinkKind kind) implem
 
   @Override
   public void encode(Encoder out) {
-    out.number(OLDEST_PROTOCOL).number(NEWEST_PROTOCOL);
+    out.number(protocols.oldest).number(protocols.newest);
     out.number(from).number(to).number(thread).bytes(greeting).choice(kind);
   }
 }

@@ -2,6 +2,7 @@ package com.tidewell.tideq.transport;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.base.Peers;
@@ -40,6 +41,7 @@ public final class Mesh {
   private final RateLimiter complaints = RateLimiter.create(1);
   private final int self;
   private final LoopGroup group;
+  private final ClusterVersion version;
   private final Greeter greeter;
   private final AddressBook addresses;
   private final Switchboard<MovableLoop> switchboard = new Switchboard<>();
@@ -54,16 +56,18 @@ public final class Mesh {
       LinkSecurity security,
       int self,
       LoopGroup group,
+      ClusterVersion version,
       Greeter greeter,
       AddressBook addresses,
       long unsentBytes) {
-    this(security, self, group, greeter, addresses, unsentBytes, IDLE_MILLIS);
+    this(security, self, group, version, greeter, addresses, unsentBytes, IDLE_MILLIS);
   }
 
   Mesh(
       LinkSecurity security,
       int self,
       LoopGroup group,
+      ClusterVersion version,
       Greeter greeter,
       AddressBook addresses,
       long unsentBytes,
@@ -73,6 +77,7 @@ public final class Mesh {
     this.idleMillis = idleMillis;
     this.self = self;
     this.group = group;
+    this.version = version;
     this.greeter = greeter;
     this.addresses = addresses;
     outboxes = new Outbox[group.size()];
@@ -139,10 +144,13 @@ public final class Mesh {
   }
 
   Hello hello(int peer, int thread, LinkKind kind) {
-    return new Hello(self, peer, thread, greeter.greeting(peer), kind);
+    // Taken first, so that no greeting is of a later version than the protocols beside it.
+    var greeting = greeter.greeting(peer);
+    return new Hello(Hello.Protocols.from(version.active()), self, peer, thread, greeting, kind);
   }
 
   Hello checked(Hello hello) {
+    Hello.Protocols.from(version.active()).requireOverlap(hello.protocols());
     if (hello.to() != self)
       throw new MalformedException("it takes this node for node " + hello.to());
     var objection = greeter.objection(hello.from(), hello.greeting());

@@ -27,7 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class LinkSecurityTest {
-  private static final Hello HELLO = new Hello(1, 2, 0, Bytes.EMPTY, LinkKind.BULK);
+  private static final Hello HELLO =
+      new Hello(Hello.Protocols.OF_BUILD, 1, 2, 0, Bytes.EMPTY, LinkKind.BULK);
 
   @TempDir private Path dir;
 

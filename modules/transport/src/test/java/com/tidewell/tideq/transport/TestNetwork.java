@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Greeter;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
@@ -74,6 +75,7 @@ final class TestNetwork implements AutoCloseable {
   long unsentBytes = 96 << 20;
 
   final class Node implements Greeter {
+    final ClusterVersion version = new ClusterVersion(ClusterVersion.PREVIOUS);
     final LoopGroup group;
     final List<Loop> loops;
     final Mesh mesh;
@@ -98,7 +100,7 @@ final class TestNetwork implements AutoCloseable {
       TestLoops.spreadOver(group, threads);
       loops = group.loops();
       running.add(group);
-      mesh = new Mesh(security, id, group, this, addresses::get, unsentBytes, idleMillis);
+      mesh = new Mesh(security, id, group, version, this, addresses::get, unsentBytes, idleMillis);
       Peers peers = mesh.peers(lanes - 1);
       peers.listen(PORT, (_, message) -> received.add(message.rest()));
       peers.listen(OTHER_PORT, (_, message) -> received.add(message.rest()));

@@ -21,7 +21,8 @@ class WireFuzzTest {
     var contents =
         List.of(
             new Contents(parcels, 7, 2, new ClusterClock.Reading(1, 2, 0, 3, 4, 5)).toBytes(),
-            new Hello(1, 2, 3, Bytes.utf8("greeting"), LinkKind.BULK).toBytes(),
+            new Hello(Hello.Protocols.OF_BUILD, 1, 2, 3, Bytes.utf8("greeting"), LinkKind.BULK)
+                .toBytes(),
             Bytes.EMPTY);
     return Stream.concat(
         contents.stream().map(Bytes::toArray), Stream.of(WirePropertiesTest.wire(contents)));

@@ -89,7 +89,8 @@ class WirePropertiesTest {
       @ForAll @IntRange(min = 1) int to,
       @ForAll @IntRange(max = 255) int lane,
       @ForAll byte[] greeting) {
-    var hello = new Hello(from, to, lane, Bytes.wrap(greeting), LinkKind.URGENT);
+    var hello =
+        new Hello(Hello.Protocols.OF_BUILD, from, to, lane, Bytes.wrap(greeting), LinkKind.URGENT);
 
     assertThat(Hello.decode(new Decoder(hello.toBytes()))).isEqualTo(hello);
   }

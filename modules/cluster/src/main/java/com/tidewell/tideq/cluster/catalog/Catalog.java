@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster.catalog;
 
 import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.base.Peers;
@@ -49,6 +50,7 @@ public final class Catalog {
   public record Usage(long usedBytes, long limitBytes) {}
 
   private final Loop home;
+  private final ClusterVersion version;
   private final Tables tables = new Tables();
   private final RevisionAges ages = new RevisionAges();
   private final Topology topology;
@@ -78,8 +80,10 @@ public final class Catalog {
       List<Member> moved,
       int shards,
       int cellSize,
-      CatalogSizes sizes) {
+      CatalogSizes sizes,
+      ClusterVersion version) {
     this.sizes = sizes;
+    this.version = version;
     usage = new Usage(0, sizes.budgetBytes());
     this.home = home;
     deadlines = new Deadlines(home);
@@ -161,6 +165,10 @@ public final class Catalog {
   /** Those of the writes of queues and of notes of calls. */
   public RevisionAges ages() {
     return ages;
+  }
+
+  public ClusterVersion version() {
+    return version;
   }
 
   public Topology topology() {

@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Greeter;
@@ -190,7 +191,8 @@ final class LoadModel {
             List.of(),
             2,
             Cells.UNBOUNDED,
-            CatalogSizes.of(1 << 30, 1 << 20, 1 << 16));
+            CatalogSizes.of(1 << 30, 1 << 20, 1 << 16),
+            new ClusterVersion(ClusterVersion.CURRENT));
     var flow = new FlowControl(ROOM_BYTES, BACKLOG_BYTES);
     var transport = new ShardTransport(0, loop, peers, flow, 1 << 20);
     var router =

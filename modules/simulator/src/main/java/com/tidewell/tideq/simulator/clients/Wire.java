@@ -151,7 +151,8 @@ final class Wire {
         queues,
         backend.directory(),
         backend.tenants(),
-        backend.admin());
+        backend.admin(),
+        backend.version());
   }
 
   private static @Nullable Refusal refusalIn(@Nullable Throwable failure) {
