@@ -63,6 +63,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Catching up under load](catching-up-under-load.md)
 - [Two donors for a rebuild](two-donors.md)
 - [Suspect replicas](suspect-replicas.md)
+- [Data that does not say whose it is](unmarked-data.md)
 - [An epoch after every full stop](epochs-after-a-restore.md)
 - [Going on after a majority has lost its data](accepting-a-loss.md)
 

@@ -1,6 +1,6 @@
 # One start on another cluster's data closed every shard
 
-**Fixed in part.** Some directories of formats 1 and 2 [cannot be judged](bug-founder-adopted-joined-data.md).
+**Fixed.** A directory of format 1 or 2 that cannot be judged [waits for the operator](unmarked-data.md).
 
 **Found by** an independent tester of the operator's tools. Node 3 started once on a `data/` of another cluster. Nodes 1 and 2 turned suspect for good.
 

@@ -1,6 +1,6 @@
 # A founder took a joined node's old data for its own, and `join` admitted a node that it could not create
 
-**Fixed** wherever the checkpoint or the log shows whose the directory is. **Impossible** where two nodes' directories are alike.
+**Fixed.** Where two nodes' directories are alike, [neither starts until it is adopted](unmarked-data.md). The rest of this page is older than that rule.
 
 **Found by** an independent review of [the check of data directories](bug-foreign-data-directory.md), by reading. We then showed both on real processes.
 

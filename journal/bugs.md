@@ -16,9 +16,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The example worker waited on a hung node for longer than its lease](bug-example-worker-outwaited-lease.md)
 - [A bad sector stopped every start, and a failed sync was forgotten](bug-failed-reads-and-syncs.md)
 - [A late change of visibility won once four more had followed its retry](bug-fifth-change-forgets.md)
-- [One start on another cluster's data closed every shard](bug-foreign-data-directory.md)
 - [Forks that all created one queue under one ID waited in line to write a note](bug-forks-queued-for-one-note.md)
-- [A founder took a joined node's old data for its own, and `join` admitted a node that it could not create](bug-founder-adopted-joined-data.md)
 - [Comparing founders shut out nodes of the same cluster](bug-founders-compared-too-strictly.md)
 - [Replicas that were named as gone served their old state](bug-gone-replicas-served.md)
 - [What the harness and the simulator left out](bug-harness-blind-spots.md)
@@ -116,7 +114,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The survivor of an earlier acceptance overwrote that of a later one](bug-first-survivor-outranked-the-second.md)
 - [The copy of the catalog's first survivor looked newer than the second one's catalog](bug-first-survivors-copy-looked-newer.md)
 - [A disk that came back was trusted by a follower that had helped to replace it](bug-follower-missed-the-empty-run.md)
+- [One start on another cluster's data closed every shard](bug-foreign-data-directory.md)
 - [A forked worker's heartbeat was refused for a dead worker's call](bug-fork-met-a-dead-workers-stamp.md)
+- [A founder took a joined node's old data for its own, and `join` admitted a node that it could not create](bug-founder-adopted-joined-data.md)
 - [A full target was sent a whole batch of moves every second](bug-full-target-sent-every-batch.md)
 - [Grants outlived a suspension, and passed to an account's next tenant](bug-grants-outlived-tenants.md)
 - [In a cluster that grew from one node, a shard with one replica raised no alert](bug-grown-cluster-missed-no-replicas.md)
@@ -129,6 +129,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A leader's last entry was lost though a follower had told it of that](bug-holder-died-before-it-could-win.md)
 - [Honest large uploads cut each other off](bug-honest-uploads-cut-off.md)
 - [`inspect` and a start disagreed on damage](bug-inspect-and-start-disagree.md)
+- [`join` was refused after a founder had moved](bug-join-after-a-move.md)
 - [`join` put back an old cluster file, and so destroyed the only admin key](bug-join-lost-admin-key.md)
 - [Lapsed leases stayed charged](bug-lapsed-leases-stayed-charged.md)
 - [A late send or purge reached the name's next queue](bug-late-call-reached-next-queue.md)

@@ -279,3 +279,12 @@ Someone who wrote none of these changes reviewed them.
 | `fe1fbd89`: `CopiedClusterTest` gives the founder `movedNodes`, and restarts it | Yes for the setting, which the manual asked for. | **Weaker than needed.** The restart hid [that a move took an outage](bug-copy-reaches-original.md#what-the-call-back-broke-or-missed). It is gone again. |
 | `b7f850e5`: `ClusterClockTest` no longer demands a leap | Yes. The leap aged only new calls. | **Weaker than needed.** One of its two assertions always held, since any call of 120 s ago is too old, and a gap could have ended 15 s early. It now asks for the gap and for closed connections at 134 s, for neither at 136 s, and for the exact time. |
 | `ee6dc045`: a case of `ReclaimTest` keeps a third of its data, not half | **No.** | **It hid [a bug](bug-changed-room-went-unused.md).** The half is back beside the third. |
+
+## Tests of a node's data and addresses
+
+Nobody but their author has judged these yet.
+
+| Change | Why | Now |
+|---|---|---|
+| `DataOwnershipTest`: a founder that has met nobody | It demanded that one of two equal directories start and the other not, which no code can do. | Both are refused until they are adopted, and a declined adoption changes nothing. |
+| `CopiedClusterTest`: a join with an unedited `founding.yaml` | It demanded [the refusal that was the bug](bug-join-after-a-move.md). | The new node has the founder's new address, nowhere the old one, and links. |

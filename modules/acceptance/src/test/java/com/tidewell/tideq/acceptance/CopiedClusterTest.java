@@ -143,9 +143,9 @@ class CopiedClusterTest {
     }
   }
 
-  /** A copy whose founding.yaml was not edited: that names the original. */
+  /** Nobody has edited founding.yaml. In a copy of a cluster, that names the original. */
   @Test
-  void noNodeIsJoinedWithTheAddressOfAFounderThatIsElsewhere() throws Exception {
+  void aNodeJoinsWhereTheFoundersAreNowAndNotWhereTheyBegan() throws Exception {
     try (var cluster = DevCluster.start(1, "--shards", "1")) {
       cluster.stop(1);
       var moved = "127.0.0.1:" + FreePorts.take(1);
@@ -153,9 +153,13 @@ class CopiedClusterTest {
       cluster.restart(1);
       cluster.awaitReady(1);
 
-      assertThat(cluster.run("join", "127.0.0.1", "--dir", newDir, "--port=1").fails())
-          .contains("founding.yaml has node 1 at " + peerOf(cluster, 1), moved);
-      assertThat(cluster.admin("ListNodes", Map.of()).path("nodes")).hasSize(1);
+      int joined = cluster.join(newDir);
+
+      assertThat(newDir.resolve("node.yaml"))
+          .content()
+          .contains(moved)
+          .doesNotContain(peerOf(cluster, 1));
+      DevCluster.await("they link", () -> isUp(cluster, joined));
     }
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.cluster.placement.Groups;
-import com.tidewell.tideq.simkit.KnownBug;
 import com.tidewell.tideq.storage.NodeStorage;
 import com.tidewell.tideq.storage.StorageSettings;
 import java.io.IOException;
@@ -124,15 +123,76 @@ class DataOwnershipTest {
   }
 
   /** Founder 2 would have written the same, but for random IDs. */
-  @Test
-  @KnownBug("A node can start on another node's data that was last run by an earlier release")
-  void unmarkedDataOfAFounderThatHasMetNobodyIsRefused() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void unmarkedDataOfAFounderThatHasMetNobodyIsRefusedUntilItIsAdopted(int node) throws Exception {
     var nodeDir = temp.resolve("alone");
     NodeProcess.create(nodeDir, NodeConfig.read(unpack("version-2").resolve("node3")));
     startAndStop(nodeDir);
-    Files.delete(NodeConfig.dataDir(nodeDir).resolve("owner"));
+    unmark(nodeDir);
+    renumber(nodeDir, node);
 
-    assertOnlyItsOwnerPasses(nodeDir, 2);
+    assertThatThrownBy(() -> startAndStop(nodeDir)).hasMessageContaining("tideq adopt " + nodeDir);
+    assertThatThrownBy(() -> DataOwnership.adopt(nodeDir, DataOwnershipTest::decline))
+        .hasMessage("declined");
+    assertThatThrownBy(() -> check(nodeDir)).hasMessageContaining("tideq adopt");
+
+    DataOwnership.adopt(nodeDir, () -> {});
+    startAndStop(nodeDir);
+  }
+
+  /** Only a tenant's key shows the secret. */
+  @Test
+  void unmarkedDataOfAnotherClusterThatHasNoTenantIsRefused() throws Exception {
+    var own = createLoneNode("own");
+    var other = createLoneNode("other");
+    startAndStop(other);
+    unmark(other);
+
+    swapData(own, other);
+
+    assertThatThrownBy(() -> startAndStop(own)).hasMessageContaining("does not say whose it is");
+  }
+
+  /** A crash in an empty node's first start can come before the mark. */
+  @Test
+  void unmarkedDataThatHasNeverRunNeedsNoAdoption() throws Exception {
+    var nodeDir = createLoneNode("new");
+    unmark(nodeDir);
+
+    startAndStop(nodeDir);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dataThatIsKnownToBeAnothersCannotBeAdopted(boolean marked) throws Exception {
+    var nodeDir = unpack("version-2").resolve("node3");
+    if (marked) startAndStop(nodeDir);
+    renumber(nodeDir, 2);
+
+    assertThatThrownBy(() -> DataOwnership.adopt(nodeDir, () -> {}))
+        .hasMessageContaining("was written by");
+  }
+
+  private Path createLoneNode(String name) throws IOException {
+    var settings = Files.createDirectory(temp.resolve(name + "-settings"));
+    Files.writeString(
+        NodeConfig.file(settings),
+        """
+        {id: 1, secret: "%s", shards: 1, memoryMb: 512, clientListen: "127.0.0.1:1", peerListen: "127.0.0.1:2",
+         founders: [{id: 1, peer: "127.0.0.1:2", endpoint: "http://127.0.0.1:1"}]}
+        """
+            .formatted(NodeConfig.newSecret()));
+    NodeProcess.create(temp.resolve(name), NodeConfig.read(settings));
+    return temp.resolve(name);
+  }
+
+  private static void unmark(Path nodeDir) throws IOException {
+    Files.delete(NodeConfig.dataDir(nodeDir).resolve("owner"));
+  }
+
+  private static void decline() {
+    throw new UserException("declined");
   }
 
   private void assertOnlyItsOwnerPasses(Path nodeDir, int other) throws IOException {

@@ -4,7 +4,6 @@ import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.storage.Inspector;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +35,6 @@ public final class SavedCopy {
   /** Some tenant's key, or null if there is none. */
   public @Nullable TenantKey anyKey() {
     return tables.keys.sorted().values().stream().findFirst().orElse(null);
-  }
-
-  /** The nodes that had joined, or had changed their role. */
-  public Collection<Member> changedMembers() {
-    return tables.members.sorted().values();
   }
 
   /** Without those that have been removed. */

@@ -18,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The contents of {@code founding.yaml}: all that it takes to make a node of a cluster. It stays
@@ -129,17 +131,28 @@ record Founding(
         "founding.yaml and the cluster file belong to different clusters");
   }
 
-  /** A copy of a cluster has its keys too, and a new node joins whichever it dials. */
-  void requireAddressesOf(Tideq cluster) {
-    for (var node : cluster.admin("ListNodes", Map.of()).path("nodes")) {
-      var peer = node.path("peer").asString();
-      for (var founder : founders) {
-        UserException.require(
-            founder.id() != node.path("id").asInt() || founder.peer().equals(peer),
-            "founding.yaml has node %d at %s, and the cluster has it at %s. The new node could join a copy of this cluster, or its original. Correct 'founders' in founding.yaml."
-                .formatted(founder.id(), founder.peer(), peer));
-      }
-    }
+  /**
+   * With the founders where that cluster has them now. This file says where they began, which may
+   * be where the original of a copied cluster still runs.
+   */
+  Founding locatedIn(Tideq cluster) {
+    var nodes = new HashMap<Integer, JsonNode>();
+    for (var node : cluster.admin("ListNodes", Map.of()).path("nodes"))
+      nodes.put(node.path("id").asInt(), node);
+    var located = founders.stream().map(each -> at(nodes.get(each.id()), each)).toList();
+    return new Founding(
+        secret, shards, cellSize, publicUrl, tlsOnLoopback, behindTlsProxy, located, authority);
+  }
+
+  /** A removed founder is not listed, and nobody dials it. */
+  private static NodeConfig.Member at(@Nullable JsonNode listed, NodeConfig.Member founder) {
+    if (listed == null) return founder;
+    return new NodeConfig.Member(
+        founder.id(),
+        listed.path("peer").asString(),
+        listed.path("endpoint").asString(),
+        founder.zone(),
+        founder.machine());
   }
 
   /** A forgotten or misspelt zone would silently put two replicas where they fail together. */

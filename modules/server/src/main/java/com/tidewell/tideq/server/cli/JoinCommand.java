@@ -71,8 +71,10 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var cluster = tideq().cluster();
-    var founding = Founding.readBeside(tideq().clusterFile());
+    var written = Founding.readBeside(tideq().clusterFile());
     var host = new Hosts.Host(address, port, peerPort, zone, machine, memoryMb, null, null);
+    written.requireOf(tideq());
+    var founding = written.locatedIn(tideq());
     requireAdmissible(cluster, founding, host);
 
     var added = admit(founding, host);
@@ -101,8 +103,6 @@ final class JoinCommand extends Subcommand implements Callable<Integer> {
     UserException.require(
         replaces == null || cluster.nodes().stream().anyMatch(node -> node.id() == replaces),
         "--replaces: the cluster file has no node " + replaces);
-    founding.requireOf(tideq());
-    founding.requireAddressesOf(tideq());
     var config = founding.config(1, host);
     if (zone != null) confirmIfNew(zone);
     NodeProcess.requireUnused(dir, config);

@@ -57,6 +57,7 @@ import tools.jackson.databind.JsonNode;
       ShardCommand.class,
       CatalogCommand.class,
       InspectCommand.class,
+      AdoptCommand.class,
       MetricsTokenCommand.class,
       BenchCommand.class,
       CompletionCommand.class,
