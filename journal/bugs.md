@@ -76,6 +76,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A small call wrote a large audit line](bug-audit-log-has-no-budget.md)
 - [A backup that went on at another node could lack queues](bug-backup-switched-nodes.md)
 - [A batch took its own stamp for an earlier attempt's](bug-batch-meets-own-stamp.md)
+- [A batch of dead letters never fitted its target's log](bug-batch-never-fitted.md)
 - [`bench --dead-letter` ended on a 503](bug-bench-ended-on-a-release.md)
 - [A one-way cut of only the bulk link failed all calls between two ready nodes](bug-bulk-link-cut.md)
 - [Bursts of small changes ran nodes out of heap](bug-bursts-of-queue-changes.md)

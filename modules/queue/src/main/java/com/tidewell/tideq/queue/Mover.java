@@ -57,8 +57,8 @@ final class Mover {
     long term;
     boolean failing;
 
-    /** The target has had no room, so one message is enough to find out when it has. */
-    boolean probing;
+    /** The most messages in its next batch. */
+    int batchLimit = BATCH_MESSAGES;
 
     long purgedThrough;
 
@@ -162,7 +162,7 @@ final class Mover {
   }
 
   private List<Move> nextBatch(Lane lane) {
-    return batch(lane, lane.probing ? Iterables.limit(waiting(lane), 1) : waiting(lane));
+    return batch(lane, Iterables.limit(waiting(lane), lane.batchLimit));
   }
 
   private List<Move> batch(Lane lane, Iterable<Long> sequences) {
@@ -269,11 +269,25 @@ final class Mover {
                 reply -> {
                   // The write that ends the moves takes as long as this shard is stalled.
                   lane.memory.set(0);
-                  lane.probing = reply.equals(new Reply.Refused(Refusal.DISK_FULL));
+                  lane.batchLimit = nextLimit(lane.batchLimit, messages.size(), reply);
                   if (reply instanceof Reply.Admitted(int count))
                     end(lane, moves.subList(0, messages.size()), count);
                   else retryLater(lane);
                 }));
+  }
+
+  /**
+   * A batch can be too large for the target's log however long it waits. With a full disk, one
+   * message is enough to find out when there is room.
+   */
+  private static int nextLimit(int limit, int sent, Reply reply) {
+    if (!(reply instanceof Reply.Refused(var why)))
+      return Math.min(BATCH_MESSAGES, limit + 1 + limit / 8);
+    return switch (why) {
+      case DISK_FULL -> 1;
+      case OVERLOADED -> Math.max(1, sent / 2);
+      default -> limit;
+    };
   }
 
   /**

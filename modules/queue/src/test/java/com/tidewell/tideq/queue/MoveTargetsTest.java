@@ -262,4 +262,17 @@ class MoveTargetsTest {
     shards.simulation.runFor(2_000);
     assertThat(dead.tally().visible()).isEqualTo(10);
   }
+
+  @Test
+  void batchThatItsTargetCanNeverTakeIsHalved() {
+    var dead = shards.queueOn(1, STANDARD);
+    source.deadLetterTo(dead.part, 1);
+    exhaust(source, TestQueue.numbered("poison ", 10));
+    shards.largestBatch = 3;
+
+    source.receive(10, 30);
+    shards.simulation.runFor(10_000);
+
+    assertThat(dead.drain()).isEqualTo(TestQueue.numbered("poison ", 10));
+  }
 }

@@ -108,6 +108,9 @@ final class SimulatedShards {
 
   int refusedMoves;
 
+  /** A batch with more moves is refused as too large for its target's log. */
+  int largestBatch = Integer.MAX_VALUE;
+
   /** How long a call to another shard is under way. */
   long courierDelayMillis;
 
@@ -345,6 +348,10 @@ final class SimulatedShards {
     if (call instanceof Call.Admit admit && fullShards.contains(part.shard())) {
       refusedMoves += admit.messages().size();
       done.accept(new Reply.Refused(Refusal.DISK_FULL));
+      return;
+    }
+    if (call instanceof Call.Admit admit && admit.messages().size() > largestBatch) {
+      done.accept(new Reply.Refused(Refusal.OVERLOADED));
       return;
     }
     var unavailable = new Reply.Refused(Refusal.UNAVAILABLE);
