@@ -63,11 +63,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [After `env`, boto3 could not connect to a balancer with its own certificate](bug-env-replaced-the-roots.md)
 - [After `accept-loss`, old messages that had been moved were in neither queue](bug-moved-and-lost.md)
 - [A full replica dropped the bodies of moved messages, which `accept-loss` then needed](bug-full-replica-dropped-moved-bodies.md)
-- [A survivor that was the newcomer of a move stayed the only voter](bug-joining-survivor.md)
 - [Queues that an earlier release had salvaged stayed broken after the upgrade](bug-queues-of-an-old-salvage.md)
 - [Shards that an earlier release had closed for missing volumes stayed closed](bug-volumes-of-an-old-release.md)
 - [After `accept-loss catalog`, one tenant's queue could show another's messages](bug-tail-took-subjects.md)
-- [`join --replaces` on a cluster of one node never ended](bug-replacing-the-only-node.md)
 
 ## Fixed
 
@@ -132,6 +130,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [`inspect` and a start disagreed on damage](bug-inspect-and-start-disagree.md)
 - [`join` was refused after a founder had moved](bug-join-after-a-move.md)
 - [`join` put back an old cluster file, and so destroyed the only admin key](bug-join-lost-admin-key.md)
+- [A survivor that was the newcomer of a move stayed the only voter](bug-joining-survivor.md)
 - [Lapsed leases stayed charged](bug-lapsed-leases-stayed-charged.md)
 - [A late send or purge reached the name's next queue](bug-late-call-reached-next-queue.md)
 - [A refused or repeated start of a move task moved messages](bug-late-move-task.md)
@@ -193,6 +192,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A partner's retried purge emptied the queue of a tenant that was removed and created again](bug-removed-tenants-queue-left-no-note.md)
 - [Eight repeated calls with no ID let a retried deletion take a new queue](bug-repeats-filled-a-row.md)
 - [A dead host's replacement, with an equal and empty disk, never got a large shard](bug-replacement-got-no-large-shard.md)
+- [`join --replaces` on a cluster of one node never ended](bug-replacing-the-only-node.md)
 - [A replayed FIFO receive left out a message](bug-replay-cut-short.md)
 - [A replayed receive hid a message for over 12 hours](bug-replay-past-twelve-hours.md)
 - [After a change of scope, a resend got another message's ID](bug-resend-got-another-groups-id.md)

@@ -105,7 +105,7 @@ public interface Replica<W extends Waiter> {
   /**
    * Gives a voter's seat to a learner that has caught up, and takes the voter out. The two never
    * count as two, so the group survives losing both at any moment. True means that the exchange
-   * will be completed unasked. A leader that is to be replaced hands over and gives false.
+   * will be completed unasked. A leader that is replaced hands over in the course of it.
    */
   void replace(int voter, int learner, Consumer<Boolean> done);
 

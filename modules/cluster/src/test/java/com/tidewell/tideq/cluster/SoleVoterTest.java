@@ -1,0 +1,81 @@
+package com.tidewell.tideq.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.cluster.placement.Groups;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Groups that have one voter, which leads and has nobody to hand over to. */
+class SoleVoterTest {
+  private static final int SHARD = 0;
+  private static final List<Integer> GROUPS =
+      List.of(Groups.CATALOG, Groups.stream(SHARD), Groups.state(SHARD));
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void onlyNodeIsReplaced(long seed) {
+    var cluster = new TestCluster(seed, 1, 1);
+    cluster.send(1, cluster.create(1, "orders"), "before");
+
+    cluster.join(1, 2, "");
+    cluster.on(1, node -> node.admin().setDraining(1, true));
+
+    awaitVoters(cluster, List.of(2));
+    cluster.eventually(30_000, () -> cluster.node(1).replicas().isEmpty());
+    cluster.kill(1);
+    assertThat(cluster.drain(2, cluster.lookUp(2, "orders"))).containsExactly("before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void survivorThatWasJoiningGetsTwoMoreVoters(long seed) {
+    var cluster = new TestCluster(seed, 3, 1);
+    cluster.send(1, cluster.create(1, "orders"), "before");
+    cluster.join(1, 4, "");
+    // The move stays in its first stage.
+    cluster.starve(4, Groups.state(SHARD));
+    cluster.on(1, node -> node.admin().setDraining(1, true));
+    cluster.eventually(30_000, () -> voters(cluster, Groups.CATALOG).contains(4));
+    cluster.feedAll();
+    cluster.eventually(30_000, 1, () -> isTrusted(cluster, 4));
+    cluster.kill(1, 2, 3);
+    cluster.simulation.runFor(12_000);
+    cluster.on(4, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2, 3)));
+    cluster.simulation.runFor(2_000);
+    assertThat(cluster.status(4).shards().getFirst().joining()).isEqualTo(4);
+    cluster.on(4, node -> node.admin().acceptLoss(SHARD, Set.of(1, 2, 3)));
+
+    for (int lost : List.of(2, 3)) {
+      cluster.join(4, lost + 3, "");
+      cluster.simulation.runFor(3_000);
+      cluster.on(4, node -> node.admin().setDraining(lost, true));
+    }
+
+    awaitVoters(cluster, List.of(4, 5, 6));
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.drain(5, cluster.lookUp(5, "orders"))).containsExactly("before");
+  }
+
+  private static boolean isTrusted(TestCluster cluster, int node) {
+    return GROUPS.stream()
+        .map(cluster.node(node).replicas()::get)
+        .allMatch(replica -> replica != null && !replica.status().suspect());
+  }
+
+  private static void awaitVoters(TestCluster cluster, List<Integer> expected) {
+    cluster.eventually(
+        120_000, () -> GROUPS.stream().allMatch(group -> voters(cluster, group).equals(expected)));
+  }
+
+  private static List<Integer> voters(TestCluster cluster, int group) {
+    return cluster.leaders(group).stream()
+        .flatMap(leader -> cluster.node(leader).replicas().get(group).status().members().stream())
+        .filter(member -> member.voter())
+        .map(member -> member.node())
+        .toList();
+  }
+}
