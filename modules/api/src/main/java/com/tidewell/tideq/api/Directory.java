@@ -86,8 +86,8 @@ public interface Directory {
 
   /**
    * Applies the change to the current settings, again if it loses a race. It may throw. A retry of
-   * a change that was made changes nothing. One that would shorten retention again, and cannot be
-   * told from a retry, is refused as MAY_BE_RETRY.
+   * a change that was made changes nothing. Under a doubtful ID it is refused as OVERTAKEN if it
+   * would. With no ID it is made again, or refused as MAY_BE_RETRY if it would shorten retention.
    */
   CompletableFuture<Queue> update(
       long account, String name, UnaryOperator<QueueSettings> change, @Nullable CallStamp call);

@@ -128,6 +128,30 @@ class LateChangeTest {
   }
 
   @Test
+  void unmarkedRepeatOfAnExtensionToTheLimitIsNotRefused() {
+    var receipt = receiveOne();
+    long extension = AttemptStamp.of(1 << 10, 1);
+    assertThat(change(receipt, 43_195, extension)).isEqualTo(Reply.Verdict.OK);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(change(receipt, 43_195, extension)).isEqualTo(Reply.Verdict.UNKNOWN);
+    assertThat(change(receipt, 43_195, AttemptStamp.of(2 << 10, 1)))
+        .isEqualTo(Reply.Verdict.PAST_LIMIT);
+  }
+
+  @Test
+  void unmarkedRepeatOfAChangeIsNotRefusedOnceItsWorkerHasDeletedTheMessage() {
+    var receipt = receiveOne();
+    long extension = AttemptStamp.of(1 << 10, 1);
+    assertThat(change(receipt, 60, extension)).isEqualTo(Reply.Verdict.OK);
+    cluster.finish(cluster.call(leader, queue, new Call.Delete(List.of(receipt))));
+
+    assertThat(change(receipt, 60, extension)).isEqualTo(Reply.Verdict.UNKNOWN);
+    assertThat(change(receipt, 60, AttemptStamp.of(2 << 10, 1)))
+        .isEqualTo(Reply.Verdict.ALREADY_DELETED);
+  }
+
+  @Test
   void unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused() {
     var receipt = receiveOne();
     long release = AttemptStamp.of(1 << 10, 1);
@@ -144,7 +168,6 @@ class LateChangeTest {
   }
 
   @Test
-  @KnownBug("On a FIFO queue, an unmarked repeat of a release gets 400 though it took effect")
   void unmarkedRepeatOfAReleaseOnAFifoQueueIsNotRefused() {
     var settings = QueueSettings.plain(new Rules(true, 345_600, 120_000, null), 30, 1 << 20);
     Queue fifo =

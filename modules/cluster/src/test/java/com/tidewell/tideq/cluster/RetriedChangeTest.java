@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
@@ -110,7 +111,7 @@ class RetriedChangeTest {
     cluster.finish(delete(1, doubtful(1, 0)));
 
     assertThat(cluster.finish(delete(2, doubtful(2, 1)))).isTrue();
-    assertThat(cluster.refusal(delete(3, doubtful(1, 2)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
+    assertThat(cluster.finish(delete(3, doubtful(1, 2)))).as("an unmarked repeat").isTrue();
     assertThat(cluster.finish(delete(3, doubtful(3, 315)))).isTrue();
     assertThat(cluster.refusal(delete(3, doubtful(4, 631)))).isEqualTo(Refusal.NO_SUCH_QUEUE);
   }
@@ -142,7 +143,7 @@ class RetriedChangeTest {
   }
 
   @Test
-  void aChangeInDoubtIsMadeAgainUnlessItShortensRetention() {
+  void aChangeWithNoIdIsMadeAgainUnlessItShortensRetention() {
     cluster.create(1, "jobs");
     cluster.finish(retain(1, 600, doubtful(0, 0)));
     cluster.finish(retain(2, 60, unique(1)));
@@ -153,6 +154,78 @@ class RetriedChangeTest {
 
     assertThat(cluster.refusal(retain(3, 600, doubtful(0, 2)))).isEqualTo(Refusal.MAY_BE_RETRY);
     assertRetentionOnEveryNode(86_400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1", "3, 315"})
+  void aChangeUnderADoubtfulIdUndoesNothingNewer(int number, int secondsLater) {
+    cluster.create(1, "jobs");
+    cluster.finish(retain(1, 600, doubtful(1, 0)));
+    cluster.finish(retain(2, 60, unique(1)));
+
+    assertThat(cluster.refusal(retain(3, 600, doubtful(number, secondsLater))))
+        .isEqualTo(Refusal.OVERTAKEN);
+
+    assertRetentionOnEveryNode(60);
+  }
+
+  @Test
+  void itSucceedsWhileTheQueueIsAsItAsks() {
+    cluster.create(1, "jobs");
+    var changed = cluster.finish(retain(1, 600, doubtful(1, 0)));
+
+    assertThat(cluster.finish(retain(2, 600, doubtful(1, 0)))).isEqualTo(changed);
+    assertThat(cluster.finish(retain(3, 600, doubtful(2, 1)))).isEqualTo(changed);
+  }
+
+  @Test
+  void norIsItRefusedForWhatItHasDoneItself() {
+    cluster.create(1, "jobs");
+    cluster.finish(retain(1, 600, doubtful(1, 0)));
+    var rejection = new RejectedException("It exists already.");
+    var alreadySo = new AlreadySoException(rejection);
+
+    cluster.finish(failWith(alreadySo, doubtful(1, 0)));
+
+    assertThat(cluster.refusal(failWith(rejection, doubtful(1, 0)))).isEqualTo(Refusal.UNAVAILABLE);
+    var newCall = failWith(alreadySo, unique(1));
+    cluster.simulation.runUntil(newCall::isDone);
+    assertThat(newCall.exceptionNow()).isSameAs(alreadySo);
+  }
+
+  @Test
+  void aRetryUnderADoubtfulIdBringsBackNoDeletedQueue() {
+    cluster.finish(create(doubtful(1, 0)));
+    cluster.finish(delete(2, unique(1)));
+
+    assertThat(cluster.refusal(create(doubtful(2, 1)))).isEqualTo(Refusal.OVERTAKEN);
+
+    assertGoneOnEveryNode();
+  }
+
+  @Test
+  void norDoesItResumeATenantThatWasSuspendedSince() {
+    createTenant(10);
+    UnaryOperator<Tenant> resume = old -> old.with(Tenant.State.ACTIVE);
+    cluster.on(1, node -> node.tenants().update("acme", resume, doubtful(1, 0)));
+    cluster.on(
+        2, node -> node.tenants().update("acme", old -> old.with(Tenant.State.SUSPENDED), null));
+
+    assertThat(cluster.refusal(3, node -> node.tenants().update("acme", resume, doubtful(2, 1))))
+        .isEqualTo(Refusal.OVERTAKEN);
+  }
+
+  @Test
+  void aRetriedCreationOfAKeyMakesAnotherAsItsSecretWasLost() {
+    createTenant(10);
+    for (int number = 1; number <= 2; number++) {
+      var key = new TenantKey("K" + number, Bytes.utf8("x"), 10, Scope.ALL, 0, TenantKey.NEVER);
+      var call = doubtful(number, number);
+
+      TenantKey added = cluster.on(number, node -> node.tenants().addKey(key, call));
+
+      assertThat(added).isEqualTo(key);
+    }
   }
 
   @ParameterizedTest
@@ -177,7 +250,7 @@ class RetriedChangeTest {
     cluster.finish(retain(2, 600, doubtful(0, 0)));
     cluster.finish(retain(2, 60, unique(1)));
 
-    assertThat(cluster.refusal(retain(3, 600, doubtful(0, 29)))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(cluster.refusal(retain(3, 600, doubtful(0, 29)))).isEqualTo(Refusal.OVERTAKEN);
     assertRetentionOnEveryNode(60);
     cluster.finish(retain(3, 600, doubtful(0, 30)));
     assertRetentionOnEveryNode(600);
@@ -192,18 +265,6 @@ class RetriedChangeTest {
 
     var change = retain(3, 600, doubtful(0, 0));
     cluster.simulation.runUntil(change::isDone);
-
-    assertRetentionOnEveryNode(600);
-  }
-
-  @Test
-  @KnownBug("Clones of one Kotlin process that make equal calls in one second are merged")
-  void aClonesEqualChangeInTheSameSecondIsMade() {
-    cluster.create(1, "jobs");
-    cluster.finish(retain(1, 600, first(0)));
-    cluster.finish(retain(2, 86_400, unique(2)));
-
-    cluster.finish(retain(3, 600, first(0)));
 
     assertRetentionOnEveryNode(600);
   }
@@ -394,6 +455,19 @@ class RetriedChangeTest {
     UnaryOperator<QueueSettings> change =
         old -> old.with(draft -> draft.retentionSeconds = seconds);
     return cluster.begin(via, node -> node.directory().update(ACCOUNT, "jobs", change, call));
+  }
+
+  private CompletableFuture<Queue> failWith(RuntimeException refusal, CallStamp call) {
+    UnaryOperator<QueueSettings> change =
+        _ -> {
+          throw refusal;
+        };
+    return cluster.begin(2, node -> node.directory().update(ACCOUNT, "jobs", change, call));
+  }
+
+  private CompletableFuture<Queue> create(CallStamp call) {
+    return cluster.begin(
+        1, node -> node.directory().create(ACCOUNT, "jobs", TestCluster.SETTINGS, _ -> {}, call));
   }
 
   private CompletableFuture<Optional<TenantKey>> revoke(int via, CallStamp call) {

@@ -1,9 +1,18 @@
 package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tidewell.tideq.api.AlreadySoException;
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.CallStamp;
+import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.gateway.settings.Policy;
+import com.tidewell.tideq.gateway.settings.QueueName;
+import com.tidewell.tideq.gateway.settings.SettingsEditor;
+import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +51,43 @@ class ClonedChangeTest {
     callAsClones("CreateQueue", "{'QueueName':'jobs'," + parameters + "}");
 
     assertOnlyTheLastDiffers(node.catalog.creations);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"TagQueue | ,'Tags':{'owner':'a'}", "DeleteQueue | \"\""})
+  void anEqualChangeIsInDoubtAndSoNeverSkippedInSilence(String action, String parameters) {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+
+    node.call(action, "{'QueueUrl':'jobs'" + parameters + "}", CLONE);
+
+    assertThat(node.catalog.stamps.getLast().attempt()).matches(AttemptTag::isDoubtful);
+  }
+
+  @Test
+  void soIsAPurge() {
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+
+    node.call("PurgeQueue", "{'QueueUrl':'jobs'}", CLONE);
+
+    var purge = node.shards.callsOf(Call.Purge.class).getFirst();
+    assertThat(purge.key().attempt()).matches(AttemptTag::isDoubtful);
+  }
+
+  @Test
+  void onlyAGrantThatIsThereAsAskedOrNotThereIsAlreadySo() {
+    var none = SettingsEditor.defaults(false);
+    List<String> accounts = List.of("000000000001", "000000000002");
+    var policy = Policy.adding(none, "*", "a", accounts, List.of("SendMessage"));
+    var granted = new SettingsEditor(new QueueName(1, "jobs"), none).set(policy).settings();
+
+    assertThatThrownBy(() -> Policy.adding(granted, "*", "a", accounts, List.of("SendMessage")))
+        .isInstanceOf(AlreadySoException.class);
+    assertThatThrownBy(() -> Policy.adding(granted, "*", "a", accounts, List.of("*")))
+        .isInstanceOf(SqsException.class);
+    assertThatThrownBy(() -> Policy.removing(none, "a")).isInstanceOf(AlreadySoException.class);
   }
 
   private void callAsClones(String action, String body) {

@@ -38,10 +38,15 @@ final class ReceiptUse implements WriteListener {
     return sequence;
   }
 
+  /** A change is never refused once an attempt at its call may have been made. */
   Verdict judge(QueueView view, MessageRecord record, long nowMillis) {
     var verdict = judgeAttempt(view, record, nowMillis);
-    if (verdict != Verdict.STALE_RECEIPT || visibilitySeconds == DELETE) return verdict;
-    return record.changes().include(stamp()) ? Verdict.UNKNOWN : verdict;
+    if (visibilitySeconds == DELETE) return verdict;
+    return switch (verdict) {
+      case STALE_RECEIPT, ALREADY_DELETED, LAPSED, PAST_LIMIT ->
+          record.changes().include(stamp()) ? Verdict.UNKNOWN : verdict;
+      case OK, FORGOTTEN, UNKNOWN, OVERTAKEN, OVERTAKEN_IN_DOUBT -> verdict;
+    };
   }
 
   /** Whether the verdict holds only once a swap has committed. */

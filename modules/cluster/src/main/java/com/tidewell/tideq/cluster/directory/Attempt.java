@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Its change is written in one step with a note of the call, and an answer that changes nothing
  * waits for a note too. Another attempt either sees that note, and does not write, or writes the
  * same row, and conflicts.
+ *
+ * <p>Under a doubtful ID, a retry and another process's equal call look the same. To make the
+ * change again could undo a newer one, and to skip it could fail a new call in silence. So such an
+ * attempt succeeds if things are as it asks, and is refused otherwise.
  */
 public final class Attempt {
   private final Catalog catalog;
@@ -29,6 +33,8 @@ public final class Attempt {
 
   /** Whether a note is known to stop the other attempts. */
   private boolean noted;
+
+  private boolean isMadeAnew;
 
   private BiConsumer<Job<?>, Runnable> undo = (_, next) -> next.run();
 
@@ -58,17 +64,14 @@ public final class Attempt {
     return note != null && note.found();
   }
 
-  /**
-   * As {@link Catalog#write}, with the note. If the call has had its answer, or may have, this
-   * leaves the job unanswered instead: a live caller tries again, and a gone one hears nothing.
-   */
+  /** As {@link Catalog#write}, with the note. An attempt that {@link #isLate} is refused. */
   public void write(Job<?> job, long asOf, List<Edit> edits, LongConsumer next) {
     write(job, asOf, edits, null, next);
   }
 
   void write(Job<?> job, long asOf, List<Edit> edits, @Nullable Queue deleted, LongConsumer next) {
     if (isLate()) {
-      job.refuse(Refusal.UNAVAILABLE);
+      job.refuse(Refusal.OVERTAKEN);
       return;
     }
     var all = new ArrayList<>(edits);
@@ -85,7 +88,7 @@ public final class Attempt {
 
   /** Writes a harmless step towards its change, with no note. It goes on whatever the outcome. */
   void prepare(Job<?> job, long asOf, Edit edit, Runnable next) {
-    if (isLate()) job.refuse(Refusal.UNAVAILABLE);
+    if (isLate()) job.refuse(Refusal.OVERTAKEN);
     else catalog.write(job, asOf, List.of(edit), _ -> next.run());
   }
 
@@ -96,7 +99,18 @@ public final class Attempt {
 
   /** Whether it may no longer change anything. */
   public boolean isLate() {
-    return call != null && (recent.find(call) != null || recent.isOvertaken(call));
+    return call != null
+        && (recent.find(call) != null || recent.isOvertaken(call) || mayHaveSucceeded());
+  }
+
+  /** Whether it may repeat an attempt that has succeeded, under an ID that cannot prove it. */
+  boolean mayHaveSucceeded() {
+    return !isMadeAnew && recent.mayHaveSucceeded(call);
+  }
+
+  /** For a call that adds a key. No secret is given twice, so its retry must add another. */
+  void makeAnew() {
+    isMadeAnew = true;
   }
 
   @Nullable CallStamp call() {
@@ -115,7 +129,7 @@ public final class Attempt {
 
   private void answer(Job<?> job, boolean succeeds, Runnable answer) {
     long asOf = catalog.revision();
-    if (!succeeds && hasSucceeded()) {
+    if (!succeeds && (hasSucceeded() || mayHaveSucceeded())) {
       // A refusal would say that the call has done nothing.
       job.refuse(Refusal.UNAVAILABLE);
     } else if (call == null

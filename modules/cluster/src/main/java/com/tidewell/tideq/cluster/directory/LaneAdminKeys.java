@@ -11,7 +11,7 @@ import com.tidewell.tideq.cluster.rpc.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,8 @@ final class LaneAdminKeys implements AdminKeys {
     return change(
         asking,
         call,
-        keys -> {
+        (attempt, keys) -> {
+          attempt.makeAnew();
           if (keys.contains(key)) return List.of();
           var edits = new ArrayList<>(List.of(table.put(key.id(), key)));
           keys.stream()
@@ -70,7 +71,7 @@ final class LaneAdminKeys implements AdminKeys {
     return change(
         asking,
         call,
-        keys ->
+        (_, keys) ->
             keys.stream()
                 .filter(key -> !key.id().equals(asking.id()))
                 .filter(key -> key.expiresSeconds() > expiresSeconds)
@@ -79,7 +80,9 @@ final class LaneAdminKeys implements AdminKeys {
   }
 
   private CompletableFuture<List<TenantKey>> change(
-      TenantKey asking, @Nullable CallStamp call, Function<List<TenantKey>, List<Edit>> editsLeft) {
+      TenantKey asking,
+      @Nullable CallStamp call,
+      BiFunction<Attempt, List<TenantKey>, List<Edit>> editsLeft) {
     return Job.start(
         loop,
         job ->
@@ -92,11 +95,11 @@ final class LaneAdminKeys implements AdminKeys {
       Job<List<TenantKey>> job,
       TenantKey asking,
       Attempt attempt,
-      Function<List<TenantKey>, List<Edit>> editsLeft) {
+      BiFunction<Attempt, List<TenantKey>, List<Edit>> editsLeft) {
     long asOf = catalog.revision();
     var keys = known();
     var stored = keys.isEmpty() ? asking : table.get(asking.id());
-    var edits = new ArrayList<>(editsLeft.apply(keys));
+    var edits = new ArrayList<>(editsLeft.apply(attempt, keys));
     if (stored == null || stored.expiresSeconds() != TenantKey.NEVER) {
       job.reject("The admin key %s has been replaced. Use the new one.", asking.id());
     } else if (edits.isEmpty() || attempt.hasSucceeded()) {

@@ -272,6 +272,7 @@ public final class LaneTenants implements Tenants {
       @Nullable String oldId,
       long oldExpiresSeconds,
       Attempt attempt) {
+    attempt.makeAnew();
     long asOf = catalog.revision();
     var tenant = withAccount(key.account());
     var old = oldId == null ? null : tables.keys.get(oldId);

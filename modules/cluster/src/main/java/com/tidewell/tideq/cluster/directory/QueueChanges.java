@@ -1,5 +1,6 @@
 package com.tidewell.tideq.cluster.directory;
 
+import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Directory.Deletion;
 import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Queue;
@@ -204,17 +205,19 @@ final class QueueChanges {
     try {
       settings = change.apply(old.settings());
     } catch (RuntimeException refused) {
-      job.fail(refused);
+      if (refused instanceof AlreadySoException && attempt.mayHaveSucceeded())
+        steps.finish(job, entry, () -> job.succeed(old));
+      else job.fail(refused);
       return;
     }
     if (attempt.isLate() && settings.equals(old.settings())) {
       steps.finish(job, entry, () -> job.succeed(old));
       return;
     }
-    // No other change destroys messages, so in doubt the others are made again.
+    // With no ID a retry is a new call, but for the one change that destroys messages.
     boolean destroys =
         settings.rules().retentionSeconds() < old.settings().rules().retentionSeconds();
-    if (destroys && recent.mayBeRetry(attempt.call())) {
+    if (destroys && !attempt.mayHaveSucceeded() && recent.mayBeRetry(attempt.call())) {
       job.refuse(Refusal.MAY_BE_RETRY);
       return;
     }
@@ -346,7 +349,7 @@ final class QueueChanges {
         || entry.phase() == QueueEntry.Phase.DELETING
         || !isSameQueue(target, entry.queue())) {
       // The queue is gone either way, so a retry in doubt succeeds. A refusal would become a 503.
-      endDeletion(job, name, target != null || (call != null && recent.mayHaveFound(call)));
+      endDeletion(job, name, target != null || attempt.mayHaveSucceeded());
     } else if (recent.mayBeRetry(call)) {
       job.refuse(Refusal.MAY_BE_RETRY);
     } else {

@@ -120,11 +120,15 @@ public final class RecentCalls {
                 (note.found() || !found) && note.call().signedSeconds() == call.signedSeconds());
   }
 
-  /** Whether it may be a later attempt at a call that found what it names. */
-  boolean mayHaveFound(CallStamp call) {
-    return possible(call)
-        .anyMatch(
-            note -> note.found() && AttemptTag.mayRepeat(call.attempt(), note.call().attempt()));
+  /**
+   * Whether an attempt under its doubtful ID has succeeded. The numbers prove nothing here: a proxy
+   * repeats an attempt as it is. With no ID every call is a new one.
+   */
+  boolean mayHaveSucceeded(@Nullable CallStamp call) {
+    return call != null
+        && AttemptTag.isDoubtful(call.attempt())
+        && !AttemptTag.isAnonymous(call.attempt())
+        && possible(call).anyMatch(Note::found);
   }
 
   private Stream<Note> possible(CallStamp call) {

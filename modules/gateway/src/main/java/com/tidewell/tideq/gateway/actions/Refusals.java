@@ -2,6 +2,7 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.gateway.settings.QueueName;
@@ -59,7 +60,7 @@ public final class Refusals {
                   + " The call may or may not have taken effect.");
       case OVERTAKEN ->
           SqsError.UNAVAILABLE.because(
-              "The request cannot be told from a late attempt that a newer one has overtaken. Try again.");
+              "The request cannot be told from a late attempt, and could undo a newer call. Try again, as a new call.");
       case STALE_ROUTE ->
           SqsError.UNAVAILABLE.because("The queue is being changed. Try again shortly.");
       case UNAVAILABLE ->
@@ -77,9 +78,11 @@ public final class Refusals {
 
   /** What a future really failed with. */
   public static Throwable unwrap(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
+    var cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return cause instanceof AlreadySoException alreadySo ? alreadySo.refusal() : cause;
   }
 
   public static boolean is(Throwable failure, Refusal refusal) {

@@ -131,7 +131,7 @@ final class UseReceipts extends EntryAction<ReceiptEntry> {
       case OVERTAKEN, OVERTAKEN_IN_DOUBT -> Refusals.explain(Refusal.OVERTAKEN);
       case UNKNOWN ->
           SqsError.INVALID_RECEIPT
-              .because("The receipt handle is no longer valid.")
+              .because("The receipt handle is no longer valid, or its lease is at its limit.")
               .afterUnansweredAttempt();
       case STALE_RECEIPT, FORGOTTEN ->
           SqsError.INVALID_RECEIPT.because(

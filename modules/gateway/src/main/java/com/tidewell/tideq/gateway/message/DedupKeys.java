@@ -76,14 +76,14 @@ public final class DedupKeys {
     start(Purpose.UNNAMED_SEND, subject, invocation, hasId).value(entryId).value(message.bodyMd5);
     attributesMd5.encodeAsText(fields);
     fields.value(message.groupId).signed(delaySeconds);
-    finish(hasId ? invocation.streamTag() : AttemptTag.ANY, into);
+    finish(hasId ? invocation.sendTag() : AttemptTag.ANY, into);
   }
 
   /** An account's purges with no ID all have one hash, and so lock each other out. */
   public DedupKey purge(long firstSubject, Invocation invocation) {
     start(Purpose.PURGE, firstSubject, invocation, true);
     var key = new SendKey();
-    finish(invocation.streamTag(), key);
+    finish(invocation.purgeTag(), key);
     return key.toRecord();
   }
 
@@ -95,7 +95,7 @@ public final class DedupKeys {
   public CallStamp change(Invocation invocation, String... what) {
     invocation.encodeId(start(Purpose.CHANGE).number(invocation.account()));
     for (String each : what) fields.text(each);
-    return new CallStamp(notZero(), invocation.tag(), invocation.signedSeconds());
+    return new CallStamp(notZero(), invocation.changeTag(), invocation.signedSeconds());
   }
 
   public long namedReceive(long subject, long account, Slice attemptId) {

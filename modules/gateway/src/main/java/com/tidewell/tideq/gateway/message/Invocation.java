@@ -93,19 +93,33 @@ public final class Invocation {
     return hasId() ? AttemptStamp.of(mixed, attempt) : AttemptStamp.anonymous(mixed);
   }
 
-  /** The {@link AttemptTag} for a hash that covers the ID. */
-  long tag() {
-    if (sdk != Sdk.DOUBTFUL)
-      return isSurelyFirst() ? AttemptTag.first(signedSeconds) : AttemptTag.ANY;
+  /** The {@link AttemptTag} of a change of the catalog, whose hash covers the ID. */
+  long changeTag() {
+    return unique() ? trustedTag() : doubtfulTag();
+  }
+
+  /** The same for a purge. A stream keeps the keys of retries for longer. */
+  long purgeTag() {
+    return unique() && isRetry() ? AttemptTag.RETRY : changeTag();
+  }
+
+  /**
+   * The same for a send. No refusal is safe here, since its application would send it again. So an
+   * ID that only a checkpoint can copy is trusted: a silent repeat is likelier than an equal clone.
+   */
+  long sendTag() {
+    return sdk == Sdk.UNIQUE_UNLESS_CLONED ? trustedTag() : purgeTag();
+  }
+
+  private long trustedTag() {
+    return isSurelyFirst() ? AttemptTag.first(signedSeconds) : AttemptTag.ANY;
+  }
+
+  private long doubtfulTag() {
     if (hasId())
       return AttemptTag.doubtful(Math.clamp(attempt, 1, AttemptTag.LAST_NUMBER), request);
     return AttemptTag.doubtful(
         isSlowToRetry ? AttemptTag.ANONYMOUS_AND_SLOW : AttemptTag.ANONYMOUS, request);
-  }
-
-  /** The same for a key in a stream, which keeps those of retries for longer. */
-  long streamTag() {
-    return unique() && isRetry() ? AttemptTag.RETRY : tag();
   }
 
   boolean hasId() {

@@ -12,7 +12,7 @@ enum Sdk {
   /** A fork may copy its generator, or nobody has checked. */
   DOUBTFUL,
 
-  /** No fork copies its generator, but a checkpoint of the whole process does. */
+  /** No fork copies its generator, but a checkpoint does. It is trusted for sends alone. */
   UNIQUE_UNLESS_CLONED,
 
   UNIQUE,

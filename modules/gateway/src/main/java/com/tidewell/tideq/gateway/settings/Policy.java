@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.settings;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.tidewell.tideq.api.AlreadySoException;
 import com.tidewell.tideq.api.QueueSettings;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.SqsError;
@@ -70,8 +71,6 @@ public final class Policy {
             : Documents.parse(ATTRIBUTE, current);
     checkLabels(policy);
     var statements = statements(policy);
-    if (statements.stream().anyMatch(statement -> hasLabel(statement, label)))
-      throw Params.invalid("Label", "It already exists.");
     var added =
         policy
             .putArray("Statement")
@@ -85,6 +84,10 @@ public final class Policy {
         accountIds.stream().map(id -> "arn:aws:iam::" + id + ":root").toList());
     put(added, "Action", actions.stream().map(action -> ACTION_PREFIX + action).toList());
     added.put("Resource", queueArn);
+    if (statements.stream().anyMatch(statement -> hasLabel(statement, label))) {
+      var taken = Params.invalid("Label", "It already exists.");
+      throw statements.contains(added) ? new AlreadySoException(taken) : taken;
+    }
     return Map.of(ATTRIBUTE, policy.toString());
   }
 
@@ -93,7 +96,7 @@ public final class Policy {
     var policy = Documents.parse(ATTRIBUTE, settings.documents().getOrDefault(ATTRIBUTE, "{}"));
     var kept = new ArrayList<>(statements(policy));
     if (!kept.removeIf(statement -> hasLabel(statement, label)))
-      throw Params.invalid("Label", "No statement has it.");
+      throw new AlreadySoException(Params.invalid("Label", "No statement has it."));
     policy.putArray("Statement").addAll(kept);
     return Map.of(ATTRIBUTE, kept.isEmpty() ? "" : policy.toString());
   }
