@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs the stock clients and other programs that the acceptance tests drive into .tools/, unless they are there.
 #
-#   test-tools.sh [boto3] [debian] [js] [browser] [prometheus] [haproxy] [tofu]    (the first four if none is named)
+#   test-tools.sh [boto3] [debian] [js] [browser] [prometheus] [haproxy] [tofu] [previous]    (the first four if none is named)
 set -euo pipefail
 
 tools=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)/.tools
@@ -76,6 +76,20 @@ install_js() {
 install_tofu() {
   need micromamba "OpenTofu from conda-forge"
   micromamba create -q -y -p "$1" --override-channels -c conda-forge opentofu=1.11 terraform-provider-aws=6.46
+}
+
+# The last release, from this repository's history: .tools/previous/bin/tideq
+install_previous() {
+  local release=b749a7e8
+  need git "the last release"
+  git -C "$tools/.." cat-file -e "$release" || {
+    echo "test-tools: the test of upgrades needs the commit $release. In a shallow clone, run 'git fetch --unshallow'." >&2
+    exit 1
+  }
+  mkdir -p "$1/source"
+  git -C "$tools/.." archive "$release" | tar -x -C "$1/source"
+  tar -xf "$("$1/source/bin/package")" -C "$1" --strip-components=1 --wildcards '*/bin' '*/lib'
+  rm -r "$1/source"
 }
 
 # Playwright, and a link to the system's Chromium: .tools/browser/{node_modules,chromium}

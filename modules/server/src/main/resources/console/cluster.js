@@ -115,9 +115,18 @@ function nodeTable(nodes, roster, shards) {
         count(replicas),
         count(leads),
         disk(node.vitals),
+        version(node),
       );
     });
-  return table(["Node", "State", "Endpoint", "Zone", "Replicas", "Shards led", "Disk"], rows);
+  return table(
+    ["Node", "State", "Endpoint", "Zone", "Replicas", "Shards led", "Disk", "Version"],
+    rows,
+  );
+}
+
+function version({ version: active, buildVersion: build }) {
+  if (!active) return "–";
+  return build > active ? `${active} (ready for ${build})` : `${active}`;
 }
 
 function nodeState(node, role) {

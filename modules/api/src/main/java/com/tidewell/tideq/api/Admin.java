@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -91,6 +92,14 @@ public interface Admin {
 
   /** Why the node cannot be stopped now, a sentence for each group at risk. Empty if it can. */
   CompletableFuture<List<String>> obstaclesToStop(int node);
+
+  /**
+   * Makes the current {@link ClusterVersion} the cluster's, for good. It is rejected while a member
+   * runs an earlier build, or is silent and not named. It needs no majority, and is safe to repeat.
+   *
+   * @return the members that have yet to hear of it
+   */
+  CompletableFuture<List<Integer>> finalizeUpgrade(Set<Integer> goneNodes);
 
   /**
    * Has the replicas of a shard, or of {@link #CATALOG}, hash their state, and read and mend their

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import com.tidewell.tideq.base.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 
@@ -25,7 +26,25 @@ public record ClusterStatus(
       boolean up,
       boolean outOfReach,
       long cpuMillis,
-      Map<String, Long> vitals) {}
+      Map<String, Long> vitals) {
+    public static final String VERSION = "version";
+    public static final String BUILD_VERSION = "buildVersion";
+
+    /** The {@link ClusterVersion} that it writes, or 0 if it is down. */
+    public int version() {
+      return versionIn(VERSION);
+    }
+
+    /** The newest that its build knows, or 0 if it is down. */
+    public int buildVersion() {
+      return versionIn(BUILD_VERSION);
+    }
+
+    /** The last release reports neither. */
+    private int versionIn(String vital) {
+      return up ? vitals.getOrDefault(vital, (long) ClusterVersion.PREVIOUS).intValue() : 0;
+    }
+  }
 
   /**
    * One shard.

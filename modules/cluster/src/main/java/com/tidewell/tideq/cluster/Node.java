@@ -27,7 +27,6 @@ import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.cluster.routing.Router;
 import com.tidewell.tideq.cluster.routing.ShardTransport;
 import com.tidewell.tideq.cluster.rpc.Lobby;
-import com.tidewell.tideq.cluster.upgrade.VersionGate;
 import com.tidewell.tideq.queue.QueueMemory;
 import com.tidewell.tideq.raft.RaftNode;
 import com.tidewell.tideq.raft.RaftSettings;

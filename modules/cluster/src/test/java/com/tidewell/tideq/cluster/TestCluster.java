@@ -57,7 +57,6 @@ final class TestCluster {
     final SimDisk disk;
     SimProcess process;
     Node node;
-    NodeStorage storage;
 
     Machine(SimDisk disk) {
       this.disk = disk;
@@ -141,10 +140,11 @@ final class TestCluster {
 
   /** Returns once every running node has the current version. */
   void finalizeUpgrade() {
-    running().forEach(id -> machines.get(id).storage.raiseVersion(() -> {}));
+    var down =
+        Set.copyOf(machines.keySet().stream().filter(id -> !process(id).isRunning()).toList());
+    on(running().getFirst(), node -> node.admin().finalizeUpgrade(down));
     eventually(
-        10_000,
-        () -> running().stream().allMatch(id -> machines.get(id).storage.version().isCurrent()));
+        10_000, () -> running().stream().allMatch(id -> node(id).backend(0).version().isCurrent()));
   }
 
   void kill(int... ids) {
@@ -198,7 +198,6 @@ final class TestCluster {
               ? foundingVersion
               : ClusterVersion.PREVIOUS);
     var storage = NodeStorage.open(disk, StorageSettings.tiny());
-    machine.storage = storage;
     var loops =
         List.<Loop>of(
             process.newLoop(),

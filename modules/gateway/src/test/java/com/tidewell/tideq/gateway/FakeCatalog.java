@@ -296,6 +296,11 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public CompletableFuture<List<Integer>> finalizeUpgrade(Set<Integer> goneNodes) {
+    return found(null, Refusal.UNAVAILABLE);
+  }
+
+  @Override
   public CompletableFuture<List<Integer>> acceptLoss(
       int shard, Set<Integer> goneNodes, Set<String> keep) {
     return found(null, Refusal.UNAVAILABLE);

@@ -208,6 +208,15 @@ class DamageTest {
   }
 
   @Test
+  void damagedIdentityDoesNotTakeTheVersionBack() {
+    node.disk.flipBit(Identity.NAME, 10);
+
+    node.start();
+
+    assertThat(node.storage.version().isCurrent()).isTrue();
+  }
+
+  @Test
   void damagedPagesAreSetAsideWithTheLogWhereverRecoveryIsInterrupted() {
     retained("a");
     node.checkpoint(1);

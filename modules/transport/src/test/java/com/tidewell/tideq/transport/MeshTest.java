@@ -1,8 +1,10 @@
 package com.tidewell.tideq.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Peers;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -271,6 +273,16 @@ class MeshTest {
       var link = from.mesh.peer(to).linkFor(LinkKind.BULK, 1, isCall);
       return link.isOpen() && link.thread().index() == thread;
     });
+  }
+
+  @Test
+  void aNodeOfTheCurrentVersionRefusesTheLastReleaseAndSaysWhich() {
+    var lastRelease = new Hello.Protocols(8, 8);
+
+    Hello.Protocols.from(ClusterVersion.PREVIOUS).requireOverlap(lastRelease);
+    assertThatThrownBy(
+            () -> Hello.Protocols.from(ClusterVersion.CURRENT).requireOverlap(lastRelease))
+        .hasMessageEndingWith("upgrade the peer");
   }
 
   @Test

@@ -1,7 +1,9 @@
 package com.tidewell.tideq.cluster.control;
 
 import com.google.common.collect.Maps;
+import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Loop;
@@ -153,7 +155,14 @@ public final class Control {
   }
 
   SortedMap<String, Long> vitals() {
-    return vitals.get();
+    var all = new TreeMap<>(vitals.get());
+    all.put(NodeStatus.VERSION, (long) storage.version().active());
+    all.put(NodeStatus.BUILD_VERSION, (long) ClusterVersion.CURRENT);
+    return all;
+  }
+
+  void raiseVersion(Runnable done) {
+    storage.raiseVersion(done);
   }
 
   long cpuMillis() {

@@ -171,6 +171,11 @@ public final class LaneAdmin implements Admin {
   }
 
   @Override
+  public CompletableFuture<List<Integer>> finalizeUpgrade(Set<Integer> goneNodes) {
+    return Job.start(loop, job -> new Finalizer(catalog, control).run(job, goneNodes));
+  }
+
+  @Override
   public CompletableFuture<List<Comparison>> verify(int shard) {
     return Job.start(
         loop,

@@ -257,20 +257,22 @@ final class Survey {
     return stranded;
   }
 
+  List<ClusterStatus.NodeStatus> nodes(Topology topology) {
+    return topology.members().stream()
+        .map(member -> {
+          var report = byNode.get(member.id());
+          return new ClusterStatus.NodeStatus(
+              member.id(),
+              member.endpoint(),
+              report != null,
+              outOfReach.contains(member.id()),
+              report == null ? 0 : report.cpuMillis(),
+              report == null ? Map.of() : report.vitals());
+        })
+        .toList();
+  }
+
   ClusterStatus status(Topology topology, List<ClusterStatus.BusyQueue> busyQueues) {
-    var nodes =
-        topology.members().stream()
-            .map(member -> {
-              var report = byNode.get(member.id());
-              return new ClusterStatus.NodeStatus(
-                  member.id(),
-                  member.endpoint(),
-                  report != null,
-                  outOfReach.contains(member.id()),
-                  report == null ? 0 : report.cpuMillis(),
-                  report == null ? Map.of() : report.vitals());
-            })
-            .toList();
     var closed = topology.closedParts();
     var placements = topology.placements();
     var loads = new Loads(Map.of(), heldBytes(), roomBytes(placements), false);
@@ -287,7 +289,7 @@ final class Survey {
                     closed.count(shard),
                     withoutRoom.contains(shard)))
             .toList();
-    return new ClusterStatus(nodes, status(Groups.CATALOG, topology), shards, busyQueues);
+    return new ClusterStatus(nodes(topology), status(Groups.CATALOG, topology), shards, busyQueues);
   }
 
   private ClusterStatus.GroupStatus status(int group, Topology topology) {

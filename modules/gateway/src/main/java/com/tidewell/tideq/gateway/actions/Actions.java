@@ -68,6 +68,7 @@ final class Actions {
               named("UndrainNode", NodeActions::undrain),
               named("RemoveNode", NodeActions::remove),
               named("CanStopNode", NodeActions::canStop),
+              named("FinalizeUpgrade", NodeActions::finalizeUpgrade),
               named("VerifyShard", NodeActions::verify),
               named("BackUpCatalog", BackupActions::save),
               named("RestoreCatalog", BackupActions::restore),

@@ -69,6 +69,8 @@ final class AdminActions {
       out.text("endpoint", node.endpoint());
       out.bool("up", node.up());
       out.bool("outOfReach", node.outOfReach());
+      out.number("version", node.version());
+      out.number("buildVersion", node.buildVersion());
       out.number("cpuMillis", node.cpuMillis());
       out.structure("vitals", vitals -> node.vitals().forEach(vitals::number));
     };

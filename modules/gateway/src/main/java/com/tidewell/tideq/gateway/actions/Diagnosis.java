@@ -8,6 +8,7 @@ import com.tidewell.tideq.api.ClusterStatus.NodeStatus;
 import com.tidewell.tideq.api.ClusterStatus.ReplicaStatus;
 import com.tidewell.tideq.api.ClusterStatus.ShardStatus;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.base.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -249,7 +250,7 @@ final class Diagnosis {
         : "Bring two replicas of each back.";
   }
 
-  /** What the cluster's layout would not survive, though nothing is wrong now. */
+  /** What is left to do, and what the layout would not survive, though nothing is wrong now. */
   List<String> warnings() {
     var zones = members.stream().map(Member::zone).distinct().sorted().toList();
     var twins =
@@ -260,9 +261,24 @@ final class Diagnosis {
                     .map(other ->
                         "Zones '%s' and '%s' may be one, and a shard may have replicas in both. If so, replace the misnamed nodes with 'tideq join --replaces'."
                             .formatted(zone, other)));
-    return Stream.of(twins, crowded("zone", Member::zone), crowded("machine", Member::machine))
+    return Stream.of(
+            upgrade(), twins, crowded("zone", Member::zone), crowded("machine", Member::machine))
         .flatMap(each -> each)
         .toList();
+  }
+
+  private Stream<String> upgrade() {
+    if (nodes.stream().anyMatch(node -> node.version() == ClusterVersion.CURRENT))
+      return Stream.empty();
+    var old = nodesThat(node -> node.up() && node.buildVersion() < ClusterVersion.CURRENT);
+    return old.isEmpty()
+        ? Stream.of(
+            "The upgrade is not finalized, so nodes can still go back. To finish it, run 'tideq upgrade finalize'.")
+        : problem(
+            "Still on the last release",
+            "node",
+            old,
+            "Upgrade one at a time, and then run 'tideq upgrade finalize'.");
   }
 
   /** A cluster that lies wholly in one zone or on one machine makes no claim to outlive it. */

@@ -42,7 +42,13 @@ final class Guards {
   /** Admin actions that must work while the catalog has no majority. */
   private static final Set<String> WITHOUT_CATALOG =
       Set.of(
-          "ListNodes", "CanStopNode", "VerifyShard", "BackUpCatalog", "PreviewLoss", "AcceptLoss");
+          "ListNodes",
+          "CanStopNode",
+          "FinalizeUpgrade",
+          "VerifyShard",
+          "BackUpCatalog",
+          "PreviewLoss",
+          "AcceptLoss");
 
   /** A tenant's actions that the catalog answers. No shard gets to check their keys. */
   private static final Set<String> ON_CATALOG =

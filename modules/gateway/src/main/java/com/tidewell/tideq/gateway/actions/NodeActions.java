@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Member;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.wire.Params;
 import com.tidewell.tideq.gateway.wire.Result;
 import java.util.HashSet;
@@ -66,6 +67,17 @@ final class NodeActions {
             out -> {
               out.bool("canStop", obstacles.isEmpty());
               out.texts("obstacles", "obstacle", obstacles);
+            });
+  }
+
+  static CompletableFuture<Result> finalizeUpgrade(Exchange exchange) {
+    return exchange
+        .admin()
+        .finalizeUpgrade(goneNodes(exchange))
+        .thenApply(silent ->
+            out -> {
+              out.number("version", ClusterVersion.CURRENT);
+              out.numbers("silentNodes", "node", silent);
             });
   }
 

@@ -31,7 +31,8 @@ class DiagnosisTest {
                           {"shard": 1, "stream": GROUP, "state": GROUP, "joining": 0, "leaving": 0}]}
               """
                   .replace("GROUP", GROUP)
-                  .replace("LIVE", "\"up\": true, \"vitals\": {}"))
+                  .replace(
+                      "LIVE", "\"up\": true, \"vitals\": {\"version\": 7, \"buildVersion\": 7}"))
           .asObject();
 
   @Test
@@ -217,6 +218,21 @@ class DiagnosisTest {
         .singleElement()
         .asString()
         .startsWith("Zones 'b' and 'eu-west-1b' may be one");
+  }
+
+  @Test
+  void anUnfinishedUpgradeIsAWarningThatSaysWhatIsLeft() {
+    status.path("nodes").forEach(node -> node.withObject("/vitals").put("version", 6));
+    assertThat(inZones().warnings())
+        .singleElement()
+        .asString()
+        .startsWith("The upgrade is not finalized");
+
+    status.withObject("/nodes/2/vitals").removeAll();
+    assertThat(inZones().warnings())
+        .map(DiagnosisTest::headline)
+        .containsExactly("Still on the last release: node 3");
+    assertThat(problems()).isEmpty();
   }
 
   private List<String> problems() {

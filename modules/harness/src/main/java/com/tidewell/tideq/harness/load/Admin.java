@@ -2,12 +2,15 @@ package com.tidewell.tideq.harness.load;
 
 import com.tidewell.tideq.client.Actions;
 import com.tidewell.tideq.client.Credentials;
+import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.harness.support.Wait;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -85,8 +88,43 @@ public final class Admin {
     }
   }
 
+  public void awaitCanStop(int node) {
+    Wait.until(
+        "the cluster to spare node " + node,
+        () ->
+            call(node, "CanStopNode", Map.of("id", node))
+                .filter(answer -> answer.path("canStop").asBoolean())
+                .isPresent());
+  }
+
+  /** Returns why it was refused, if it was. */
+  public Optional<String> finalizeUpgrade(int through) {
+    var outcome = wire.call(through, key, Actions.admin("FinalizeUpgrade"), Map.of(), null);
+    return outcome instanceof Outcome.Answered answer && answer.isSuccess()
+        ? Optional.empty()
+        : Optional.of(outcome.toString());
+  }
+
   public List<BodyCheck> verifyBodies(int shard) {
-    var request = Map.of("shard", Integer.toString(shard));
+    return verify(Integer.toString(shard))
+        .flatMap(group -> group.path("bodies").valueStream())
+        .map(check -> JSON.treeToValue(check, BodyCheck.class))
+        .toList();
+  }
+
+  /** The verdict on each group, the catalog too, that has a replica unlike its leader. */
+  public List<String> differingGroups() {
+    var shards = IntStream.range(0, status().shards().size()).mapToObj(Integer::toString);
+    return Stream.concat(Stream.of("catalog"), shards)
+        .flatMap(shard ->
+            verify(shard)
+                .filter(group -> !group.path("different").isEmpty())
+                .map(group -> shard + ": " + group))
+        .toList();
+  }
+
+  private Stream<JsonNode> verify(String shard) {
+    var request = Map.of("shard", shard);
     return Wait.toGet(
             "the shard's verdict",
             () ->
@@ -100,10 +138,7 @@ public final class Admin {
                         null,
                         VERIFY_TIMEOUT)))
         .path("groups")
-        .valueStream()
-        .flatMap(group -> group.path("bodies").valueStream())
-        .map(check -> JSON.treeToValue(check, BodyCheck.class))
-        .toList();
+        .valueStream();
   }
 
   public int shardOf(TestQueue queue) {

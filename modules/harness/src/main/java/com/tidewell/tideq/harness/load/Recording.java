@@ -83,6 +83,13 @@ public final class Recording implements Closeable {
     return new Caller(wire, tenant, sdk, node);
   }
 
+  /** A recorded client whose every call must succeed: see {@link SdkRetries}. */
+  public RecordedClient newStockSdk() {
+    var sdk = new RecordedClient(wire, history, report);
+    sdk.use(new SdkRetries(wire, report));
+    return sdk;
+  }
+
   /** From now on, recorded calls meet {@link Impatience}. */
   public void beImpatient() {
     client.use(new Impatience(wire, traffic, report));

@@ -2,13 +2,16 @@ package com.tidewell.tideq.harness.load;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of the admin API's status that the harness reads. */
 public record Status(List<Node> nodes, Group catalog, List<Shard> shards) {
   /** Under load a current replica is still this many entries behind, at times. */
   private static final int CURRENT_LAG = 500;
 
-  public record Node(int id, boolean up) {}
+  /** The last release gives no versions. */
+  public record Node(
+      int id, boolean up, @Nullable Integer version, @Nullable Integer buildVersion) {}
 
   public record Shard(int shard, Group stream, Group state, int joining, int leaving) {
     public boolean isSettledWithout(int node) {

@@ -101,7 +101,11 @@ public final class Wire implements AutoCloseable {
    * outlast a retry's patience without the cluster being asked.
    */
   IntSupplier retryNodes() {
-    var last = new AtomicInteger(NO_NODE);
+    return retryNodesAfter(NO_NODE);
+  }
+
+  IntSupplier retryNodesAfter(int node) {
+    var last = new AtomicInteger(node);
     return () -> last.updateAndGet(this::nodeOtherThan);
   }
 

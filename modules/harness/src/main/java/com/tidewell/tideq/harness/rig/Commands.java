@@ -2,7 +2,6 @@ package com.tidewell.tideq.harness.rig;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -10,10 +9,6 @@ import java.util.stream.Stream;
 /** Runs other programs. */
 final class Commands {
   private Commands() {}
-
-  static Path tideq() {
-    return Path.of(System.getProperty("tideq.root", "."), "bin", "tideq").toAbsolutePath();
-  }
 
   /**
    * Kills the process, and waits for its end. Java reads {@code /proc} before it signals, and

@@ -41,7 +41,7 @@ public final class LocalCluster implements Closeable {
     for (int id = 1; id <= spec.nodes(); id++) {
       Path nodeDir = dir.resolve("node" + id);
       configure(id, nodeDir.resolve("node.yaml"), spec);
-      nodes.add(new NodeProcess(id, nodeDir, shim, report));
+      nodes.add(new NodeProcess(id, nodeDir, spec.build(), shim, report));
     }
     Runtime.getRuntime().addShutdownHook(cleanUpAtExit);
   }
@@ -50,7 +50,7 @@ public final class LocalCluster implements Closeable {
   private static synchronized void init(ClusterSpec spec, Path dir, Ports ports)
       throws IOException {
     Commands.run(
-        Commands.tideq(),
+        spec.build().launcher(),
         "init",
         "--dir=" + dir,
         "--nodes=" + spec.nodes(),

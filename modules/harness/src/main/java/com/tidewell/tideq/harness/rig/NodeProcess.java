@@ -28,14 +28,16 @@ public final class NodeProcess {
   private final Path log;
   private final Shim shim;
   private final Report report;
+  private Build build;
   private @Nullable Process process;
   private @Nullable Long suspendedAtNanos;
   private int openFiles;
   private volatile boolean mayMeetDamage;
 
-  NodeProcess(int id, Path dir, Path shimLibrary, Report report) throws IOException {
+  NodeProcess(int id, Path dir, Build build, Path shimLibrary, Report report) throws IOException {
     this.id = id;
     this.dir = dir;
+    this.build = build;
     this.report = report;
     log = dir.resolveSibling("node" + id + ".log");
     shim = new Shim(shimLibrary, dir.resolveSibling("node" + id + ".shim"));
@@ -61,7 +63,7 @@ public final class NodeProcess {
       return;
     }
     report.say("start node %d", id);
-    var builder = new ProcessBuilder(Commands.tideq().toString(), "node", "--dir", dir.toString());
+    var builder = command(build);
     if (openFiles > 0) {
       builder
           .command()
@@ -74,6 +76,27 @@ public final class NodeProcess {
     Process started = builder.start();
     process = started;
     Thread.startVirtualThread(() -> exited(started.onExit().join()));
+  }
+
+  /** Takes effect at the next start. */
+  public synchronized void install(Build another) {
+    report.say("install %s on node %d", another.name(), id);
+    build = another;
+  }
+
+  /** What that build says as it refuses to start here. */
+  public String refusalOf(Build another) throws IOException {
+    Path output = dir.resolveSibling("node" + id + ".refusal");
+    Process tried =
+        command(another).redirectErrorStream(true).redirectOutput(output.toFile()).start();
+    boolean ended = Wait.atMost(Wait.PATIENCE, () -> !tried.isAlive());
+    Commands.kill(tried);
+    report.expect(ended && tried.exitValue() != 0, another.name() + " ran on node " + id);
+    return Files.readString(output);
+  }
+
+  private ProcessBuilder command(Build of) {
+    return new ProcessBuilder(of.launcher().toString(), "node", "--dir", dir.toString());
   }
 
   private synchronized void exited(Process ended) {
@@ -116,6 +139,15 @@ public final class NodeProcess {
       process = null;
       Commands.kill(running);
     }
+  }
+
+  /** With SIGTERM, as an operator would. */
+  public synchronized void stop() {
+    Process running = requireNonNull(process);
+    report.say("stop node %d", id);
+    process = null;
+    running.destroy();
+    Wait.until("node " + id + " to stop", () -> !running.isAlive());
   }
 
   public void pause() throws IOException {

@@ -6,6 +6,7 @@ import com.tidewell.tideq.client.ClusterFile;
 import com.tidewell.tideq.harness.check.Isolation;
 import com.tidewell.tideq.harness.load.Recording;
 import com.tidewell.tideq.harness.load.Status;
+import com.tidewell.tideq.harness.rig.Build;
 import com.tidewell.tideq.harness.rig.ClusterSpec;
 import com.tidewell.tideq.harness.rig.LocalCluster;
 import com.tidewell.tideq.harness.rig.NodeProcess;
@@ -62,7 +63,7 @@ final class Run implements Closeable {
 
   ClusterSpec spec(int nodes, int shards) {
     return new ClusterSpec(
-        nodes, shards, Map.of("memoryMb", size(512, 4096), "threads", size(2, 4)));
+        nodes, shards, Map.of("memoryMb", size(512, 4096), "threads", size(2, 4)), Build.current());
   }
 
   /** Three nodes and one shard, so that all queues are neighbours and there is one leader. */

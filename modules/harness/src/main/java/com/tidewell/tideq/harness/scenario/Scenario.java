@@ -16,6 +16,7 @@ public enum Scenario {
   OVERLOAD(Overload::run),
   HOSTILE_CLIENTS(HostileClients::run),
   ROLLING_KILLS(Failovers::rollingKills),
+  ROLLING_UPGRADE(RollingUpgrade::run),
   LOST_MAJORITY(Failovers::lostMajority),
   CLOCK_JUMPS(Leases::clockJumps),
   RESTORED_CLUSTER(RestoredCluster::run),

@@ -46,6 +46,7 @@ final class DevCommand implements Callable<Integer> {
 
     try (var client = new BlockingClient(cluster)) {
       children.requireAlive();
+      client.call(cluster.admin(), Actions.admin("FinalizeUpgrade"), Map.of());
       ClusterFileLock.update(
           options.clusterFile(),
           current -> {

@@ -57,7 +57,8 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
   private static Table nodes(JsonNode status) {
     var led = HashMultiset.<Integer>create();
     status.path("shards").forEach(shard -> led.add(shard.at("/state/leader").asInt()));
-    var table = new Table("NODE", "ENDPOINT", "STATE", "SHARDS LED", "DISK USED", "DISK FREE");
+    var table =
+        new Table("NODE", "ENDPOINT", "STATE", "SHARDS LED", "DISK USED", "DISK FREE", "VERSION");
     for (var node : status.path("nodes")) {
       table.row(
           node.path("id"),
@@ -65,9 +66,18 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
           node.path("up").asBoolean() ? "up" : "DOWN",
           led.count(node.path("id").asInt()),
           bytes(node.at("/vitals/diskUsedBytes")),
-          bytes(node.at("/vitals/diskRoomBytes")));
+          bytes(node.at("/vitals/diskRoomBytes")),
+          version(node));
     }
     return table;
+  }
+
+  /** A node of the last release gives no versions, not even those of the others. */
+  private static String version(JsonNode node) {
+    int version = node.path("version").asInt(0);
+    int build = node.path("buildVersion").asInt(0);
+    if (version == 0) return "-";
+    return version + (build > version ? " (ready for " + build + ")" : "");
   }
 
   private static String bytes(JsonNode count) {

@@ -56,6 +56,7 @@ import tools.jackson.databind.JsonNode;
       NodesCommand.class,
       ShardCommand.class,
       CatalogCommand.class,
+      UpgradeCommand.class,
       InspectCommand.class,
       AdoptCommand.class,
       MetricsTokenCommand.class,

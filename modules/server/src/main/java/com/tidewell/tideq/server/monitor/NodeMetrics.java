@@ -2,6 +2,7 @@ package com.tidewell.tideq.server.monitor;
 
 import com.google.common.base.Ascii;
 import com.tidewell.tideq.api.Admin;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.cluster.catalog.Catalog;
 import com.tidewell.tideq.cluster.routing.FlowControl;
 import com.tidewell.tideq.gateway.Traffic;
@@ -77,6 +78,9 @@ final class NodeMetrics {
         "tideq_ready", "1 if the node has caught up and is not cut off.", admin.isReady() ? 1 : 0);
     out.gauge("tideq_shards", "How many the cluster has.", shardCount);
     out.gauge("tideq_nodes", "How many the cluster has.", admin.nodes().size());
+    out.gauge(
+        "tideq_cluster_version", "The formats that this node writes.", storage.version().active());
+    out.gauge("tideq_build_version", "The newest that its build knows.", ClusterVersion.CURRENT);
     out.gauge("tideq_threads_active", "Threads that run loops now.", loops.activeThreads());
     out.gauge("tideq_threads_limit", "The most that can.", loops.loops().size());
     latencies(out);

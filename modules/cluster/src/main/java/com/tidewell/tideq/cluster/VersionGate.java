@@ -1,4 +1,4 @@
-package com.tidewell.tideq.cluster.upgrade;
+package com.tidewell.tideq.cluster;
 
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.ClusterVersion;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * greets all its peers again. So raising one node raises all that can reach it, with no majority of
  * any group, and a node that has been sent a new form can never start on an earlier build.
  */
-public final class VersionGate implements Greeter {
+final class VersionGate implements Greeter {
   /** The last release says no version. Its greetings begin with a byte of 0 or 1. */
   private record Greeting(int version, Bytes inner) implements Encodable {
     @Override
@@ -39,7 +39,7 @@ public final class VersionGate implements Greeter {
   private final ClusterVersion version;
   private final Greeter inner;
 
-  public VersionGate(Storage storage, Greeter inner) {
+  VersionGate(Storage storage, Greeter inner) {
     this.storage = storage;
     version = storage.version();
     this.inner = inner;
