@@ -37,24 +37,27 @@ is_built() {
   [[ -e $1 && -z $(find "$root/pom.xml" "$root"/modules/*/pom.xml "$root"/modules/*/src/main -newer "$1" -print -quit) ]]
 }
 
-# Sets classpath to that of the module named, building it first if needed. A package comes built.
+# Sets classpath to that of the module named, and native to the folder of its native libraries, building
+# it first if needed. A package comes built.
+# shellcheck disable=SC2034 # both are read by the calling script
 build_module() {
   if [[ ! -e $root/pom.xml ]]; then
     # By name, since a package that is unpacked over an older one leaves that one's jars beside its own.
     local jars
     mapfile -t jars <"$root/lib/jars.txt"
     classpath=$(IFS=:; echo "${jars[*]/#/"$root"/lib/}")
+    native=$root/lib/${jars[0]%/*}/native
     return
   fi
   local target=$root/modules/$1/target output
   if ! is_built "$target/built"; then
     echo "tideq: building $1 (the first build also fetches libraries)" >&2
-    rm -rf "${target:?}/lib" "$target"/*.jar
+    rm -rf "${target:?}/lib" "$target/native" "$target"/*.jar
     output=$(maven -q -T1C -Dquick -DskipTests -pl "modules/$1" -am package 2>&1) || die "the build failed:"$'\n'"$output"
     touch "$target/built"
   fi
-  # shellcheck disable=SC2034 # read by the calling script
   classpath="$target/*:$target/lib/*"
+  native=$target/native
 }
 
 # shellcheck disable=SC2034 # read by the calling script

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>tideq-server</artifactId>
   <description>The node process and the tideq command.</description>
+  <properties>
+    <native.artifacts>netty-transport-native-epoll,netty-tcnative-boringssl-static,rocksdbjni,lz4-java</native.artifacts>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.tidewell.tideq</groupId>
@@ -52,6 +55,41 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+        <!-- Unpacked here, so that a node needs no temporary directory in which it may write and run code. -->
+        <executions>
+          <execution>
+            <id>native-x86_64</id>
+            <phase>package</phase>
+            <goals><goal>unpack-dependencies</goal></goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeArtifactIds>${native.artifacts}</includeArtifactIds>
+              <includes>**/*_x86_64.so,librocksdbjni-linux64.so,**/linux/amd64/*.so</includes>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/native/x86_64</outputDirectory>
+              <markersDirectory>${project.build.directory}/native/markers/x86_64</markersDirectory>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>native-aarch64</id>
+            <phase>package</phase>
+            <goals><goal>unpack-dependencies</goal></goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeArtifactIds>${native.artifacts}</includeArtifactIds>
+              <includes>**/*_aarch_64.so,librocksdbjni-linux-aarch64.so,**/linux/aarch64/*.so</includes>
+              <fileMappers>
+                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
+              </fileMappers>
+              <outputDirectory>${project.build.directory}/native/aarch64</outputDirectory>
+              <markersDirectory>${project.build.directory}/native/markers/aarch64</markersDirectory>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -70,9 +70,8 @@ public final class Client implements AutoCloseable {
             .group(loop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
-            .handler(pipeline)
-            .remoteAddress(endpoint.getHost(), port);
-    return new Connection(endpoint, loop, bootstrap, requireNonNull(signers.get(loop)));
+            .handler(pipeline);
+    return new Connection(endpoint, port, loop, bootstrap, requireNonNull(signers.get(loop)));
   }
 
   @Override

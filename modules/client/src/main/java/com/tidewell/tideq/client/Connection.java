@@ -2,10 +2,15 @@ package com.tidewell.tideq.client;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -21,7 +26,11 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close reaches the AnswerReader.
 public final class Connection implements AutoCloseable {
+  /** How long an address may stay silent while the name has another to try. */
+  private static final int NEXT_ADDRESS_MILLIS = 1_000;
+
   private final URI endpoint;
+  private final int port;
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final RequestSigner signer;
@@ -34,8 +43,9 @@ public final class Connection implements AutoCloseable {
   private @Nullable Future<?> alarm;
   private long alarmNanos;
 
-  Connection(URI endpoint, EventLoop loop, Bootstrap bootstrap, RequestSigner signer) {
+  Connection(URI endpoint, int port, EventLoop loop, Bootstrap bootstrap, RequestSigner signer) {
     this.endpoint = endpoint;
+    this.port = port;
     this.loop = loop;
     this.bootstrap = bootstrap;
     this.signer = signer;
@@ -93,9 +103,27 @@ public final class Connection implements AutoCloseable {
   }
 
   private void dial(Call call) {
+    try {
+      dial(call, List.of(InetAddress.getAllByName(endpoint.getHost())));
+    } catch (UnknownHostException e) {
+      dropSocket();
+      var caller = waiter;
+      loop.execute(() -> {
+        if (Objects.equals(waiter, caller)) fail(String.valueOf(e.getMessage()));
+      });
+    }
+  }
+
+  private void dial(Call call, List<InetAddress> addresses) {
     dropSocket();
-    var connecting = bootstrap.connect();
-    var dialled = new Socket(connecting.channel());
+    var untried = addresses.subList(1, addresses.size());
+    var connecting =
+        bootstrap
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                untried.isEmpty() ? null : NEXT_ADDRESS_MILLIS)
+            .connect(addresses.getFirst(), port);
+    var dialled = new Socket(connecting.channel(), untried);
     socket = dialled;
     // Deferred, so that a refusal known at once does not recurse into a caller that retries.
     connecting.addListener(result -> loop.execute(() -> dialled.connected(result, call)));
@@ -168,8 +196,10 @@ public final class Connection implements AutoCloseable {
   /** One TCP connection. Once it has been dropped, its late events are ignored. */
   private final class Socket implements AnswerReader.Listener {
     private final Channel channel;
+    private final List<InetAddress> untried;
 
-    Socket(Channel channel) {
+    Socket(Channel channel, List<InetAddress> untried) {
+      this.untried = untried;
       this.channel = channel;
     }
 
@@ -185,6 +215,8 @@ public final class Connection implements AutoCloseable {
         } else {
           tls.handshakeFuture().addListener(handshake -> secured(handshake, call));
         }
+      } else if (!untried.isEmpty()) {
+        dial(call, untried);
       } else {
         fail(
             result.isSuccess() ? "connection closed" : String.valueOf(result.cause().getMessage()));

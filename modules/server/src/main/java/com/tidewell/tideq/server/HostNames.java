@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.client.Folders;
 import java.io.IOException;
@@ -13,9 +15,9 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.security.Security;
+import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class HostNames {
   @FunctionalInterface
   interface NameServer {
-    InetAddress resolve(String host) throws UnknownHostException;
+    InetAddress[] resolve(String host) throws UnknownHostException;
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(HostNames.class);
@@ -35,7 +37,7 @@ final class HostNames {
 
   private final Path file;
   private final NameServer server;
-  private final Map<String, InetAddress> last = new TreeMap<>();
+  private final SetMultimap<String, InetAddress> last = LinkedHashMultimap.create();
 
   HostNames(Path nodeDir, NameServer server) {
     file = nodeDir.resolve(FILE);
@@ -43,26 +45,36 @@ final class HostNames {
     if (Files.exists(file)) load();
   }
 
-  /** Blocks. Gives null if the name has never resolved. */
-  @Nullable InetAddress resolve(String host) {
+  /**
+   * Asks the system's resolver. Call it before the process looks up any name, since the JVM would
+   * keep an answer for 30 s, and a failure for 10 s, and reads these settings only once.
+   */
+  static HostNames ofSystem(Path nodeDir) {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    return new HostNames(nodeDir, InetAddress::getAllByName);
+  }
+
+  /** Blocks. Gives nothing if the name has never resolved. */
+  List<InetAddress> resolve(String host) {
     try {
-      var address = server.resolve(host);
-      remember(host, address);
-      return address;
+      var addresses = List.of(server.resolve(host));
+      remember(host, addresses);
+      return addresses;
     } catch (UnknownHostException _) {
       return recall(host);
     }
   }
 
-  private synchronized @Nullable InetAddress recall(String host) {
-    return last.get(host);
+  private synchronized List<InetAddress> recall(String host) {
+    return List.copyOf(last.get(host));
   }
 
   /** A node must run on a full disk too. */
-  private synchronized void remember(String host, InetAddress address) {
-    if (address.equals(last.put(host, address))) return;
+  private synchronized void remember(String host, List<InetAddress> addresses) {
+    if (last.replaceValues(host, addresses).equals(Set.copyOf(addresses))) return;
     var lines =
-        last.entrySet().stream()
+        last.entries().stream()
             .map(each -> each.getValue().getHostAddress() + " " + each.getKey())
             .toList();
     var next = file.resolveSibling(FILE + ".new");

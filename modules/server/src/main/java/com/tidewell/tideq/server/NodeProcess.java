@@ -7,7 +7,6 @@ import com.tidewell.tideq.server.warmup.WarmUp;
 import com.tidewell.tideq.storage.NodeStorage;
 import io.netty.channel.Channel;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +38,7 @@ public final class NodeProcess {
     this.config = config;
     var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail);
     heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()));
-    var addresses = new PeerAddresses(new HostNames(nodeDir, InetAddress::getByName));
+    var addresses = new PeerAddresses(HostNames.ofSystem(nodeDir));
     server = new NodeServer(config, nodeDir, disk, addresses, NodeProcess::fail);
     node = server.node();
     addresses.learnFrom(node);

@@ -3,7 +3,9 @@ package com.tidewell.tideq.server;
 import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.transport.Mesh;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerAddresses implements Mesh.AddressBook {
 
   private final HostNames names;
-  private final Map<String, InetSocketAddress> resolved = new ConcurrentHashMap<>();
+  private final Map<String, List<InetAddress>> resolved = new ConcurrentHashMap<>();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Node node;
 
@@ -25,22 +27,24 @@ final class PeerAddresses implements Mesh.AddressBook {
     this.node = node;
   }
 
-  /** Gives the last known address, and looks again for the next time. */
+  /** Gives the last known addresses, and looks again for the next time. */
   @Override
-  public @Nullable InetSocketAddress addressOf(int peer) {
+  public List<InetSocketAddress> addressesOf(int peer) {
     var name = nameOf(peer);
-    if (name == null) return null;
+    if (name == null) return List.of();
     var address = NodeConfig.address("peer", name);
-    if (InetAddresses.isInetAddress(address.getHost()))
-      return new InetSocketAddress(address.getHost(), address.getPort());
-    if (resolving.add(name)) {
+    var host = address.getHost();
+    if (InetAddresses.isInetAddress(host))
+      return List.of(new InetSocketAddress(host, address.getPort()));
+    if (resolving.add(host)) {
       Thread.startVirtualThread(() -> {
-        var found = names.resolve(address.getHost());
-        if (found != null) resolved.put(name, new InetSocketAddress(found, address.getPort()));
-        resolving.remove(name);
+        resolved.put(host, names.resolve(host));
+        resolving.remove(host);
       });
     }
-    return resolved.get(name);
+    return resolved.getOrDefault(host, List.of()).stream()
+        .map(each -> new InetSocketAddress(each, address.getPort()))
+        .toList();
   }
 
   @Override

@@ -4,20 +4,25 @@ import com.tidewell.tideq.base.ArrayPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Finds out which process answers at a peer's address. A copy of that peer has its ID, secret and
+ * Finds out which process answers at a peer's addresses. A copy of that peer has its ID, secret and
  * certificate, so nothing else tells the two apart. Safe for any thread.
  *
  * <p>It reads only the challenge, which names the process. A listener says that unasked, so two
  * nodes that call each other back do not wait for each other.
  */
 final class CallBack {
+  private record Question(long caller, Consumer<Boolean> answer) {}
+
   private final Mesh mesh;
   private final int node;
-  private final List<Runnable> waiting = new ArrayList<>();
+  private final List<Question> waiting = new ArrayList<>();
+  private int callsUnderWay;
 
   /** The one that answered last. No process is named by a negative number. */
   private volatile long process = -1;
@@ -35,19 +40,30 @@ final class CallBack {
     process = answering;
   }
 
-  /** Call it on the outbox's thread. The task runs on any, when a call has ended. */
-  void call(Outbox outbox, Runnable done) {
+  /**
+   * Calls all the peer's addresses at once. Use it on the outbox's thread.
+   *
+   * @param answer told on any thread whether that process has answered: as soon as it has, or else
+   *     when the last call has ended
+   */
+  void call(Outbox outbox, long caller, Consumer<Boolean> answer) {
+    var addresses = mesh.addresses(node);
     synchronized (this) {
-      waiting.add(done);
-      if (waiting.size() > 1) return;
+      waiting.add(new Question(caller, answer));
+      if (callsUnderWay > 0) return;
+      callsUnderWay = addresses.size() + 1;
     }
-    var address = mesh.address(node);
-    var channel = address == null ? null : mesh.newDialler(address);
-    if (address == null || channel == null) {
+    for (var address : addresses) call(outbox, address);
+    finish();
+  }
+
+  private void call(Outbox outbox, InetSocketAddress address) {
+    var channel = mesh.newDialler(address);
+    if (channel == null) {
       finish();
       return;
     }
-    channel.pipeline().addLast(new Listening(outbox.arrays()));
+    channel.pipeline().addLast(new Listening(address, outbox.arrays()));
     outbox
         .thread()
         .adopt(
@@ -64,20 +80,34 @@ final class CallBack {
             });
   }
 
-  private void finish() {
-    List<Runnable> tasks;
+  private void heard(long answering, InetSocketAddress address) {
+    reached(answering);
+    List<Question> settled;
     synchronized (this) {
-      tasks = List.copyOf(waiting);
+      settled = waiting.stream().filter(each -> each.caller() == answering).toList();
+      waiting.removeAll(settled);
+    }
+    if (!settled.isEmpty()) mesh.peer(node).addressChoice().answered(address);
+    settled.forEach(each -> each.answer().accept(true));
+  }
+
+  private void finish() {
+    List<Question> left;
+    synchronized (this) {
+      if (--callsUnderWay > 0) return;
+      left = List.copyOf(waiting);
       waiting.clear();
     }
-    tasks.forEach(Runnable::run);
+    left.forEach(each -> each.answer().accept(hasReached(each.caller())));
   }
 
   private final class Listening extends ChannelInboundHandlerAdapter {
     private final Frames frames = new Frames();
+    private final InetSocketAddress address;
     private final ArrayPool arrays;
 
-    Listening(ArrayPool arrays) {
+    Listening(InetSocketAddress address, ArrayPool arrays) {
+      this.address = address;
       this.arrays = arrays;
     }
 
@@ -87,7 +117,7 @@ final class CallBack {
       try {
         var frame = frames.next(input, LinkSecurity.CHALLENGE_BYTES, arrays);
         if (frame == null) return;
-        reached(LinkSecurity.processOf(frame.rest()));
+        heard(LinkSecurity.processOf(frame.rest()), address);
         LinkHandler.close(context.channel());
       } finally {
         input.release();

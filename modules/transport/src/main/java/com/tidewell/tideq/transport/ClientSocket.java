@@ -48,7 +48,6 @@ public final class ClientSocket implements Prefetchable, EpollIoHandle, IoRegist
   }
 
   private static final AttributeKey<ClientSocket> KEY = AttributeKey.valueOf("clientSocket");
-  private static final int READABLE = EpollIoOps.EPOLLIN.value();
 
   /** The kernel waits 40 ms from a request's arrival, some of which passes before it is read. */
   private static final long SLOW_ANSWER_MILLIS = 25;
@@ -171,7 +170,7 @@ public final class ClientSocket implements Prefetchable, EpollIoHandle, IoRegist
   /** Returns how many bytes it has read, or -1 if this is a case for Netty. */
   int receive(long address, int start, int end) {
     if (cancelled || !socket.isOpen()) return 0;
-    if (listener == null || news().ops().value() != READABLE) return -1;
+    if (listener == null || news().ops().value() != EpollIoOps.EPOLLIN.value()) return -1;
     if (!wantsInput) return 0;
     if (!isEstablished()) return -1;
     try {

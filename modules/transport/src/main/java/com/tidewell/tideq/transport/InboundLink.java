@@ -38,7 +38,8 @@ final class InboundLink extends LinkHandler {
       return;
     }
     var thread = outbox().thread();
-    callBack.call(outbox(), () -> thread.execute(() -> calledBack(channel, hello, callBack)));
+    callBack.call(
+        outbox(), peersProcess(), found -> thread.execute(() -> calledBack(channel, hello, found)));
   }
 
   @Override
@@ -46,15 +47,15 @@ final class InboundLink extends LinkHandler {
     return admitted;
   }
 
-  private void calledBack(Channel channel, Hello hello, CallBack callBack) {
+  private void calledBack(Channel channel, Hello hello, boolean found) {
     if (!channel.isOpen()) return;
-    if (callBack.hasReached(peersProcess())) {
+    if (found) {
       admit(channel, hello);
       return;
     }
     mesh.complain(
         channel.remoteAddress(),
-        "it calls itself node %d, and does not answer at that node's address, so it may belong to a copy of the cluster. If the node has moved, correct 'founders' or 'movedNodes' in node.yaml"
+        "it calls itself node %d, and does not answer at that node's address. If the node's name has a new address, it is linked once that resolves here. If this goes on, it may belong to a copy of the cluster, or have moved to a host that 'founders' or 'movedNodes' in node.yaml should name"
             .formatted(hello.from()));
     close(channel);
   }

@@ -14,20 +14,21 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node's links to and from the others. */
 public final class Mesh {
-  /** Where to dial a node, or null if it is unknown. Called from any loop. */
+  /** Where to dial a node, which is nowhere if it is unknown. Called from any loop. */
   @FunctionalInterface
   public interface AddressBook {
-    @Nullable InetSocketAddress addressOf(int node);
+    List<InetSocketAddress> addressesOf(int node);
 
     /** Whether it has an address for that node, even if that is a name which does not resolve. */
     default boolean knows(int node) {
-      return addressOf(node) != null;
+      return !addressesOf(node).isEmpty();
     }
   }
 
@@ -202,9 +203,8 @@ public final class Mesh {
     return addresses.knows(node);
   }
 
-  @Nullable InetSocketAddress address(int node) {
-    var address = addresses.addressOf(node);
-    return address != null && mayLink(address) ? address : null;
+  List<InetSocketAddress> addresses(int node) {
+    return addresses.addressesOf(node).stream().filter(this::mayLink).toList();
   }
 
   LinkSecurity security() {

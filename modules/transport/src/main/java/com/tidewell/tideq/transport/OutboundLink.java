@@ -9,6 +9,7 @@ import com.tidewell.tideq.base.MalformedException;
 import com.tidewell.tideq.base.Ports;
 import io.netty.channel.Channel;
 import io.netty.channel.ConnectTimeoutException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -168,18 +169,19 @@ final class OutboundLink {
     long nowMillis = MovableLoop.uptimeMillis();
     if (nowMillis < redialAtMillis) return;
     redialAtMillis = nowMillis + REDIAL_MILLIS;
-    var address = mesh.address(peer);
+    var address = addressChoice().among(mesh.addresses(peer));
     if (address == null) return;
     var dialled = mesh.newDialler(address);
     if (dialled == null) return;
     channel = dialled;
     if (kind == LinkKind.BULK) LinkHandler.expectBatches(dialled);
-    var answers = new Answers();
+    var answers = new Answers(address);
     dialled.pipeline().addLast(answers);
     thread.adopt(
         dialled,
         () -> {
           dialled.closeFuture().addListener(_ -> forget(dialled));
+          dialled.closeFuture().addListener(_ -> answers.noteIfMissed());
           dialled.connect(address).addListener(done -> connected(dialled, answers, done.cause()));
         });
   }
@@ -190,7 +192,12 @@ final class OutboundLink {
       return;
     }
     LinkHandler.close(dialled);
-    if (!(failure instanceof ConnectTimeoutException)) mesh.switchboard().linkLost(peer);
+    if (!(failure instanceof ConnectTimeoutException)
+        && addressChoice().isLastHope(answers.address)) mesh.switchboard().linkLost(peer);
+  }
+
+  private AddressChoice addressChoice() {
+    return mesh.peer(peer).addressChoice();
   }
 
   private void hangUp(Channel ended, LinkHandler handler) {
@@ -208,13 +215,20 @@ final class OutboundLink {
 
   /** What the peer sends on a connection that this end has dialled. */
   private final class Answers extends LinkHandler {
+    private final InetSocketAddress address;
     private Bytes said = Bytes.EMPTY;
+    private boolean heardPeer;
 
     /** Present once our greeter has dealt with the peer's greeting. */
     private @Nullable Meeting meeting;
 
-    Answers() {
+    Answers(InetSocketAddress address) {
       super(mesh, outbox, LinkSecurity.End.DIALLER);
+      this.address = address;
+    }
+
+    void noteIfMissed() {
+      if (!heardPeer) addressChoice().missed(address);
     }
 
     @Override
@@ -228,6 +242,8 @@ final class OutboundLink {
     void onHello(Channel answered, Hello hello) {
       if (hello.from() != peer)
         throw new MalformedException("node " + hello.from() + " answers for node " + peer);
+      heardPeer = true;
+      addressChoice().answered(address);
       mesh.peer(peer).callBack().reached(peersProcess());
       thread.guard(() -> {
         var met = mesh.greeter().meet(peer, said, hello.greeting());

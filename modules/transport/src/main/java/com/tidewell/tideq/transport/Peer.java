@@ -18,6 +18,7 @@ final class Peer {
   private final OutboundLink[] bulk;
   private final OutboundLink[] urgent;
   private final CallBack callBack;
+  private final AddressChoice addressChoice = new AddressChoice();
   private volatile int activeThreads = 1;
 
   /** The last process that has opened a link as that node. */
@@ -35,6 +36,10 @@ final class Peer {
 
   CallBack callBack() {
     return callBack;
+  }
+
+  AddressChoice addressChoice() {
+    return addressChoice;
   }
 
   /** What the links with that process of the node share. */

@@ -37,7 +37,9 @@ final class Sockets {
     return channel;
   }
 
+  /** The JDK has no such option. */
   static void limitRetransmissions(Channel channel) {
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+    if (EPOLL)
+      channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
   }
 }

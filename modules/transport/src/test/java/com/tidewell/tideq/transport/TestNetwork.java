@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Nodes on real loopback sockets, which record what reaches them. */
 final class TestNetwork implements AutoCloseable {
@@ -36,6 +37,10 @@ final class TestNetwork implements AutoCloseable {
   static final int OTHER_PORT = Ports.RELAY;
 
   final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+
+  /** Further addresses of a node, which come before its own. */
+  final Map<Integer, List<InetSocketAddress>> decoys = new ConcurrentHashMap<>();
+
   long idleMillis = 60_000;
 
   private final List<LoopGroup> running = new ArrayList<>();
@@ -71,6 +76,12 @@ final class TestNetwork implements AutoCloseable {
     assertThat(failures).isEmpty();
   }
 
+  private List<InetSocketAddress> addressesOf(int id) {
+    return Stream.concat(
+            decoys.getOrDefault(id, List.of()).stream(), Stream.ofNullable(addresses.get(id)))
+        .toList();
+  }
+
   /** The budget of the nodes that start from now on. */
   long unsentBytes = 96 << 20;
 
@@ -100,7 +111,16 @@ final class TestNetwork implements AutoCloseable {
       TestLoops.spreadOver(group, threads);
       loops = group.loops();
       running.add(group);
-      mesh = new Mesh(security, id, group, version, this, addresses::get, unsentBytes, idleMillis);
+      mesh =
+          new Mesh(
+              security,
+              id,
+              group,
+              version,
+              this,
+              TestNetwork.this::addressesOf,
+              unsentBytes,
+              idleMillis);
       Peers peers = mesh.peers(lanes - 1);
       peers.listen(PORT, (_, message) -> received.add(message.rest()));
       peers.listen(OTHER_PORT, (_, message) -> received.add(message.rest()));
@@ -117,9 +137,7 @@ final class TestNetwork implements AutoCloseable {
     void callBack(int node) {
       var done = new CompletableFuture<Boolean>();
       var outbox = mesh.outbox(0);
-      outbox
-          .thread()
-          .execute(() -> mesh.peer(node).callBack().call(outbox, () -> done.complete(true)));
+      outbox.thread().execute(() -> mesh.peer(node).callBack().call(outbox, 0, done::complete));
       done.join();
     }
 

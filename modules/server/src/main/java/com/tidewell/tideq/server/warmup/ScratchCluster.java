@@ -81,7 +81,7 @@ final class ScratchCluster implements AutoCloseable {
     NodeServer server;
     try {
       if (isNew) NodeStorage.format(disk);
-      server = new NodeServer(config, nodeDir, disk, peers::get, onFailure);
+      server = new NodeServer(config, nodeDir, disk, this::addressesOf, onFailure);
     } catch (IOException | RuntimeException e) {
       disk.close();
       throw e;
@@ -103,6 +103,11 @@ final class ScratchCluster implements AutoCloseable {
   public void close() {
     peers.clear();
     List.copyOf(servers.keySet()).forEach(this::crash);
+  }
+
+  private List<InetSocketAddress> addressesOf(int id) {
+    var address = peers.get(id);
+    return address == null ? List.of() : List.of(address);
   }
 
   private NodeConfig config(int id) {

@@ -1,10 +1,12 @@
 package com.tidewell.tideq.storage.local;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -65,8 +67,14 @@ final class DirectoryLock implements AutoCloseable {
   /** This opens and closes the file, so it must come before the lock is taken. */
   private static boolean probeBirthTimes(Path file) throws IOException {
     FileChannel.open(file, CREATE, WRITE).close();
-    var changed = FileTime.fromMillis(1000);
-    return !birthTime(Files.setLastModifiedTime(file, changed)).equals(changed);
+    try {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    } catch (FileSystemException _) {
+      // Only its owner may choose the time. Any writer may set it to now, and it was born earlier.
+      FileChannel.open(file, WRITE, TRUNCATE_EXISTING).close();
+    }
+    var times = Files.readAttributes(file, BasicFileAttributes.class);
+    return !times.creationTime().equals(times.lastModifiedTime());
   }
 
   private static IllegalStateException inUse(Path directory) {

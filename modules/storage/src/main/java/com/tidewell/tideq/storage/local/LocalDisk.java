@@ -62,6 +62,11 @@ public final class LocalDisk implements Disk {
     this.pageFiles = pageFiles;
     this.readOnly = readOnly;
     this.store = Files.getFileStore(root);
+    if (!readOnly && store.getTotalSpace() == 0) {
+      throw new IllegalStateException(
+          "%s is on a file system that reports no size (%s), so a node could not tell when it is full. Use a disk, or tmpfs."
+              .formatted(root, store.type()));
+    }
     this.direct = settings.directWrites() && settings.blockBytes() % store.getBlockSize() == 0;
     this.lock = DirectoryLock.take(root);
     this.workers = new Workers(onFailure);

@@ -5,7 +5,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteOptions;
+import org.rocksdb.util.Environment;
 
 /** How RocksDB is set up, and the native objects that must live as long as the database. */
 final class RocksOptions implements AutoCloseable {
@@ -29,9 +29,7 @@ final class RocksOptions implements AutoCloseable {
 
   private static final long MIB = 1 << 20;
 
-  static {
-    loadLibrary();
-  }
+  private static boolean loaded;
 
   private final Cache cache;
   private final Filter filter = new BloomFilter(10);
@@ -102,19 +100,33 @@ final class RocksOptions implements AutoCloseable {
     }
   }
 
+  /** Call it before any other use of RocksDB. */
+  static synchronized void loadLibrary() {
+    if (loaded) return;
+    try {
+      System.loadLibrary(Environment.getJniLibraryName("rocksdb"));
+    } catch (UnsatisfiedLinkError _) {
+      unpackLibrary();
+    }
+    RocksDB.loadLibrary();
+    loaded = true;
+  }
+
   /** Left to itself, RocksDB leaves a copy of its library in the temporary folder at every kill. */
-  private static void loadLibrary() {
+  private static void unpackLibrary() {
     try {
       var folder = Files.createTempDirectory(LIBRARY_FOLDER);
       removeLeftovers(folder);
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-        RocksDB.loadLibrary();
       } finally {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot unpack RocksDB's native library", e);
+    } catch (IOException | UnsatisfiedLinkError e) {
+      throw new IllegalStateException(
+          "cannot load RocksDB's native library from %s (%s). If that is read-only or mounted noexec, name another directory with TIDEQ_JAVA_OPTS=-Djava.io.tmpdir=DIR."
+              .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()),
+          e);
     }
   }
 }

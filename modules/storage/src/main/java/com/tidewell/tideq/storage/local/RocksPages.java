@@ -66,6 +66,7 @@ final class RocksPages implements PageDatabase {
   }
 
   static RocksPages open(Path directory, Mode mode, long cacheBytes, int openFiles) {
+    RocksOptions.loadLibrary();
     if (mode != Mode.CREATE) checkFiles(directory);
     var pages =
         openDatabase(directory, mode, new RocksOptions(cacheBytes, openFiles, mode == Mode.CREATE));

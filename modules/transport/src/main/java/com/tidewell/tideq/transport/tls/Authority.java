@@ -1,5 +1,6 @@
 package com.tidewell.tideq.transport.tls;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -76,9 +77,11 @@ public record Authority(Identity identity) {
     }
   }
 
+  /** A certificate's names have no final dot (RFC 5280, 4.2.1.6), and clients drop theirs. */
   private static GeneralName hostName(String host) {
-    return new GeneralName(
-        InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    return InetAddresses.isInetAddress(host)
+        ? new GeneralName(GeneralName.iPAddress, host)
+        : new GeneralName(GeneralName.dNSName, CharMatcher.is('.').trimTrailingFrom(host));
   }
 
   private static KeyPair newKeys() throws GeneralSecurityException {
