@@ -120,6 +120,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Rotating the cluster's own credentials](rotating-credentials.md)
 - [Shutting out keys and nodes](shutting-out.md)
 - [Stopping a node without failing a call](stopping-a-node.md)
+- [Rolling upgrades: a version that spreads by greeting](rolling-upgrades.md)
 - [A hung node behind a load balancer](a-hung-node-behind-a-load-balancer.md)
 - [Metrics that cost the data path nothing](metrics-without-cost.md)
 - [A console without sessions](a-console-without-sessions.md)
