@@ -184,16 +184,26 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /**
    * Commits the request's version, with these rules, in both of the shard's groups.
    *
+   * @param owner claims the subject, or has the call refused as SUBJECT_TAKEN. Null until the
+   *     cluster's upgrade is finalized.
    * @param held whether moves to the queue must wait for a later version
    */
-  record Configure(Rules rules, boolean held) implements Call<Reply.Done> {
+  record Configure(@Nullable Owner owner, Rules rules, boolean held) implements Call<Reply.Done> {
     public Configure(Rules rules) {
-      this(rules, false);
+      this(null, rules, false);
     }
   }
 
-  /** Seals the subject and closes all its messages for good. */
-  record Drop() implements Call<Reply.Done> {}
+  /**
+   * Seals the subject and closes all its messages for good.
+   *
+   * @param owner as in {@link Configure}. Another queue's subject is left alone.
+   */
+  record Drop(@Nullable Owner owner) implements Call<Reply.Done> {
+    public Drop() {
+      this(null);
+    }
+  }
 
   /**
    * Starts a task, unless one is active or {@linkplain Redrive#mayBeFrom may be this call's}. The
@@ -235,8 +245,12 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
   }
 
-  /** Takes messages from another engine, each once, in the order of their numbers. */
-  record Admit(long sourceSubject, List<Moved> messages) implements Call<Reply.Admitted> {}
+  /**
+   * Takes messages from another engine, each once, in the order of their numbers.
+   *
+   * @param source the owner of their subject, if it has one. No move leaves its account.
+   */
+  record Admit(@Nullable Owner source, long sourceSubject, List<Moved> messages) implements Call<Reply.Admitted> {}
 
   /** Asks how far the moves from that source have come, and stores nothing. */
   record FindArrivals(long sourceSubject) implements Call<Reply.Arrivals> {}

@@ -49,8 +49,8 @@ final class CallCodec {
           CallHead.write(out, CallKind.FIND_ARRIVALS).number(find.sourceSubject());
       case Call.Check _ -> CallHead.write(out, CallKind.CHECK);
       case Call.Configure configure ->
-          CallHead.write(out, CallKind.CONFIGURE).value(configure.rules()).bool(configure.held());
-      case Call.Drop _ -> CallHead.write(out, CallKind.DROP);
+          CallHead.write(out, CallKind.CONFIGURE, configure.owner()).value(configure.rules()).bool(configure.held());
+      case Call.Drop drop -> CallHead.write(out, CallKind.DROP, drop.owner());
       case Call.StartRedrive(
               long id,
               Part destination,
@@ -68,7 +68,7 @@ final class CallCodec {
       case Call.ListRedrives list ->
           CallHead.write(out, CallKind.LIST_REDRIVES).fixed64(list.seenOnAll());
       case Call.Admit admit ->
-          CallHead.write(out, CallKind.ADMIT)
+          CallHead.write(out, CallKind.ADMIT, admit.source())
               .number(admit.sourceSubject())
               .list(admit.messages(), CallCodec::moved);
     }
@@ -105,8 +105,8 @@ final class CallCodec {
       case CROWDED -> new Call.Crowded(in.signed());
       case FIND_ARRIVALS -> new Call.FindArrivals(in.number());
       case CHECK -> new Call.Check();
-      case CONFIGURE -> new Call.Configure(Rules.decode(in), in.bool());
-      case DROP -> new Call.Drop();
+      case CONFIGURE -> new Call.Configure(head.owner(in), Rules.decode(in), in.bool());
+      case DROP -> new Call.Drop(head.owner(in));
       case START_REDRIVE ->
           new Call.StartRedrive(
               in.fixed64(),
@@ -116,7 +116,7 @@ final class CallCodec {
               Redrive.Start.decode(in));
       case CANCEL_REDRIVE -> new Call.CancelRedrive(in.fixed64(), in.bool());
       case LIST_REDRIVES -> new Call.ListRedrives(in.fixed64());
-      case ADMIT -> new Call.Admit(in.number(), in.list(CallCodec::moved));
+      case ADMIT -> new Call.Admit(head.owner(in), in.number(), in.list(CallCodec::moved));
     };
   }
 

@@ -10,6 +10,11 @@ public interface CallContext {
   /** The route that the call was made under. It is needed if that turns out stale. */
   Queue queue();
 
+  /** That of its route. The shard refuses the call if the subject is another queue's. */
+  default long queueId() {
+    return queue().id();
+  }
+
   /**
    * The key that signed it, or empty. A shard that knows the key to be of no use refuses the call,
    * or ends its wait, as NO_SUCH_KEY or TENANT_SUSPENDED.

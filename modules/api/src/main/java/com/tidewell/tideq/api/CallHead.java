@@ -1,5 +1,6 @@
 package com.tidewell.tideq.api;
 
+import org.jspecify.annotations.Nullable;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
@@ -15,7 +16,8 @@ import java.nio.ByteBuffer;
  * | a receive's attempt 8 | a receive's stamp |
  * </pre>
  *
- * <p>The search for a receive's claim has its attempt and stamp too.
+ * <p>The search for a receive's claim has its attempt and stamp too. A call under the route of a
+ * queue that has an ID ends with that.
  */
 public final class CallHead {
   private static final int FLAGS_AT = 1;
@@ -25,6 +27,8 @@ public final class CallHead {
   private static final int REPLAY = 1;
   private static final int TAKES_FEWER = 2;
   private static final int HURRIED = 4;
+  private static final int HAS_QUEUE_ID = 8;
+  private static final int NAMES_OWNER = 16;
 
   private final Decoder peeked = new Decoder();
   private CallKind kind = CallKind.CHECK;
@@ -35,6 +39,7 @@ public final class CallHead {
   private long attempt;
   private long stamp;
   private long arrivedMillis;
+  private long queueId;
 
   /** Reads the head, and leaves the decoder where it was. */
   @CanIgnoreReturnValue
@@ -44,7 +49,7 @@ public final class CallHead {
     return this;
   }
 
-  /** Reads the head, and moves the decoder past it. */
+  /** Reads the head, and leaves the decoder with the rest of the call. */
   @CanIgnoreReturnValue
   public CallHead read(Decoder call) {
     kind = call.choice(CallKind.ALL);
@@ -56,12 +61,18 @@ public final class CallHead {
     boolean isOfReceive = kind == CallKind.RECEIVE || kind == CallKind.FIND_CLAIM;
     attempt = isOfReceive ? call.fixed64() : 0;
     stamp = isOfReceive ? call.signed() : 0;
+    queueId = (flags & HAS_QUEUE_ID) != 0 ? call.trailingFixed64() : Queue.NO_ID;
     if (count < 0) throw new MalformedException("a call with " + count + " items");
     return this;
   }
 
   public CallKind kind() {
     return kind;
+  }
+
+  /** That of the caller's route, or {@link Queue#NO_ID}. */
+  public long queueId() {
+    return queueId;
   }
 
   /** Of messages to send or of receipts, or the most messages that a receive asks for. */
@@ -139,6 +150,26 @@ public final class CallHead {
   /** Sets {@link #arrivedMillis} in an encoded call. */
   public static void date(byte[] call, int start, long arrivedMillis) {
     ByteBuffer.wrap(call).putLong(start + ARRIVAL_AT, arrivedMillis);
+  }
+
+  /** Sets {@link #queueId} in the call that the encoder ends with. */
+  public static void appendQueueId(Encoder out, int start, long queueId) {
+    if (queueId == Queue.NO_ID) return;
+    out.array()[start + FLAGS_AT] |= HAS_QUEUE_ID;
+    out.fixed64(queueId);
+  }
+
+  /** Reads what {@link #write(Encoder, CallKind, Owner)} put after the head. */
+  @Nullable Owner owner(Decoder call) {
+    return (flags & NAMES_OWNER) != 0 ? Owner.decode(call) : null;
+  }
+
+  static Encoder write(Encoder out, CallKind kind, @Nullable Owner owner) {
+    int start = out.size();
+    write(out, kind);
+    if (owner == null) return out;
+    out.array()[start + FLAGS_AT] |= NAMES_OWNER;
+    return out.value(owner);
   }
 
   Allowance allowance() {

@@ -10,11 +10,14 @@ import java.util.List;
 /**
  * A queue's entry in the catalog, which is also the route to it.
  *
+ * @param id random, and for life. It is 0 in a queue from before IDs, until its shards know its
+ *     {@link #owner}.
  * @param version rises with every change; a shard refuses calls made under an older one
  * @param parts new ones are added at the end
  * @param formerWidths those that the queue had within the last dedup window, the oldest first
  */
 public record Queue(
+    long id,
     long account,
     String name,
     long version,
@@ -24,6 +27,28 @@ public record Queue(
     long createdSeconds,
     long modifiedSeconds)
     implements Encodable {
+  public static final long NO_ID = 0;
+
+  /** Begins the form that has an ID. The earlier one begins with an account, and none has this. */
+  private static final long WITH_ID = 0;
+
+  /**
+   * What its shards are to record. A queue with no ID gets a hash, so that every node and every
+   * history of the catalog gives it the same one.
+   */
+  public Owner owner() {
+    if (id != NO_ID) return new Owner(id, account, name);
+    var origin = new Encoder(64).number(account).text(name).number(createdSeconds).toBytes();
+    long hash = Hashing.farmHashFingerprint64().hashBytes(origin.asBuffer()).asLong();
+    return new Owner(hash | Long.MIN_VALUE, account, name);
+  }
+
+  /** With the ID of its {@link #owner}. */
+  public Queue identified() {
+    return new Queue(
+        owner().id(), account, name, version, parts, formerWidths, settings, createdSeconds, modifiedSeconds);
+  }
+
   /**
    * Where a send goes. The key alone picks the part, even one that is down, or a retry could land
    * beside its original.
@@ -43,12 +68,12 @@ public record Queue(
 
   public Queue withVersion(long newVersion) {
     return new Queue(
-        account, name, newVersion, parts, formerWidths, settings, createdSeconds, modifiedSeconds);
+        id, account, name, newVersion, parts, formerWidths, settings, createdSeconds, modifiedSeconds);
   }
 
   public Queue withParts(List<Part> newParts, List<Integer> newFormerWidths) {
     return new Queue(
-        account,
+        id, account,
         name,
         version,
         newParts,
@@ -69,19 +94,22 @@ public record Queue(
 
   public Queue withSettings(QueueSettings newSettings, long atSeconds) {
     return new Queue(
-        account, name, version, parts, formerWidths, newSettings, createdSeconds, atSeconds);
+        id, account, name, version, parts, formerWidths, newSettings, createdSeconds, atSeconds);
   }
 
   @Override
   public void encode(Encoder out) {
+    if (id != NO_ID) out.number(WITH_ID).fixed64(id);
     out.number(account).text(name).number(version).list(parts);
     out.list(formerWidths, (to, width) -> to.number(width)).value(settings);
     out.number(createdSeconds).number(modifiedSeconds);
   }
 
   public static Queue decode(Decoder in) {
+    long first = in.number();
     return new Queue(
-        in.number(),
+        first == WITH_ID ? in.fixed64() : NO_ID,
+        first == WITH_ID ? in.number() : first,
         in.text(),
         in.number(),
         List.copyOf(in.list(Part::decode)),

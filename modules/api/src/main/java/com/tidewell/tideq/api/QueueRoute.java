@@ -14,6 +14,7 @@ public final class QueueRoute implements Prefetchable {
 
   private final Queue queue;
   private final byte[] name;
+  private final long id;
   private final long account;
   private final long version;
   private final long firstSubject;
@@ -33,6 +34,7 @@ public final class QueueRoute implements Prefetchable {
   public QueueRoute(Queue queue) {
     this.queue = queue;
     name = queue.name().getBytes(UTF_8);
+    id = queue.id();
     account = queue.account();
     version = queue.version();
     firstSubject = queue.parts().getFirst().subject();
@@ -66,6 +68,10 @@ public final class QueueRoute implements Prefetchable {
 
   public boolean isOf(long owner, byte[] text, int start, int end) {
     return account == owner && Arrays.equals(name, 0, name.length, text, start, end);
+  }
+
+  public long id() {
+    return id;
   }
 
   public long account() {

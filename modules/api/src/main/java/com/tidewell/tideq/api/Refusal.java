@@ -25,5 +25,7 @@ public enum Refusal {
   /** It would destroy something, and cannot be told from the retry of a recent call. */
   MAY_BE_RETRY,
   /** It cannot be told from a late attempt, whose call has been answered through another. */
-  OVERTAKEN
+  OVERTAKEN,
+  /** To a change of a queue: the subject is another queue's, or has been dropped. */
+  SUBJECT_TAKEN
 }

@@ -43,7 +43,10 @@ class CodecTest {
         new Call.StartRedrive(2, null, 0, 0),
         new Call.CancelRedrive(-2, true),
         new Call.ListRedrives(-7),
-        new Call.Admit(9, List.of(new Call.Moved(8, -7, BODY))));
+        new Call.Configure(new Owner(-5, 7, "orders"), new Rules(false, 60, 100, null), true),
+        new Call.Drop(new Owner(5, 7, "orders")),
+        new Call.Admit(new Owner(5, 7, "orders"), 9, List.of()),
+        new Call.Admit(null, 9, List.of(new Call.Moved(8, -7, BODY))));
   }
 
   @Test

@@ -64,6 +64,13 @@ public final class Decoder {
     return into.borrow(array, take(count), count);
   }
 
+  /** Reads the last eight bytes, and from then on ends before them. */
+  public long trailingFixed64() {
+    if (remaining() < Long.BYTES) throw new MalformedException("no room for a trailing number");
+    end -= Long.BYTES;
+    return (long) Encoder.LONG.get(array, end);
+  }
+
   public int u8() {
     return array[take(1)] & 0xFF;
   }

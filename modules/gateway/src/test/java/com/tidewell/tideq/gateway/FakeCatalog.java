@@ -150,7 +150,7 @@ final class FakeCatalog implements Directory, Admin {
     return completedFuture(
         current.computeIfAbsent(
             new QueueName(account, name),
-            _ -> new Queue(account, name, 1, parts, List.of(), settings, 0, 0)));
+            _ -> new Queue(Queue.NO_ID, account, name, 1, parts, List.of(), settings, 0, 0)));
   }
 
   @Override

@@ -24,7 +24,7 @@ final class Arrivals {
   /**
    * It skips the route's check: only the stream can say whether a deleted queue had them. A subject
    * that is neither configured nor sealed is no queue's yet, and its sender waits. So does the
-   * sender to a held queue.
+   * sender to a held queue. To another account's queue the sender's target is gone.
    */
   void admit(Exchange exchange, Call.Admit call) {
     if (!exchange.isLoaded()) return;
@@ -34,6 +34,11 @@ final class Arrivals {
       if (exchange.subject() == Part.NOWHERE.subject()) exchange.answer(new Reply.Admitted(0));
       else if (stores.stream().isSealed(exchange.subject())) appendOnce(exchange, call);
       else exchange.retry();
+      return;
+    }
+    var owner = view.profile().owner();
+    if (owner != null && call.source() != null && owner.account() != call.source().account()) {
+      exchange.answer(new Reply.Admitted(0));
       return;
     }
     if (view.profile().held()) {

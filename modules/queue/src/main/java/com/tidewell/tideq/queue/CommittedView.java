@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Queue;
 import static com.tidewell.tideq.queue.SequenceSet.NONE;
 
 import com.tidewell.tideq.api.Message;
@@ -28,6 +29,7 @@ abstract class CommittedView extends MessageWindow {
 
   // Copies of what every call wants from the profile.
   private long version;
+  private long queueId;
   private int maxInFlight;
   private Rules.@Nullable DeadLetter deadLetter;
   private boolean dropped;
@@ -65,8 +67,10 @@ abstract class CommittedView extends MessageWindow {
     return profile.rules();
   }
 
-  boolean serves(long routeVersion) {
-    return !dropped && routeVersion >= version;
+  boolean serves(long routeQueueId, long routeVersion) {
+    return !dropped
+        && routeVersion >= version
+        && (routeQueueId == queueId || routeQueueId == Queue.NO_ID || queueId == Queue.NO_ID);
   }
 
   int maxInFlight() {
@@ -224,6 +228,7 @@ abstract class CommittedView extends MessageWindow {
   final void onProfile(Profile next) {
     profile = next;
     version = next.version();
+    queueId = next.owner() == null ? Queue.NO_ID : next.owner().id();
     maxInFlight = next.rules().maxInFlight();
     if (!Objects.equals(deadLetter, next.rules().deadLetter())) resumeMoves();
     deadLetter = next.rules().deadLetter();

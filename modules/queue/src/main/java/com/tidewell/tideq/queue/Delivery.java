@@ -204,7 +204,7 @@ final class Delivery implements Encodable {
 
   /** A cold body takes time to read, and much can change meanwhile. */
   private boolean isStillWanted() {
-    return receive().isOpen() && !view().isDiscarded() && view().serves(receive().version());
+    return receive().isOpen() && !view().isDiscarded() && receive().isServedBy(view());
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.queue;
 
+import org.jspecify.annotations.Nullable;
+import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
@@ -26,28 +28,56 @@ final class Management {
     this.stores = shard.stores();
   }
 
+  /**
+   * The first look at the profile only spares another queue's subject the fence. The write of the
+   * profile decides whose the subject is.
+   */
   void configure(Exchange exchange, Call.Configure call) {
     long subject = exchange.subject();
     long version = exchange.version();
+    var owner = call.owner();
     Runnable save =
         () ->
             stores.updateProfile(
                 subject,
-                profile -> profile.configured(version, call.rules(), call.held()),
-                done(exchange));
-    stores.stream()
-        .fence(
-            subject,
-            version,
-            outcome -> {
-              if (outcome instanceof StreamOutcome.Failed) exchange.fail(outcome);
-              else if (stores.stream().isSealed(subject)) exchange.refuse(Refusal.STALE_ROUTE);
-              else save.run();
-            });
+                profile ->
+                    profile.admits(owner)
+                        ? profile.claimedBy(owner).configured(version, call.rules(), call.held())
+                        : profile,
+                exchange.ifSure(
+                    () -> ifAdmitted(exchange, owner, () -> exchange.answer(new Reply.Done()))));
+    Consumer<StreamOutcome> fenced =
+        outcome -> {
+          if (outcome instanceof StreamOutcome.Failed) exchange.fail(outcome);
+          else if (!stores.stream().isSealed(subject)) save.run();
+          else exchange.refuse(owner == null ? Refusal.STALE_ROUTE : Refusal.SUBJECT_TAKEN);
+        };
+    ifAdmitted(exchange, owner, () -> stores.stream().fence(subject, version, fenced));
   }
 
-  /** A subject is never used again, so a drop is final whatever its version. */
-  void drop(Exchange exchange) {
+  /**
+   * A subject is never used again, so a drop is final whatever its version. It is claimed before it
+   * is sealed. One that was never configured is marked as dropped at once, since it has no fence.
+   */
+  void drop(Exchange exchange, Call.Drop call) {
+    var owner = call.owner();
+    if (owner == null) {
+      seal(exchange);
+      return;
+    }
+    stores.updateProfile(
+        exchange.subject(),
+        profile -> (profile.equals(Profile.NONE) ? profile.asDropped() : profile).claimedBy(owner),
+        exchange.ifSure(() -> ifAdmitted(exchange, owner, () -> seal(exchange))));
+  }
+
+  private void ifAdmitted(Exchange exchange, @Nullable Owner claimant, Runnable next) {
+    if (!stores.isLeader()) exchange.retry();
+    else if (stores.profile(exchange.subject()).admits(claimant)) next.run();
+    else exchange.refuse(Refusal.SUBJECT_TAKEN);
+  }
+
+  private void seal(Exchange exchange) {
     long subject = exchange.subject();
     stores.stream()
         .seal(

@@ -265,7 +265,7 @@ final class Mover {
         () ->
             call(
                 lane,
-                new Call.Admit(lane.subject, messages),
+                new Call.Admit(stores.profile(lane.subject).owner(), lane.subject, messages),
                 reply -> {
                   // The write that ends the moves takes as long as this shard is stalled.
                   lane.memory.set(0);

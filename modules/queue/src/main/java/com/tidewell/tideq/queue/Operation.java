@@ -23,6 +23,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
   private @Nullable Quota quota;
   private @Nullable Responder responder;
   private long subject;
+  private long queueId;
   private long version;
   private long streamDeadlineMillis;
   private long stateDeadlineMillis;
@@ -50,6 +51,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
       Shard callShard,
       Quota callQuota,
       long callSubject,
+      long callQueueId,
       long callVersion,
       long streamDeadline,
       long stateDeadline,
@@ -58,6 +60,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
     shard = callShard;
     quota = callQuota;
     subject = callSubject;
+    queueId = callQueueId;
     version = callVersion;
     streamDeadlineMillis = streamDeadline;
     stateDeadlineMillis = stateDeadline;
@@ -97,6 +100,11 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
 
   final long stateDeadlineMillis() {
     return stateDeadlineMillis;
+  }
+
+  /** Whether the caller's route is to that queue, and current. */
+  final boolean isServedBy(QueueView view) {
+    return view.serves(queueId, version);
   }
 
   final boolean isOpen() {
@@ -339,7 +347,7 @@ abstract class Operation implements Engine.Pending, Consumer<Boolean>, Prefetcha
 
   private @Nullable QueueView servingView() {
     var view = shard().views().get(subject);
-    return view != null && view.serves(version) ? view : null;
+    return view != null && isServedBy(view) ? view : null;
   }
 
   private void close() {

@@ -1,5 +1,6 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Decoder;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrivalsFrom the same for messages that were moved here, and the search for a dead letter
  * @param redrives the newest first; only that one can be active
  * @param held whether moves to it must wait, since its messages may be about to be destroyed
+ * @param owner null until a queue has claimed the subject. From then on it is that queue's for good.
  */
 record Profile(
     long version,
@@ -27,37 +29,45 @@ record Profile(
     long delaysFrom,
     long arrivalsFrom,
     List<Redrive> redrives,
-    boolean held)
+    boolean held,
+    @Nullable Owner owner)
     implements Encodable {
   static final Profile NONE =
-      new Profile(0, false, new Rules(false, 0, 0, null), 0, 0, List.of(), false);
+      new Profile(0, false, new Rules(false, 0, 0, null), 0, 0, List.of(), false, null);
 
   private static final int KEPT_REDRIVES = 10;
   private static final int MOST_REDRIVES = 256;
 
-  boolean serves(long routeVersion) {
-    return !dropped && routeVersion >= version;
+  /** Whether that queue may have the subject. */
+  boolean admits(@Nullable Owner claimant) {
+    return claimant == null || owner == null || owner.id() == claimant.id();
+  }
+
+  /** Changes nothing if the subject is another queue's. */
+  Profile claimedBy(@Nullable Owner claimant) {
+    if (claimant == null || !admits(claimant)) return this;
+    return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, redrives, held, claimant);
   }
 
   Profile configured(long newVersion, Rules newRules, boolean isHeld) {
     if (dropped || newVersion <= version) return this;
-    return new Profile(newVersion, false, newRules, delaysFrom, arrivalsFrom, redrives, isHeld);
+    return new Profile(newVersion, false, newRules, delaysFrom, arrivalsFrom, redrives, isHeld, owner);
   }
 
   Profile asDropped() {
-    return new Profile(version, true, rules, delaysFrom, arrivalsFrom, List.of(), false);
+    return new Profile(version, true, rules, delaysFrom, arrivalsFrom, List.of(), false, owner);
   }
 
   Profile withDelaysFrom(long sequence) {
     return delaysFrom != 0
         ? this
-        : new Profile(version, dropped, rules, sequence, arrivalsFrom, redrives, held);
+        : new Profile(version, dropped, rules, sequence, arrivalsFrom, redrives, held, owner);
   }
 
   Profile withArrivalsFrom(long sequence) {
     return arrivalsFrom != 0
         ? this
-        : new Profile(version, dropped, rules, delaysFrom, sequence, redrives, held);
+        : new Profile(version, dropped, rules, delaysFrom, sequence, redrives, held, owner);
   }
 
   @Nullable Redrive activeRedrive() {
@@ -104,7 +114,7 @@ record Profile(
       tasks.removeLast();
     }
     if (tasks.size() > MOST_REDRIVES) return this;
-    return new Profile(version, false, rules, delaysFrom, arrivalsFrom, tasks, held);
+    return new Profile(version, false, rules, delaysFrom, arrivalsFrom, tasks, held, owner);
   }
 
   /** Changes that task if it is still active. A null status keeps the one that it has. */
@@ -129,7 +139,7 @@ record Profile(
   private Profile withRedrive(int index, Redrive task) {
     var tasks = new ArrayList<>(redrives);
     tasks.set(index, task);
-    return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, tasks, held);
+    return new Profile(version, dropped, rules, delaysFrom, arrivalsFrom, tasks, held, owner);
   }
 
   @Override
@@ -140,7 +150,8 @@ record Profile(
         .number(delaysFrom)
         .number(arrivalsFrom)
         .list(redrives);
-    if (held) out.bool(true);
+    if (held || owner != null) out.bool(held);
+    if (owner != null) out.value(owner);
   }
 
   static Profile of(Revisioned record) {
@@ -152,6 +163,7 @@ record Profile(
         in.number(),
         in.number(),
         in.list(Redrive::decode),
-        in.remaining() > 0 && in.bool());
+        in.remaining() > 0 && in.bool(),
+        in.remaining() > 0 ? Owner.decode(in) : null);
   }
 }

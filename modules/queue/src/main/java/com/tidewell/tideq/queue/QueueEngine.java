@@ -74,7 +74,7 @@ public final class QueueEngine implements Engine {
           }
         };
     return operation.run(
-            shard, quota, subject, version, streamDeadlineMillis, stateDeadlineMillis, responder)
+            shard, quota, subject, head.queueId(), version, streamDeadlineMillis, stateDeadlineMillis, responder)
         ? operation
         : null;
   }
@@ -141,7 +141,7 @@ public final class QueueEngine implements Engine {
       }
       case Call.Purge call -> management.purge(exchange, call);
       case Call.Configure call -> management.configure(exchange, call);
-      case Call.Drop _ -> management.drop(exchange);
+      case Call.Drop call -> management.drop(exchange, call);
       case Call.StartRedrive call -> management.startRedrive(exchange, call);
       case Call.CancelRedrive call -> management.cancelRedrive(exchange, call);
       case Call.ListRedrives list -> management.listRedrives(exchange, list);

@@ -28,6 +28,7 @@ final class Housekeeping {
   private final QueueIndex queues;
   private final TenantIndex tenants;
   private final QueueChanges changes;
+  private final Routes routes;
   private final Holds holds;
   private final Queues calls;
 
@@ -40,6 +41,7 @@ final class Housekeeping {
       QueueIndex queues,
       TenantIndex tenants,
       QueueChanges changes,
+      Routes routes,
       Holds holds,
       Queues calls) {
     this.home = home;
@@ -47,6 +49,7 @@ final class Housekeeping {
     this.queues = queues;
     this.tenants = tenants;
     this.changes = changes;
+    this.routes = routes;
     this.holds = holds;
     this.calls = calls;
   }
@@ -58,6 +61,7 @@ final class Housekeeping {
     new Chore<>(home, catalog::isLeader, 0, this::queuesOfRemovedTenants).start();
     new Chore<>(home, catalog::isLeader, DEDUP_WINDOW_MILLIS + 1, this::formerWidths).start();
     new Chore<>(home, catalog::isLeader, 0, new MarkerMeter(catalog)::tasks).start();
+    new Chore<>(home, catalog::isLeader, 0, this::queuesWithoutIds).start();
   }
 
   /** Those whose callers have died or given up. */
@@ -77,6 +81,16 @@ final class Housekeeping {
     if (entry.phase() == QueueEntry.Phase.HELD)
       holdEndedMillis.put(QueueName.of(entry.queue()), home.nowMillis());
     holds.takeOver(job, entry, () -> job.succeed(entry.queue()));
+  }
+
+  private Stream<Chore.Task<Queue>> queuesWithoutIds() {
+    if (!catalog.version().isCurrent()) return Stream.empty();
+    return queues.unidentified().stream()
+        .map(entry ->
+            new Chore.Task<>(
+                entry.queue().version(),
+                true,
+                job -> routes.identify(job, entry, () -> job.succeed(entry.queue()))));
   }
 
   /** Those whose dead-letter queue has a new subject. */

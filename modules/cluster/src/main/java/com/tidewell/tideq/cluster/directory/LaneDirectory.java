@@ -82,7 +82,7 @@ public final class LaneDirectory {
 
   /** Call it once a node, on the home loop. */
   public void startChores() {
-    new Housekeeping(loop, catalog, index, tenantIndex, changes, holds, queues).start();
+    new Housekeeping(loop, catalog, index, tenantIndex, changes, routes, holds, queues).start();
     new StorageMeter(loop, catalog, tenantIndex, tenants, router).round();
   }
 

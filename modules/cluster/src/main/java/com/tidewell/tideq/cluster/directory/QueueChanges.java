@@ -132,6 +132,7 @@ final class QueueChanges {
   private Queue newQueue(QueueName name, List<Part> parts, QueueSettings settings) {
     long now = loop.wallMillis() / 1000;
     return new Queue(
+        catalog.version().isCurrent() ? loop.random().nextLong(1, Long.MAX_VALUE) : Queue.NO_ID,
         name.account(),
         name.name(),
         QueueEntry.THIS_REVISION,
@@ -375,8 +376,9 @@ final class QueueChanges {
     else steps.finish(job, entry, () -> endDeletion(job, name, true));
   }
 
-  /** A queue keeps its subjects for life, unless a loss has closed them. */
+  /** One with no ID keeps its subjects for life, unless a loss has closed them. */
   private boolean isSameQueue(Queue earlier, Queue later) {
+    if (later.id() != Queue.NO_ID) return later.id() == earlier.owner().id();
     return earlier.createdSeconds() == later.createdSeconds()
         && earlier.parts().stream()
             .anyMatch(part -> later.parts().contains(part) || catalog.topology().isClosed(part));

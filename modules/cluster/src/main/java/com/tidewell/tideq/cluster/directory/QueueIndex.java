@@ -19,6 +19,7 @@ public final class QueueIndex {
   private final Map<Long, Queue> bySubject = new ConcurrentHashMap<>();
   private final Map<QueueName, QueueEntry> pending = new ConcurrentSkipListMap<>();
   private final Map<QueueName, QueueEntry> widened = new ConcurrentSkipListMap<>();
+  private final Map<QueueName, QueueEntry> unidentified = new ConcurrentSkipListMap<>();
   private final RouteTable settled = new RouteTable();
   private final AtomicIntegerArray partsByShard;
   private final AtomicIntegerArray widePartsByShard;
@@ -71,6 +72,11 @@ public final class QueueIndex {
     return widened.values();
   }
 
+  /** The settled ones that have no ID. */
+  Collection<QueueEntry> unidentified() {
+    return unidentified.values();
+  }
+
   Collection<QueueEntry> pending() {
     return pending.values();
   }
@@ -97,6 +103,10 @@ public final class QueueIndex {
         count(before.queue(), part, -1);
       }
     }
+    if (after != null
+        && after.phase() == QueueEntry.Phase.SETTLED
+        && after.queue().id() == Queue.NO_ID) unidentified.put(name, after);
+    else unidentified.remove(name);
     if (after == null || after.queue().formerWidths().isEmpty()) widened.remove(name);
     else widened.put(name, after);
     if (after == null || after.phase() == QueueEntry.Phase.SETTLED) {

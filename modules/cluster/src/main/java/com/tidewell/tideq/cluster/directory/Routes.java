@@ -30,7 +30,10 @@ final class Routes {
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final int REMEMBERED_VERSIONS = 1024;
 
-  private record Waiter(Job<?> job, Consumer<Reply> told) {}
+  private static final Reply DONE = new Reply.Done();
+  private static final Reply TAKEN = new Reply.Refused(Refusal.SUBJECT_TAKEN);
+
+  private record Waiter(Job<?> job, Consumer<List<Reply>> told) {}
 
   private final Loop loop;
   private final Catalog catalog;
@@ -124,10 +127,12 @@ final class Routes {
         .add(
             new Waiter(
                 job,
-                reply ->
+                replies ->
                     job.resume(() -> {
                       lobby.leave(job);
-                      switch (reply) {
+                      switch (worstOf(replies)) {
+                        case Reply.Refused(var refusal) when refusal == Refusal.SUBJECT_TAKEN ->
+                            replaceTakenParts(job, entry, replies, superseded);
                         case Reply.Refused(var refusal) when refusal == Refusal.STALE_ROUTE ->
                             awaitNewer(
                                 job, entry.queue(), superseded, () -> refuseUnenacted(job, entry));
@@ -165,6 +170,56 @@ final class Routes {
         });
   }
 
+  /**
+   * Has the shards of a settled queue from before IDs record whose its subjects are, and then gives
+   * it its ID. Its version stays, so its calls go on meanwhile.
+   */
+  void identify(Job<?> job, QueueEntry entry, Runnable next) {
+    var queue = entry.queue();
+    var name = QueueName.of(queue);
+    callParts(
+        entry,
+        replies ->
+            job.resume(() -> {
+              long asOf = catalog.revision();
+              var settled = new QueueEntry(QueueEntry.Phase.SETTLED, queue.identified());
+              if (!entry.equals(queues.get(name))) next.run();
+              else if (replies.contains(TAKEN)) replaceTakenParts(job, entry, replies, next);
+              else if (worstOf(replies) instanceof Reply.Refused(var refusal)) job.refuse(refusal);
+              else catalog.write(job, asOf, List.of(queues.put(name, settled)), _ -> next.run());
+            }));
+  }
+
+  /**
+   * A subject is another queue's only if the catalog has lost writes. A dropped one may also mean
+   * that the entry has been overwritten, and then nothing is written.
+   */
+  private void replaceTakenParts(Job<?> job, QueueEntry entry, List<Reply> replies, Runnable next) {
+    var queue = entry.queue();
+    var parts = new ArrayList<>(queue.parts());
+    for (int i = 0; i < parts.size(); i++) {
+      if (replies.get(i).equals(TAKEN))
+        parts.set(i, new Part(parts.get(i).shard(), QueueEntry.THIS_REVISION));
+    }
+    var edit = queues.put(QueueName.of(queue), QueueEntry.begin(queue.identified(), parts));
+    Runnable write =
+        () -> {
+          long asOf = catalog.revision();
+          if (isNewer(queue)) {
+            next.run();
+          } else {
+            LOG.warn("A subject of queue {} is taken or dropped; choosing another", queue.name());
+            catalog.write(job, asOf, List.of(edit), _ -> next.run());
+          }
+        };
+    awaitNewer(job, queue, next, write);
+  }
+
+  private static Reply worstOf(List<Reply> replies) {
+    if (replies.contains(TAKEN)) return TAKEN;
+    return replies.stream().filter(Reply.Refused.class::isInstance).findFirst().orElse(DONE);
+  }
+
   private static void refuseUnenacted(Job<?> job, QueueEntry entry) {
     LOG.warn("A shard refuses the latest change to queue {}", entry.queue().name());
     job.refuse(Refusal.UNAVAILABLE);
@@ -182,29 +237,41 @@ final class Routes {
   private void tellShards(QueueEntry entry) {
     var queue = entry.queue();
     enacting.computeIfAbsent(queue.version(), _ -> new ArrayList<>());
-    boolean holds = entry.phase() == QueueEntry.Phase.HELD;
-    Call<?> call =
-        isLive(entry) ? new Call.Configure(queue.settings().rules(), holds) : new Call.Drop();
     var watch = loop.schedule(Lobby.STALL_MILLIS, () -> stall(queue.version()));
-    Gather.<Part, Reply>all(
-        queue.parts(),
-        (part, done) -> {
-          // A closed part takes no message as it is.
-          if (holds && catalog.topology().isClosed(part)) done.accept(new Reply.Done());
-          else router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, done);
-        },
+    callParts(
+        entry,
         replies -> {
           watch.cancel();
-          var worst = replies.stream().filter(Reply.Refused.class::isInstance).findFirst();
-          if (worst.isEmpty()) {
+          if (!(worstOf(replies) instanceof Reply.Refused)) {
             enacted.add(queue.version());
             stalled.remove(queue.version());
             lobby.answered();
           }
           if (enacted.size() > REMEMBERED_VERSIONS) enacted.removeFirst();
           Invariant.present(enacting.remove(queue.version()), "who waits")
-              .forEach(waiter -> waiter.told.accept(worst.orElse(replies.getFirst())));
+              .forEach(waiter -> waiter.told.accept(replies));
         });
+  }
+
+  /** Gives a reply for each part, in order. A deletion has nothing to do in another's subject. */
+  private void callParts(QueueEntry entry, Consumer<List<Reply>> replied) {
+    var queue = entry.queue();
+    boolean holds = entry.phase() == QueueEntry.Phase.HELD;
+    var owner = queue.id() != Queue.NO_ID || catalog.version().isCurrent() ? queue.owner() : null;
+    Call<?> call =
+        isLive(entry)
+            ? new Call.Configure(owner, queue.settings().rules(), holds)
+            : new Call.Drop(owner);
+    Gather.<Part, Reply>all(
+        queue.parts(),
+        (part, done) -> {
+          Consumer<Reply> judge =
+              reply -> done.accept(!isLive(entry) && reply.equals(TAKEN) ? DONE : reply);
+          // A closed part takes no message as it is.
+          if (holds && catalog.topology().isClosed(part)) done.accept(DONE);
+          else router.call(part, queue.version(), call, Job.PATIENCE_MILLIS, judge);
+        },
+        replied);
   }
 
   private void stall(long version) {

@@ -16,6 +16,11 @@ record OwnCall(long arrivedMillis, Consumer<Reply> done) implements CallContext 
   }
 
   @Override
+  public long queueId() {
+    return Queue.NO_ID;
+  }
+
+  @Override
   public long account() {
     return 0;
   }

@@ -22,7 +22,7 @@ final class PendingCall implements Calls.Ticket {
   private static final int BYTES_PER_WEIGHT = 16 << 10;
 
   /** Enough for a receive or a delete, which then need nothing of the pool. */
-  private static final int OWN_BYTES = 112;
+  private static final int OWN_BYTES = 120;
 
   @SuppressWarnings("NullAway.Init") // Set as the slot is taken.
   Route route;

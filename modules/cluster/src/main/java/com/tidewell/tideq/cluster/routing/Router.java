@@ -206,6 +206,7 @@ public final class Router implements Calls {
     int callAt = scratch.size();
     call.encode(scratch);
     head.read(written.borrow(scratch.array(), callAt, scratch.size() - callAt));
+    CallHead.appendQueueId(scratch, callAt, context.queueId());
 
     long now = clock.nowMillis();
     if (!awaitingLinks.isEmpty()) retryLinks(now);

@@ -26,6 +26,11 @@ abstract class TenantCall implements CallContext {
   }
 
   @Override
+  public long queueId() {
+    return Queue.NO_ID;
+  }
+
+  @Override
   public long account() {
     return account;
   }

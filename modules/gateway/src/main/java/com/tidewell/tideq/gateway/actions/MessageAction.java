@@ -184,6 +184,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   }
 
   @Override
+  public final long queueId() {
+    return route().id();
+  }
+
+  @Override
   public final long owner() {
     return route().account();
   }

@@ -61,7 +61,7 @@ public final class Refusals {
       case OVERTAKEN ->
           SqsError.UNAVAILABLE.because(
               "The request cannot be told from a late attempt, and could undo a newer call. Try again, as a new call.");
-      case STALE_ROUTE ->
+      case STALE_ROUTE, SUBJECT_TAKEN ->
           SqsError.UNAVAILABLE.because("The queue is being changed. Try again shortly.");
       case UNAVAILABLE ->
           SqsError.UNAVAILABLE.because(

@@ -1,0 +1,66 @@
+package com.tidewell.tideq.cluster;
+
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Call;
+import static org.assertj.core.api.Assertions.assertThat;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+
+/** A shard knows whose queue a subject is. */
+class QueueIdTest {
+  @Test
+  void callUnderTheRouteOfAnotherQueueIsRefused() {
+    var cluster = new TestCluster(1, 3, 1);
+    var payroll = cluster.create(1, "payroll");
+    cluster.send(1, payroll, "secret");
+    var other = cluster.create(1, "other").withParts(payroll.parts(), List.of());
+
+    assertThat(cluster.refusal(cluster.poll(2, other, 0))).isEqualTo(Refusal.STALE_ROUTE);
+    assertThat(cluster.refusal(cluster.call(2, other, cluster.sendOf("stray"))))
+        .isEqualTo(Refusal.STALE_ROUTE);
+
+    assertThat(cluster.drain(2, payroll)).containsExactly("secret");
+  }
+
+  @Test
+  void queueWhoseSubjectIsTakenGetsAnother() {
+    var cluster = new TestCluster(1, 3, 1);
+    var first = cluster.create(1, "first");
+    var taken = new Part(0, first.version() + 2);
+    var forgotten = new Owner(5, ACCOUNT + 1, "forgotten");
+    var route = new Queue(5, ACCOUNT + 1, "forgotten", 1, List.of(taken), List.of(), SETTINGS, 0, 0);
+    cluster.finish(cluster.call(1, route, new Call.Configure(forgotten, SETTINGS.rules(), false)));
+    cluster.send(1, route, "secret");
+
+    assertThat(cluster.create(1, "second").parts()).containsExactly(taken);
+
+    var second = cluster.lookUp(2, "second");
+    assertThat(second.parts()).doesNotContain(taken);
+    cluster.send(2, second, "own");
+    assertThat(cluster.drain(2, second)).containsExactly("own");
+    assertThat(cluster.drain(2, route)).containsExactly("secret");
+  }
+
+  @Test
+  void olderQueueGetsItsIdAfterTheUpgradeAndKeepsItsRoute() {
+    var cluster = TestCluster.unfinalized(1, 3, 1);
+    var old = cluster.create(1, "old");
+    cluster.send(1, old, "order");
+    cluster.simulation.runFor(3_000);
+    assertThat(cluster.lookUp(2, "old").id()).isEqualTo(Queue.NO_ID);
+
+    cluster.finalizeUpgrade();
+    cluster.eventually(5_000, () -> cluster.lookUp(2, "old").id() != Queue.NO_ID);
+
+    assertThat(cluster.lookUp(2, "old")).isEqualTo(old.identified());
+    var other = cluster.create(1, "other").withParts(old.parts(), List.of());
+    assertThat(cluster.refusal(cluster.poll(2, other, 0))).isEqualTo(Refusal.STALE_ROUTE);
+    cluster.send(3, old, "under the old route");
+    assertThat(cluster.drain(2, old.identified())).containsExactly("order", "under the old route");
+  }
+}
