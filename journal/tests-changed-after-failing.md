@@ -288,3 +288,12 @@ Nobody but their author has judged these yet.
 |---|---|---|
 | `DataOwnershipTest`: a founder that has met nobody | It demanded that one of two equal directories start and the other not, which no code can do. | Both are refused until they are adopted, and a declined adoption changes nothing. |
 | `CopiedClusterTest`: a join with an unedited `founding.yaml` | It demanded [the refusal that was the bug](bug-join-after-a-move.md). | The new node has the founder's new address, nowhere the old one, and links. |
+
+## Tests that rested on one draw of chance
+
+Both failed once each creation of a queue drew one random number, for its ID. Nobody but their author has judged the changes yet.
+
+| Change | Why | Now |
+|---|---|---|
+| `BalancingTest.tradesFollowAGrowthWithoutARest` | It counted on the growth leaving five rounds of trades to do. This time it left six, which came 6 s apart as before. | Each round must lighten the busiest node within 7 s, until the load is even. |
+| `RoomForMovesTest.moveToANodeThatFillsUpGoesToAnother` | The move went to the other node, but the full one had [no room for the sync](bug-device-with-no-room.md) that comes before a drop. | **Weaker in one point:** the move must end while that node is full, and its replica must go within 5 s of its having room. |

@@ -250,7 +250,8 @@ public sealed interface Call<R extends Reply> extends Encodable {
    *
    * @param source the owner of their subject, if it has one. No move leaves its account.
    */
-  record Admit(@Nullable Owner source, long sourceSubject, List<Moved> messages) implements Call<Reply.Admitted> {}
+  record Admit(@Nullable Owner source, long sourceSubject, List<Moved> messages)
+      implements Call<Reply.Admitted> {}
 
   /** Asks how far the moves from that source have come, and stores nothing. */
   record FindArrivals(long sourceSubject) implements Call<Reply.Arrivals> {}

@@ -49,7 +49,9 @@ final class CallCodec {
           CallHead.write(out, CallKind.FIND_ARRIVALS).number(find.sourceSubject());
       case Call.Check _ -> CallHead.write(out, CallKind.CHECK);
       case Call.Configure configure ->
-          CallHead.write(out, CallKind.CONFIGURE, configure.owner()).value(configure.rules()).bool(configure.held());
+          CallHead.write(out, CallKind.CONFIGURE, configure.owner())
+              .value(configure.rules())
+              .bool(configure.held());
       case Call.Drop drop -> CallHead.write(out, CallKind.DROP, drop.owner());
       case Call.StartRedrive(
               long id,

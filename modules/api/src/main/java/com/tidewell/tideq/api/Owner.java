@@ -1,8 +1,8 @@
 package com.tidewell.tideq.api;
 
 import com.tidewell.tideq.base.Decoder;
-import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Encodable;
+import com.tidewell.tideq.base.Encoder;
 
 /**
  * The queue that a subject belongs to, as its shard records that.

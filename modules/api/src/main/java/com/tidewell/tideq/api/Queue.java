@@ -46,7 +46,15 @@ public record Queue(
   /** With the ID of its {@link #owner}. */
   public Queue identified() {
     return new Queue(
-        owner().id(), account, name, version, parts, formerWidths, settings, createdSeconds, modifiedSeconds);
+        owner().id(),
+        account,
+        name,
+        version,
+        parts,
+        formerWidths,
+        settings,
+        createdSeconds,
+        modifiedSeconds);
   }
 
   /**
@@ -68,12 +76,21 @@ public record Queue(
 
   public Queue withVersion(long newVersion) {
     return new Queue(
-        id, account, name, newVersion, parts, formerWidths, settings, createdSeconds, modifiedSeconds);
+        id,
+        account,
+        name,
+        newVersion,
+        parts,
+        formerWidths,
+        settings,
+        createdSeconds,
+        modifiedSeconds);
   }
 
   public Queue withParts(List<Part> newParts, List<Integer> newFormerWidths) {
     return new Queue(
-        id, account,
+        id,
+        account,
         name,
         version,
         newParts,

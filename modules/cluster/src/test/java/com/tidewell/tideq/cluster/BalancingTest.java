@@ -212,11 +212,18 @@ class BalancingTest {
     cluster.eventually(
         120_000, () -> loads(cluster).stream().allMatch(node -> node.replicas() <= 55));
     assertThat(loads(cluster)).anyMatch(node -> node.replicaTraffic() > 150);
-    // Five rounds of trades follow, 6 s apart. A rest after the growth would take 90 s.
+    // Rounds of trades follow, 6 s apart. A rest after the growth would take 90 s.
+    for (int busiest = busiest(cluster); busiest > 110; busiest = busiest(cluster)) {
+      int before = busiest;
+      cluster.eventually(7_000, () -> busiest(cluster) < before);
+    }
+  }
+
+  /** A replica counts once its move has ended. */
+  private static int busiest(TestCluster cluster) {
     cluster.eventually(
-        7_000, () -> loads(cluster).stream().allMatch(node -> node.replicaTraffic() <= 170));
-    cluster.eventually(
-        25_000, () -> loads(cluster).stream().allMatch(node -> node.replicaTraffic() <= 110));
+        7_000, () -> loads(cluster).stream().allMatch(node -> node.replicas() <= 55));
+    return loads(cluster).stream().mapToInt(Admin.NodeLoad::replicaTraffic).max().orElseThrow();
   }
 
   @Test

@@ -1,15 +1,16 @@
 package com.tidewell.tideq.cluster;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.api.Queue;
-import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Owner;
-import com.tidewell.tideq.api.Call;
-import static org.assertj.core.api.Assertions.assertThat;
-import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
 import static com.tidewell.tideq.cluster.TestCluster.ACCOUNT;
+import static com.tidewell.tideq.cluster.TestCluster.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Refusal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A shard knows whose queue a subject is. */
 class QueueIdTest {
@@ -33,7 +34,8 @@ class QueueIdTest {
     var first = cluster.create(1, "first");
     var taken = new Part(0, first.version() + 2);
     var forgotten = new Owner(5, ACCOUNT + 1, "forgotten");
-    var route = new Queue(5, ACCOUNT + 1, "forgotten", 1, List.of(taken), List.of(), SETTINGS, 0, 0);
+    var route =
+        new Queue(5, ACCOUNT + 1, "forgotten", 1, List.of(taken), List.of(), SETTINGS, 0, 0);
     cluster.finish(cluster.call(1, route, new Call.Configure(forgotten, SETTINGS.rules(), false)));
     cluster.send(1, route, "secret");
 

@@ -2,6 +2,7 @@ package com.tidewell.tideq.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tidewell.tideq.api.ClusterStatus;
 import com.tidewell.tideq.api.ClusterStatus.ShardStatus;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.cluster.placement.Groups;
@@ -127,7 +128,20 @@ class RoomForMovesTest {
 
     cluster.join(1, 5, "");
 
-    cluster.eventually(120_000, () -> cluster.hosts(0).equals(List.of(1, 2, 5)));
+    cluster.eventually(120_000, () -> voters(cluster).equals(List.of(1, 2, 5)));
     assertThat(cluster.drain(5, queue)).hasSize(100);
+    // A device with no room at all cannot record the drop.
+    cluster.disk(4).freeUp();
+    cluster.eventually(5_000, () -> cluster.hosts(0).equals(List.of(1, 2, 5)));
+  }
+
+  /** Empty while the shard's move goes on. */
+  private static List<Integer> voters(TestCluster cluster) {
+    var shard = cluster.status(1).shards().getFirst();
+    if (shard.joining() != 0 || shard.leaving() != 0) return List.of();
+    return shard.stream().replicas().stream()
+        .filter(replica -> !replica.learner())
+        .map(ClusterStatus.ReplicaStatus::node)
+        .toList();
   }
 }

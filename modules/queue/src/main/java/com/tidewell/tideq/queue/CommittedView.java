@@ -1,9 +1,9 @@
 package com.tidewell.tideq.queue;
 
-import com.tidewell.tideq.api.Queue;
 import static com.tidewell.tideq.queue.SequenceSet.NONE;
 
 import com.tidewell.tideq.api.Message;
+import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Rules;
 import com.tidewell.tideq.base.Invariant;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -1,8 +1,7 @@
 package com.tidewell.tideq.queue;
 
-import org.jspecify.annotations.Nullable;
-import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Owner;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
@@ -12,6 +11,7 @@ import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls on a queue as a whole. Each is a few idempotent steps, so a repeat finishes a broken one.

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param arrivalsFrom the same for messages that were moved here, and the search for a dead letter
  * @param redrives the newest first; only that one can be active
  * @param held whether moves to it must wait, since its messages may be about to be destroyed
- * @param owner null until a queue has claimed the subject. From then on it is that queue's for good.
+ * @param owner null until a queue has claimed the subject. From then on it is that queue's for
+ *     good.
  */
 record Profile(
     long version,
@@ -51,7 +52,8 @@ record Profile(
 
   Profile configured(long newVersion, Rules newRules, boolean isHeld) {
     if (dropped || newVersion <= version) return this;
-    return new Profile(newVersion, false, newRules, delaysFrom, arrivalsFrom, redrives, isHeld, owner);
+    return new Profile(
+        newVersion, false, newRules, delaysFrom, arrivalsFrom, redrives, isHeld, owner);
   }
 
   Profile asDropped() {

@@ -74,7 +74,14 @@ public final class QueueEngine implements Engine {
           }
         };
     return operation.run(
-            shard, quota, subject, head.queueId(), version, streamDeadlineMillis, stateDeadlineMillis, responder)
+            shard,
+            quota,
+            subject,
+            head.queueId(),
+            version,
+            streamDeadlineMillis,
+            stateDeadlineMillis,
+            responder)
         ? operation
         : null;
   }

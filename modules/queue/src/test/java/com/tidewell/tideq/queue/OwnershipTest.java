@@ -1,15 +1,16 @@
 package com.tidewell.tideq.queue;
 
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.List;
+import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Owner;
+import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
-import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Owner;
-import com.tidewell.tideq.api.Call;
-import static org.assertj.core.api.Assertions.assertThat;
-import static com.tidewell.tideq.queue.SimulatedShards.STANDARD;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A subject belongs to the queue that claimed it first. */
 class OwnershipTest {

@@ -35,7 +35,8 @@ class LedgerTest {
 
   private Edit queue(long account, int number, QueueEntry.Phase phase) {
     var name = "queue-of-an-ordinary-name-" + number;
-    var queue = new Queue(Queue.NO_ID, account, name, 0, List.of(new Part(0, 0)), List.of(), PLAIN, 0, 0);
+    var queue =
+        new Queue(Queue.NO_ID, account, name, 0, List.of(new Part(0, 0)), List.of(), PLAIN, 0, 0);
     return tables.queues.put(QueueName.of(queue), new QueueEntry(phase, queue));
   }
 

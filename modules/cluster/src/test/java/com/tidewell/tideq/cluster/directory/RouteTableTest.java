@@ -35,6 +35,7 @@ class RouteTableTest {
 
   private static Queue queue(long account, String name) {
     var settings = QueueSettings.plain(new Rules(false, 60, 10, null), 30, 1024);
-    return new Queue(Queue.NO_ID, account, name, 1, List.of(new Part(0, 1)), List.of(), settings, 0, 0);
+    return new Queue(
+        Queue.NO_ID, account, name, 1, List.of(new Part(0, 1)), List.of(), settings, 0, 0);
   }
 }
