@@ -154,19 +154,27 @@ public sealed interface Call<R extends Reply> extends Encodable {
   /**
    * Purges a part, or finishes the purge that this call may be a retry of.
    *
+   * @param byName the call's key in any queue of this name. The shard keeps it for as long as a
+   *     signature lasts, and bars the call wherever it has no mark. Null if the call has no ID, or
+   *     the cluster's upgrade is not finalized.
    * @param mayBegin if not, it is barred unless it has begun here
    */
-  record Purge(DedupKey key, boolean mayBegin) implements Call<Reply.Purged> {
+  record Purge(DedupKey key, @Nullable DedupKey byName, boolean mayBegin)
+      implements Call<Reply.Purged> {
     public Purge(DedupKey key) {
-      this(key, true);
+      this(key, null, true);
     }
   }
 
   /** Looks for earlier sends with these keys, and stores nothing. */
   record FindSends(List<DedupKey> keys) implements Call<Reply.Found> {}
 
-  /** Looks for an earlier purge that has this key or bars it, and purges nothing. */
-  record FindPurge(DedupKey key) implements Call<Reply.Found> {}
+  /** Looks for an earlier purge that has either key or bars it, and purges nothing. */
+  record FindPurge(DedupKey key, @Nullable DedupKey byName) implements Call<Reply.Found> {
+    public FindPurge(DedupKey key) {
+      this(key, null);
+    }
+  }
 
   /**
    * Looks for the first message that a receive's earlier attempts hold, and claims nothing. Those

@@ -38,10 +38,16 @@ final class CallCodec {
           CallHead.write(out, CallKind.FIND_DEAD_LETTER, find.allowance())
               .number(find.idSubject())
               .number(find.idSequence());
-      case Call.Purge purge ->
-          CallHead.write(out, CallKind.PURGE).value(purge.key()).bool(purge.mayBegin());
+      case Call.Purge(var key, var byName, boolean mayBegin) -> {
+        CallHead.write(out, byName == null ? CallKind.PURGE : CallKind.RECORDED_PURGE).value(key);
+        if (byName != null) out.value(byName);
+        out.bool(mayBegin);
+      }
       case Call.FindSends find -> CallHead.write(out, CallKind.FIND_SENDS).list(find.keys());
-      case Call.FindPurge find -> CallHead.write(out, CallKind.FIND_PURGE).value(find.key());
+      case Call.FindPurge(var key, var byName) -> {
+        if (byName == null) CallHead.write(out, CallKind.FIND_PURGE).value(key);
+        else CallHead.write(out, CallKind.FIND_RECORDED_PURGE).value(key).value(byName);
+      }
       case Call.FindClaim find ->
           CallHead.write(out, CallKind.FIND_CLAIM).fixed64(find.attempt()).signed(find.stamp());
       case Call.Crowded crowded -> CallHead.write(out, CallKind.CROWDED).signed(crowded.account());
@@ -100,9 +106,11 @@ final class CallCodec {
       case LIST_MESSAGES -> new Call.ListMessages(in.number(), in.smallNumber(), in.bool());
       case GET -> new Call.Get(in.number(), head.allowance());
       case FIND_DEAD_LETTER -> new Call.FindDeadLetter(in.number(), in.number(), head.allowance());
-      case PURGE -> new Call.Purge(DedupKey.decode(in), in.bool());
+      case PURGE -> new Call.Purge(DedupKey.decode(in), null, in.bool());
+      case RECORDED_PURGE -> new Call.Purge(DedupKey.decode(in), DedupKey.decode(in), in.bool());
       case FIND_SENDS -> new Call.FindSends(in.list(DedupKey::decode));
       case FIND_PURGE -> new Call.FindPurge(DedupKey.decode(in));
+      case FIND_RECORDED_PURGE -> new Call.FindPurge(DedupKey.decode(in), DedupKey.decode(in));
       case FIND_CLAIM -> new Call.FindClaim(head.attempt(), head.stamp());
       case CROWDED -> new Call.Crowded(in.signed());
       case FIND_ARRIVALS -> new Call.FindArrivals(in.number());

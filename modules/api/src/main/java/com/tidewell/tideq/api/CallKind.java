@@ -22,13 +22,20 @@ public enum CallKind {
   FIND_PURGE,
   FIND_CLAIM,
   CROWDED,
-  FIND_ARRIVALS;
+  FIND_ARRIVALS,
+  /** From version 7, the two with a key by name. */
+  RECORDED_PURGE,
+  FIND_RECORDED_PURGE;
 
   static final CallKind[] ALL = values();
 
   /** Whether its shard must know when its request arrived. See {@link CallHead#arrivedMillis}. */
   public boolean isDated() {
-    return this == CHANGE_VISIBILITY || this == PURGE || this == RECEIVE;
+    return this == CHANGE_VISIBILITY || isPurge() || this == RECEIVE;
+  }
+
+  public boolean isPurge() {
+    return this == PURGE || this == RECORDED_PURGE;
   }
 
   /** Whether it carries messages to be stored. */

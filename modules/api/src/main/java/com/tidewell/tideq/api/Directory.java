@@ -106,18 +106,27 @@ public interface Directory {
   record Deletion(long seconds, long signedSeconds) {}
 
   /**
-   * A client's last deletion of a queue of that name, by this node's copy, if it was lately. Such a
-   * name stays free for {@link com.tidewell.tideq.base.CallLimits#PROMPT_MILLIS}.
+   * A client's last deletion of a queue of that name, by this node's copy, if it was lately. In a
+   * cluster of several nodes, such a name stays free for {@link
+   * com.tidewell.tideq.base.CallLimits#PROMPT_MILLIS}.
    */
   @Nullable Deletion lastDeletion(long account, String name);
 
+  /** That of this node's copy. No route that it gives has a higher version. */
+  long revision();
+
+  /** Whether the queue was made after that revision, under a name that was not kept free. */
+  boolean wasReplacedAtOnceSince(Queue queue, long revision);
+
   /**
-   * Whether a purge may have begun on a queue of that name which was deleted lately.
+   * Whether a purge may have begun on a queue of that name which was deleted within a signature's
+   * life. It may also be true of one that has begun on the present queue.
    *
    * @param keyFor gives its key in the queue with that first subject
+   * @param byName see {@link Call.Purge}
    */
   CompletableFuture<Boolean> mayHavePurgedFormer(
-      long account, String name, LongFunction<DedupKey> keyFor);
+      long account, String name, LongFunction<DedupKey> keyFor, @Nullable DedupKey byName);
 
   /**
    * Whether a later attempt at a receive has reached a queue of that name which was deleted lately.

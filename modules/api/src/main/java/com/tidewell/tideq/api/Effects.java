@@ -18,6 +18,7 @@ public final class Effects {
           FIND_DEAD_LETTER,
           FIND_SENDS,
           FIND_PURGE,
+          FIND_RECORDED_PURGE,
           FIND_CLAIM,
           CHECK,
           LIST_REDRIVES ->

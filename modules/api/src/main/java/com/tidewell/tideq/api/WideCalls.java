@@ -126,24 +126,18 @@ public final class WideCalls {
         .thenApply(parts -> parts.stream().reduce(Reply.Counts.NONE, Reply.Counts::plus));
   }
 
+  /** Purges every part, for a call that leaves no record by name. */
+  public static CompletableFuture<Reply.Done> purge(Queues via, Queue queue, DedupKey key) {
+    return purge(via, queue, new Call.Purge(key));
+  }
+
   /**
    * Purges every part. A repeat of a purge that began before a widening keeps to the parts that
-   * there were then, or a late copy of it would take newer sends from the others.
+   * there were then, or a late copy of it would take newer sends from the others. One that may not
+   * begin, and has not on this queue, is refused as MAY_BE_RETRY, and so are its other attempts.
    */
-  public static CompletableFuture<Reply.Done> purge(Queues via, Queue queue, DedupKey key) {
-    return purge(via, queue, key, true);
-  }
-
-  /**
-   * Like {@link #purge}, but unless it has begun on this queue it is refused as MAY_BE_RETRY, and
-   * so are its other attempts.
-   */
-  public static CompletableFuture<Reply.Done> finishPurge(Queues via, Queue queue, DedupKey key) {
-    return purge(via, queue, key, false);
-  }
-
-  private static CompletableFuture<Reply.Done> purge(
-      Queues via, Queue queue, DedupKey key, boolean mayBegin) {
+  public static CompletableFuture<Reply.Done> purge(Queues via, Queue queue, Call.Purge call) {
+    var key = call.key();
     var first = queue.parts().getFirst();
     var widths = queue.formerWidths();
     return all(widths.stream()
@@ -156,7 +150,11 @@ public final class WideCalls {
                   .map(widths::get)
                   .max()
                   .orElse(queue.parts().size());
-          return purge(via, queue, width, new Call.Purge(atWidth(key, width), mayBegin));
+          return purge(
+              via,
+              queue,
+              width,
+              new Call.Purge(atWidth(key, width), call.byName(), call.mayBegin()));
         });
   }
 
@@ -168,7 +166,7 @@ public final class WideCalls {
       Queues via, Queue queue, int width, Call.Purge call) {
     return via.call(queue, queue.parts().getFirst(), call)
         .thenCompose(first ->
-            purgeOthers(via, queue, width, call.key(), first)
+            purgeOthers(via, queue, width, call, first)
                 .thenApply(_ -> {
                   if (first.standing() == Standing.OWN) return new Reply.Done();
                   throw new RefusedException(Refusal.MAY_BE_RETRY);
@@ -181,11 +179,16 @@ public final class WideCalls {
    * The note is a bar on a key of its own.
    */
   private static CompletableFuture<?> purgeOthers(
-      Queues via, Queue queue, int width, DedupKey key, Reply.Purged first) {
+      Queues via, Queue queue, int width, Call.Purge call, Reply.Purged first) {
     if (width == 1 || first.standing() == Standing.BARRED) return CompletableFuture.allOf();
+    if (!AttemptTag.isDoubtful(first.attempt())) {
+      return all(
+          IntStream.range(1, width)
+              .mapToObj(index -> via.call(queue, queue.parts().get(index), inPart(call, index)))
+              .toList());
+    }
     var others = queue.parts().subList(1, width);
-    if (!AttemptTag.isDoubtful(first.attempt()))
-      return onEach(via, queue, others, new Call.Purge(key));
+    var key = call.key();
     var admitted = new DedupKey(key.high() ^ first.attempt(), key.low(), AttemptTag.ANY);
     var whole = new DedupKey(admitted.high(), ~admitted.low(), AttemptTag.ANY);
     var judge = queue.parts().getFirst();
@@ -199,9 +202,19 @@ public final class WideCalls {
       if (first.standing() == Standing.POSSIBLY_OWN_LONG_AGO)
         throw new RefusedException(Refusal.UNAVAILABLE);
       return onEach(via, queue, others, new Call.Purge(admitted))
-          .thenCompose(_ -> via.call(queue, judge, new Call.Purge(whole, /* mayBegin= */ false)))
+          .thenCompose(
+              _ -> via.call(queue, judge, new Call.Purge(whole, null, /* mayBegin= */ false)))
           .thenAccept(_ -> {});
     });
+  }
+
+  /** Each part has a record of its own, since two may share a shard. */
+  private static Call.Purge inPart(Call.Purge call, int index) {
+    var byName = call.byName();
+    return new Call.Purge(
+        call.key(),
+        byName == null ? null : new DedupKey(byName.high(), byName.low() + index, byName.attempt()),
+        /* mayBegin= */ true);
   }
 
   /** Succeeds on every part or fails. The replies are in the order of the parts. */

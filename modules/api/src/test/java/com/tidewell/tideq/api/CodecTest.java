@@ -32,6 +32,8 @@ class CodecTest {
         new Call.Check(),
         new Call.FindSends(List.of(KEY)),
         new Call.FindPurge(KEY),
+        new Call.Purge(KEY, new DedupKey(3, 4, 5), false),
+        new Call.FindPurge(KEY, new DedupKey(3, 4, 5)),
         new Call.FindClaim(-7, 2),
         new Call.Crowded(-1),
         new Call.FindArrivals(4),

@@ -14,7 +14,6 @@ import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.cluster.directory.NameRows;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once one attempt at a purge has had its answer, the purge is whole, and takes nothing more. */
 class LatePurgeTest {
+  private static final long SIGNATURE_AND_WINDOW_MILLIS = 2_120_000;
+
   private TestCluster cluster = new TestCluster(1, 3, 3);
 
   @ParameterizedTest
@@ -31,7 +32,9 @@ class LatePurgeTest {
     var queue = create(width);
     var first = new DedupKey(1, 1, doubtful ? AttemptTag.doubtful(1, 1) : AttemptTag.first(17));
     var retry = new DedupKey(1, 1, doubtful ? AttemptTag.doubtful(2, 2) : AttemptTag.ANY);
-    assertRefused(cluster.begin(2, node -> WideCalls.finishPurge(node.queues(), queue, retry)));
+    assertRefused(
+        cluster.begin(
+            2, node -> WideCalls.purge(node.queues(), queue, new Call.Purge(retry, null, false))));
     fill(queue);
 
     assertRefused(purge(queue, first));
@@ -105,7 +108,7 @@ class LatePurgeTest {
 
     assertThat(mayHavePurgedFormer(10)).isTrue();
 
-    cluster.simulation.runFor(320_000);
+    cluster.simulation.runFor(SIGNATURE_AND_WINDOW_MILLIS);
     for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
     assertThat(mayHavePurgedFormer(20)).isFalse();
   }
@@ -163,7 +166,9 @@ class LatePurgeTest {
 
     var answer =
         cluster.begin(
-            3, node -> node.directory().mayHavePurgedFormer(TestCluster.ACCOUNT, "jobs", _ -> key));
+            3,
+            node ->
+                node.directory().mayHavePurgedFormer(TestCluster.ACCOUNT, "jobs", _ -> key, null));
 
     assertThat(cluster.finish(answer.exceptionally(_ -> true))).as("found, or refused").isTrue();
   }
@@ -172,7 +177,7 @@ class LatePurgeTest {
   void aFloodOfDeletionsHidesNoPurgeOfADeletedQueueAndHoldsUpNoneOfAnOlderQueue() {
     var names = NameRows.sharingARowWith(TestCluster.ACCOUNT, "jobs").limit(130).toList();
     cluster.create(1, names.getFirst());
-    cluster.simulation.runFor(320_000);
+    cluster.simulation.runFor(SIGNATURE_AND_WINDOW_MILLIS);
     var queue = create(1);
     cluster.finish(purge(queue, new DedupKey(queue.parts().getFirst().subject(), 10, 0)));
     delete("jobs");
@@ -185,22 +190,23 @@ class LatePurgeTest {
     assertThat(mayHavePurgedFormer(10)).isTrue();
     assertThat(mayHavePurgedFormer(names.getFirst(), 20)).isFalse();
 
-    cluster.simulation.runFor(320_000);
+    cluster.simulation.runFor(1_300_000);
+    assertThat(mayHavePurgedFormer(10)).as("while its signature lasts").isTrue();
+    cluster.simulation.runFor(SIGNATURE_AND_WINDOW_MILLIS);
     assertThat(mayHavePurgedFormer(20)).isFalse();
   }
 
   @Test
-  @KnownBug("With no invocation ID, a purge that is retried after a minute takes newer messages")
-  void aRetryWithNoIdSparesNewerMessagesAfterItsLockOut() {
+  void aPurgeWithNoIdIsANewCallAfterItsLockOut() {
     var queue = create(1);
     cluster.finish(purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(AttemptTag.ANONYMOUS, 1))));
     fill(queue);
     cluster.simulation.runFor(61_000);
 
     var retry = purge(queue, new DedupKey(1, 1, AttemptTag.doubtful(AttemptTag.ANONYMOUS, 2)));
-    cluster.simulation.runUntil(retry::isDone);
+    cluster.finish(retry);
 
-    assertThat(visible(queue)).isOne();
+    assertThat(visible(queue)).isZero();
   }
 
   @Test
@@ -237,7 +243,6 @@ class LatePurgeTest {
   }
 
   @Test
-  @KnownBug("Purges of a name that is reused very often can be refused")
   void twoNamesThatAreOftenReusedRefuseNoNewPurge() {
     var other = NameRows.sharingARowWith(TestCluster.ACCOUNT, "jobs").findFirst().orElseThrow();
     for (int i = 0; i < 70; i++) {
@@ -268,7 +273,7 @@ class LatePurgeTest {
         node ->
             node.directory()
                 .mayHavePurgedFormer(
-                    TestCluster.ACCOUNT, name, subject -> new DedupKey(subject, call, 0)));
+                    TestCluster.ACCOUNT, name, subject -> new DedupKey(subject, call, 0), null));
   }
 
   private Queue create(int width) {

@@ -18,6 +18,7 @@ import com.tidewell.tideq.api.TenantKey;
 import com.tidewell.tideq.api.WideCalls;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
+import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -374,6 +375,22 @@ class RetriedChangeTest {
   }
 
   @Test
+  void aLoneNodeDoesNotWaitAndKnowsWhichCallsBeganBefore() {
+    var lone = new TestCluster(1, 1, 3);
+    var directory = lone.node(1).backend(0).directory();
+    var first = lone.create(1, "jobs");
+    assertThat(directory.wasReplacedAtOnceSince(first, 0)).isFalse();
+    lone.on(1, node -> node.directory().delete(ACCOUNT, "jobs"));
+    long deletedMillis = lone.simulation.nowMillis();
+
+    var next = lone.create(1, "jobs");
+
+    assertThat(lone.simulation.nowMillis() - deletedMillis).isLessThan(CallLimits.PROMPT_MILLIS);
+    assertThat(directory.wasReplacedAtOnceSince(next, first.version())).isTrue();
+    assertThat(directory.wasReplacedAtOnceSince(next, directory.revision())).isFalse();
+  }
+
+  @Test
   void aPurgeInDoubtTakesNothingFromAnyPartEvenAfterAWidening() {
     cluster.create(1, "jobs");
     var wide = widen(2);
@@ -396,12 +413,21 @@ class RetriedChangeTest {
     cluster.on(1, node -> WideCalls.purge(node.queues(), queue, new DedupKey(1, 1, 0)));
     cluster.send(1, queue, "newer");
 
-    cluster.on(2, node -> WideCalls.finishPurge(node.queues(), queue, new DedupKey(1, 1, 0)));
+    cluster.on(
+        2,
+        node ->
+            WideCalls.purge(
+                node.queues(), queue, new Call.Purge(new DedupKey(1, 1, 0), null, false)));
 
     assertThat(
             cluster.refusal(
                 cluster.begin(
-                    2, node -> WideCalls.finishPurge(node.queues(), queue, new DedupKey(2, 2, 0)))))
+                    2,
+                    node ->
+                        WideCalls.purge(
+                            node.queues(),
+                            queue,
+                            new Call.Purge(new DedupKey(2, 2, 0), null, false)))))
         .isEqualTo(Refusal.MAY_BE_RETRY);
     assertThat(visible(queue)).isEqualTo(1);
   }

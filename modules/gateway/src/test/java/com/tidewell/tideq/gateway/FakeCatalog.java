@@ -81,6 +81,9 @@ final class FakeCatalog implements Directory, Admin {
   /** Whether the table of routes lacks every queue, as it may lack any. */
   boolean lacksRoutes;
 
+  /** Whether deleted names are taken again at once. */
+  boolean isAlone;
+
   boolean ready = true;
   final CompletableFuture<List<Comparison>> verification = new CompletableFuture<>();
 
@@ -180,8 +183,18 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
+  public long revision() {
+    return lastSubject;
+  }
+
+  @Override
+  public boolean wasReplacedAtOnceSince(Queue queue, long revision) {
+    return isAlone && queue.parts().getFirst().subject() > revision;
+  }
+
+  @Override
   public CompletableFuture<Boolean> mayHavePurgedFormer(
-      long account, String name, LongFunction<DedupKey> keyFor) {
+      long account, String name, LongFunction<DedupKey> keyFor, @Nullable DedupKey byName) {
     var key = keyFor.apply(1);
     return completedFuture(
         formerPurges.stream()

@@ -6,8 +6,10 @@ import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
+import com.tidewell.tideq.gateway.settings.SettingsEditor;
 import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -325,6 +327,37 @@ class RetriesTest {
     assertThat(node.shards.calls).isEmpty();
     node.loop.runFor(2_000);
     assertThat(node.call(action, SEND, attempt(BOTO, 1)).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SendMessage", "ReceiveMessage"})
+  void aCallThatBeganOnALoneNodesDeletedQueueDoesNotReachTheNextOne(String action) {
+    node.catalog.isAlone = true;
+    node.catalog.freezeCopy();
+    var _ = node.catalog.delete(FakeCatalog.TENANT.account(), "jobs");
+    var _ =
+        node.catalog.create(FakeCatalog.TENANT.account(), "jobs", SettingsEditor.defaults(false));
+
+    assertThat(node.call(action, SEND, attempt(BOTO, 1)).status()).isEqualTo(503);
+    assertThat(node.call(action, SEND, attempt(BOTO, 1)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aPurgeWithAnIdHasOneKeyInEveryQueueOfItsName() {
+    node.call("PurgeQueue", JOBS, attempt(CPP, 1));
+    node.call("DeleteQueue", JOBS);
+    node.call("CreateQueue", "{'QueueName':'jobs'}");
+    node.call("CreateQueue", "{'QueueName':'other'}");
+    node.call("PurgeQueue", JOBS, attempt(CPP, 2));
+    node.call("PurgeQueue", "{'QueueUrl':'other'}", attempt(CPP, 1));
+    node.call("PurgeQueue", JOBS, NO_ID);
+
+    var hashes =
+        node.shards.callsOf(Call.Purge.class).stream()
+            .map(purge -> Optional.ofNullable(purge.byName()).map(DedupKey::high))
+            .toList();
+    assertThat(hashes.get(1)).isPresent().isEqualTo(hashes.get(0)).isNotEqualTo(hashes.get(2));
+    assertThat(hashes.get(3)).isEmpty();
   }
 
   @Test

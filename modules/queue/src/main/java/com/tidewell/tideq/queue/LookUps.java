@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a part did under a dedup key. The stream answers a known key before it looks at its
@@ -31,6 +32,10 @@ final class LookUps {
 
   static Stream.Key streamKey(DedupKey key) {
     return new Stream.Key(key.high(), key.low(), key.attempt());
+  }
+
+  static Stream.@Nullable Key streamKeyIfAny(@Nullable DedupKey key) {
+    return key == null ? null : streamKey(key);
   }
 
   /** A deleted queue answers only a caller that has no route, and so knows that it is gone. */
@@ -61,6 +66,7 @@ final class LookUps {
                 exchange.subject(),
                 BELOW_EVERY_FENCE,
                 streamKey(call.key()),
+                streamKeyIfAny(call.byName()),
                 /* mayBegin= */ false,
                 Long.MAX_VALUE,
                 deadlineMillis,

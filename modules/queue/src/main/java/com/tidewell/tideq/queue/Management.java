@@ -101,6 +101,7 @@ final class Management {
                 exchange.subject(),
                 exchange.version(),
                 key,
+                LookUps.streamKeyIfAny(call.byName()),
                 call.mayBegin(),
                 exchange.arrivedMillis(),
                 exchange.streamDeadlineMillis(),

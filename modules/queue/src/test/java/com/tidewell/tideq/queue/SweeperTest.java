@@ -108,6 +108,7 @@ class SweeperTest {
                 queue.part.subject(),
                 queue.version,
                 first,
+                null,
                 true,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,

@@ -8,6 +8,7 @@ import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.stream.Stream.Draft;
 import com.tidewell.tideq.stream.Stream.Range;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry in a stream's log. A body always comes last, so it is the tail of its log record. */
 sealed interface Command extends Encodable
@@ -34,7 +35,9 @@ sealed interface Command extends Encodable
     MARK,
     /** From format 5, for a retry under a doubtful ID, whose key is kept for longer. */
     DOUBTFUL_RETRY_APPEND,
-    DOUBTFUL_RETRY_MARK;
+    DOUBTFUL_RETRY_MARK,
+    /** From format 7, for a mark that leaves one of the {@link MarkRecords}. */
+    RECORDED_MARK;
 
     private static final Kind[] ALL = values();
   }
@@ -65,30 +68,51 @@ sealed interface Command extends Encodable
   /**
    * See {@link Stream#mark}.
    *
-   * @param isDoubtfulRetry false in every entry of format 4 or older
+   * @param isDoubtfulRetry false in every entry of format 4 or older, and beside a record
    */
   record Mark(
       long subject,
       long version,
       Stream.Key key,
+      Stream.@Nullable Key byName,
       boolean mayBegin,
       long arrivedMillis,
       boolean isDoubtfulRetry)
       implements Command {
-    Mark(long subject, long version, Stream.Key key, boolean mayBegin, long arrivedMillis) {
+    Mark(
+        long subject,
+        long version,
+        Stream.Key key,
+        Stream.@Nullable Key byName,
+        boolean mayBegin,
+        long arrivedMillis) {
       this(
           subject,
           version,
           key,
+          byName,
           mayBegin,
           arrivedMillis,
-          AttemptTag.isDoubtfulRetry(key.attempt()));
+          byName == null && AttemptTag.isDoubtfulRetry(key.attempt()));
+    }
+
+    static Mark decode(Kind kind, Decoder in) {
+      return new Mark(
+          in.number(),
+          in.number(),
+          Stream.Key.decode(in),
+          kind == Kind.RECORDED_MARK ? Stream.Key.decode(in) : null,
+          in.bool(),
+          in.signed(),
+          kind == Kind.DOUBTFUL_RETRY_MARK);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.choice(isDoubtfulRetry ? Kind.DOUBTFUL_RETRY_MARK : Kind.MARK);
+      if (byName != null) out.choice(Kind.RECORDED_MARK);
+      else out.choice(isDoubtfulRetry ? Kind.DOUBTFUL_RETRY_MARK : Kind.MARK);
       out.number(subject).number(version).value(key);
+      if (byName != null) out.value(byName);
       out.bool(mayBegin).signed(arrivedMillis);
     }
   }
@@ -140,14 +164,7 @@ sealed interface Command extends Encodable
       case APPEND, DOUBTFUL_RETRY_APPEND, PROBE, FORMER_APPEND, FORMER_PROBE ->
           reused.readCommand(kind, in);
       case APPEND_ONCE -> new AppendOnce(in.number(), in.number(), in.number(), Content.decode(in));
-      case MARK, DOUBTFUL_RETRY_MARK ->
-          new Mark(
-              in.number(),
-              in.number(),
-              Stream.Key.decode(in),
-              in.bool(),
-              in.signed(),
-              kind != Kind.MARK);
+      case MARK, DOUBTFUL_RETRY_MARK, RECORDED_MARK -> Mark.decode(kind, in);
       case FORMER_MARK -> new FormerMark(in.number(), in.number(), Stream.Key.decode(in));
       case FENCE -> new Fence(in.number(), in.number());
       case SEAL -> new Seal(in.number());

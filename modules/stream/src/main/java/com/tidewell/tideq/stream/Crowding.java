@@ -55,8 +55,9 @@ final class Crowding {
     if (command instanceof Append append) {
       if (HashCommon.mix(index) % SAMPLED == 0 && isNew)
         budget.countAppends(append.subject, SAMPLED, context.loop().nowMillis());
-    } else if (command instanceof Command.Mark mark && isNew) {
-      budget.countMark(mark.subject(), context.loop().nowMillis());
+    } else if (command instanceof Command.Mark mark) {
+      if (isNew) budget.countMark(mark.subject(), context.loop().nowMillis());
+      if (mark.byName() != null) budget.countRecord(mark.subject(), context.loop().nowMillis());
     }
     if (!budget.isLow()) giveNotice();
   }

@@ -33,8 +33,9 @@ public final class DedupBudget {
   private final long limitBytes;
   private final LongUnaryOperator ownerOfSubject;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final DedupHolders appends = new DedupHolders();
-  private final DedupHolders marks = new DedupHolders();
+  private final DedupHolders appends = new DedupHolders(DedupWindow.RECENT);
+  private final DedupHolders marks = new DedupHolders(DedupWindow.RECENT);
+  private final DedupHolders records = new DedupHolders(DedupWindow.MARK_RECORDS);
 
   /** Each subject is its own owner. */
   public DedupBudget(long limitBytes) {
@@ -73,16 +74,24 @@ public final class DedupBudget {
     marks.add(ownerOfSubject.applyAsLong(subject), KEY_BYTES, nowMillis);
   }
 
+  void countRecord(long subject, long nowMillis) {
+    records.add(ownerOfSubject.applyAsLong(subject), KEY_BYTES, nowMillis);
+  }
+
   /** The level may be another replica's, which holds the same keys. */
   boolean admitsSend(long subject, Level level, long nowMillis) {
     if (level.isLow()) return true;
     long owner = ownerOfSubject.applyAsLong(subject);
-    return level.admitsSend(appends.bytesOf(owner, nowMillis) + marks.bytesOf(owner, nowMillis));
+    return level.admitsSend(appends.bytesOf(owner, nowMillis) + markBytesOf(owner, nowMillis));
   }
 
   /** Only its marks count, so that an owner whose sends are refused can still purge. */
   boolean admitsMark(long subject, Level level, long nowMillis) {
-    return level.admitsMark(marks.bytesOf(ownerOfSubject.applyAsLong(subject), nowMillis));
+    return level.admitsMark(markBytesOf(ownerOfSubject.applyAsLong(subject), nowMillis));
+  }
+
+  private long markBytesOf(long owner, long nowMillis) {
+    return marks.bytesOf(owner, nowMillis) + records.bytesOf(owner, nowMillis);
   }
 
   Share newShare() {

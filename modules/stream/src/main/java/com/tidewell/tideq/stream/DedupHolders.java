@@ -5,20 +5,25 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * The bytes that each owner has added to a node's dedup windows within the last window. The keys
- * themselves do not say whose they are, so those from before a restart or a snapshot are nobody's.
- * Any loop may use it.
+ * The bytes that each owner has added to a node's dedup windows within the last such window. The
+ * keys themselves do not say whose they are, so those from before a restart or a snapshot are
+ * nobody's. Any loop may use it.
  */
 final class DedupHolders {
   private static final int PERIODS = 8;
-  private static final long PERIOD_MILLIS = Stream.DEDUP_WINDOW_MILLIS / (PERIODS - 1);
 
   private record Period(long number, Map<Long, Long> bytesByOwner) {}
 
   private final AtomicReferenceArray<Period> periods = new AtomicReferenceArray<>(PERIODS);
 
+  private final long periodMillis;
+
+  DedupHolders(DedupWindow window) {
+    periodMillis = window.millis / (PERIODS - 1);
+  }
+
   void add(long owner, long bytes, long nowMillis) {
-    long number = Math.floorDiv(nowMillis, PERIOD_MILLIS);
+    long number = Math.floorDiv(nowMillis, periodMillis);
     periods
         .updateAndGet(
             Math.floorMod(number, PERIODS),
@@ -31,7 +36,7 @@ final class DedupHolders {
   }
 
   long bytesOf(long owner, long nowMillis) {
-    long number = Math.floorDiv(nowMillis, PERIOD_MILLIS);
+    long number = Math.floorDiv(nowMillis, periodMillis);
     long bytes = 0;
     for (int i = 0; i < PERIODS; i++) {
       var period = periods.get(i);

@@ -1,6 +1,6 @@
 package com.tidewell.tideq.stream;
 
-/** The two tables of dedup keys that a stream has. */
+/** The tables of dedup keys that a stream has. */
 enum DedupWindow {
   /** Every key. */
   RECENT(0, Stream.DEDUP_WINDOW_MILLIS, Integer.MAX_VALUE),
@@ -8,7 +8,10 @@ enum DedupWindow {
    * The keys of calls that their clients have retried. The attempt that a retry replaced may still
    * be on its way, for as long as its signature lasts: 30 minutes, if its clock is 15 ahead.
    */
-  RETRIED(1, Stream.DEDUP_WINDOW_MILLIS + 1_800_000, 16_384);
+  RETRIED(1, Stream.DEDUP_WINDOW_MILLIS + 1_800_000, 16_384),
+
+  /** The {@link MarkRecords}, which last as long. Only the node's budget bounds their number. */
+  MARK_RECORDS(2, RETRIED.millis, Integer.MAX_VALUE);
 
   /** In the keys of its rows. */
   final int id;

@@ -119,13 +119,16 @@ public final class ReplicatedStream implements Stream {
       long subject,
       long version,
       Key key,
+      @Nullable Key byName,
       boolean mayBegin,
       long arrivedMillis,
       long deadlineMillis,
       Consumer<StreamOutcome> done) {
     if (crowding.hasRoomForMarks(subject)) {
       submit(
-          new Command.Mark(subject, version, key, mayBegin, arrivedMillis), deadlineMillis, done);
+          new Command.Mark(subject, version, key, byName, mayBegin, arrivedMillis),
+          deadlineMillis,
+          done);
     } else {
       context.loop().execute(() -> done.accept(BUSY));
     }

@@ -168,6 +168,8 @@ public interface Stream {
    * doubtful key is refused during the {@linkplain AttemptTag#lockOutSeconds lock-out} that follows
    * another mark with its hash. After a refusal, the call's other attempts are refused too.
    *
+   * @param byName the call's key in any subject. It is kept for 35 minutes, during which the call
+   *     makes no other mark. Null if the call has no ID, or the cluster's version is not current.
    * @param mayBegin if not, it is refused unless an earlier attempt has made the mark
    * @param arrivedMillis the earliest that its request can have reached the cluster
    */
@@ -175,6 +177,7 @@ public interface Stream {
       long subject,
       long version,
       Key key,
+      @Nullable Key byName,
       boolean mayBegin,
       long arrivedMillis,
       long deadlineMillis,

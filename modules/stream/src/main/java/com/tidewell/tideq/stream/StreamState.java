@@ -22,6 +22,7 @@ final class StreamState {
   private final DedupTable dedup;
   private final RetriedKeys retried;
   private final Marks marks;
+  private final MarkRecords records;
   private final MessageIndex.ReleaseListener dropBodies;
   private final Prefetcher prefetcher;
 
@@ -48,6 +49,7 @@ final class StreamState {
     this.dedup = dedup;
     retried = new RetriedKeys(dedup.sibling(table, DedupWindow.RETRIED));
     marks = new Marks(dedup);
+    records = new MarkRecords(dedup.sibling(table, DedupWindow.MARK_RECORDS));
     prefetcher = new Prefetcher(index, bodies, dedup);
     var row = table.get(RowKind.RELIED_ON.key());
     reliedOn = row == null ? 0 : new Decoder(row).number();
@@ -69,13 +71,14 @@ final class StreamState {
   }
 
   boolean hasKeys() {
-    return !dedup.isEmpty() || !retried.table().isEmpty();
+    return !dedup.isEmpty() || !retried.table().isEmpty() || !records.table().isEmpty();
   }
 
   /** Frees the memory of the dedup keys. */
   void close() {
     dedup.close();
     retried.table().close();
+    records.table().close();
   }
 
   Marks marks() {
@@ -94,6 +97,7 @@ final class StreamState {
   @Nullable StreamOutcome apply(Command command, long timeMillis, long address, int length) {
     dedup.expire(timeMillis);
     retried.table().expire(timeMillis);
+    records.table().expire(timeMillis);
     return switch (command) {
       case Append append -> appendUnlessRetried(append, timeMillis, address, length);
       case Command.AppendOnce append -> appendOnce(append, timeMillis, address, length);
@@ -131,6 +135,7 @@ final class StreamState {
     index.save();
     dedup.save();
     retried.table().save();
+    records.table().save();
     if (reliedOn != savedReliedOn) table.put(RowKind.RELIED_ON.key(), numberRow(reliedOn));
     savedReliedOn = reliedOn;
   }
@@ -140,18 +145,29 @@ final class StreamState {
     if (retry != null) return retry;
     if (retried.isBarred(mark.subject(), mark.key(), timeMillis)) return Refused.LOCKED_OUT;
     var subject = index.subject(mark.subject());
+    var byName = mark.byName();
+    boolean isRecorded = byName != null && records.has(byName, timeMillis);
     var obstacle =
-        retried.isOvertaken(DedupTable.Use.MARK, mark.subject(), mark.key(), timeMillis)
+        isRecorded
+                || retried.isOvertaken(DedupTable.Use.MARK, mark.subject(), mark.key(), timeMillis)
             ? Refused.LOCKED_OUT
             : obstacle(subject, mark.version());
     var outcome = marks.apply(mark, subject.last, obstacle, timeMillis);
+    if (byName == null) keepIfRetried(mark, outcome, timeMillis);
+    else if (obstacle == null) records.add(byName, timeMillis);
+    return outcome;
+  }
+
+  /**
+   * Before format 7, only the marks of retries were kept for longer, and only while there was room.
+   */
+  private void keepIfRetried(Command.Mark mark, StreamOutcome outcome, long timeMillis) {
     if (mark.isDoubtfulRetry() && (outcome == Refused.LOCKED_OUT || outcome instanceof Done))
       retried.keepInDoubt(DedupTable.Use.MARK, mark.subject(), mark.key(), timeMillis);
-    if (mark.key().attempt() != AttemptTag.RETRY) return outcome;
+    if (mark.key().attempt() != AttemptTag.RETRY) return;
     if (outcome == Refused.LOCKED_OUT) retried.bar(mark.subject(), mark.key(), timeMillis);
     else if (outcome instanceof Done done)
       retried.keep(DedupTable.Use.MARK, mark.subject(), mark.key(), done.sequence(), timeMillis);
-    return outcome;
   }
 
   private @Nullable StreamOutcome appendUnlessRetried(

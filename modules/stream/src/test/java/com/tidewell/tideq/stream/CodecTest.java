@@ -38,7 +38,8 @@ class CodecTest {
     var commands =
         List.of(
             new Command.AppendOnce(a, b, c, content),
-            new Command.Mark(a, b, key, true, a),
+            new Command.Mark(a, b, key, null, true, a),
+            new Command.Mark(a, b, key, new Stream.Key(c, a, key.attempt()), false, a),
             new Command.FormerMark(a, b, key),
             new Command.Fence(a, b),
             new Command.Seal(a),

@@ -277,6 +277,7 @@ class SharedKeyTest {
             .execute(() ->
                 cluster
                     .on(leader)
-                    .mark(ORDERS, 1, key, mayBegin, arrivedMillis, Replica.NO_DEADLINE, done)));
+                    .mark(
+                        ORDERS, 1, key, null, mayBegin, arrivedMillis, Replica.NO_DEADLINE, done)));
   }
 }

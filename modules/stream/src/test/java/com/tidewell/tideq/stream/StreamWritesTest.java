@@ -321,7 +321,8 @@ class StreamWritesTest {
     return cluster.call(
         cluster.leader(),
         (stream, done) ->
-            stream.mark(ORDERS, version, message(name).key(), true, 0, Replica.NO_DEADLINE, done));
+            stream.mark(
+                ORDERS, version, message(name).key(), null, true, 0, Replica.NO_DEADLINE, done));
   }
 
   private List<StreamOutcome> move(long source, long... numbers) {

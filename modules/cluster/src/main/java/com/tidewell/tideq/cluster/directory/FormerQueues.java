@@ -14,15 +14,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the shards of deleted queues, from one loop, whether a call has been there. */
 final class FormerQueues {
   private static final long BRIEF_MILLIS = 1_000;
-  private static final Reply NO_PURGE = new Reply.Found(List.of(Reply.Found.NOTHING));
   private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
-
-  /** How many of a name's last queues a receive asks, which bounds the work that it makes. */
-  private static final int ASKED_FOR_A_RETRY = 8;
 
   /** Each is a write that no tenant is charged for, and a producer may send on for minutes. */
   private static final int MOST_ASKING_FOR_SENDS = 8;
@@ -34,38 +31,23 @@ final class FormerQueues {
     this.router = router;
   }
 
-  /**
-   * Gives false only if no deleted queue has the mark. One whose shard was lost cannot say.
-   *
-   * @param needed those that must answer. The others matter only if a clock is wrong, and are not
-   *     waited for long.
-   */
+  /** Gives false only if no deleted queue has the mark. One whose shard was lost cannot say. */
   void findPurge(
       Job<Boolean> job,
       List<FormerQueue> former,
-      List<FormerQueue> needed,
-      LongFunction<DedupKey> keyFor) {
-    record LookUp(Part part, Call.FindPurge call, boolean isNeeded) {}
+      LongFunction<DedupKey> keyFor,
+      @Nullable DedupKey byName) {
+    record LookUp(Part part, Call.FindPurge call) {}
     var lookUps = new ArrayList<LookUp>();
     for (var queue : former) {
       var key = keyFor.apply(queue.first().subject());
       for (int width : queue.widths())
         lookUps.add(
-            new LookUp(
-                queue.first(),
-                new Call.FindPurge(WideCalls.atWidth(key, width)),
-                needed.contains(queue)));
+            new LookUp(queue.first(), new Call.FindPurge(WideCalls.atWidth(key, width), byName)));
     }
     Gather.<LookUp, Reply>all(
         lookUps,
-        (each, done) ->
-            router.call(
-                each.part,
-                0,
-                each.call,
-                each.isNeeded ? Job.PATIENCE_MILLIS : BRIEF_MILLIS,
-                reply ->
-                    done.accept(each.isNeeded || reply instanceof Reply.Found ? reply : NO_PURGE)),
+        (each, done) -> router.call(each.part, 0, each.call, Job.PATIENCE_MILLIS, done),
         replies -> {
           if (replies.stream()
               .anyMatch(
@@ -83,7 +65,7 @@ final class FormerQueues {
       List<FormerQueue> former, LongUnaryOperator attemptFor, long stamp) {
     var parts =
         former.reversed().stream()
-            .limit(ASKED_FOR_A_RETRY)
+            .limit(NoteRow.LAST_OF_A_NAME)
             .map(FormerQueue::first)
             .filter(part -> !router.hasStalled(part))
             .toList();

@@ -11,7 +11,9 @@ import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +31,15 @@ final class NoteRow {
   /** Stands for the revision of the row's last write, as a writer cannot know its own. */
   static final long THIS_REVISION = 0;
 
+  /** So many of a name's last queues keep their notes, and are asked about receives and sends. */
+  static final int LAST_OF_A_NAME = 8;
+
   private static final int MOST_NAMES = 128;
 
-  /** A name stays free for 3 s after each deletion, so 106 of them span a dedup window. */
+  /**
+   * Only the notes from before version 7 can be so many, as they cannot be {@linkplain #merge
+   * merged}. A name then stayed free for 3 s, so the oldest is past the 315 s that it was kept for.
+   */
   private static final int MOST_YOUNG_OF_A_NAME = 110;
 
   /**
@@ -40,7 +48,7 @@ final class NoteRow {
    */
   private static final int MOST_REPEATS = 8;
 
-  /** Whether a write, of which a node's wall clock said that second, may be of the last 315 s. */
+  /** Whether a write, of which a node's wall clock said that second, may still matter. */
   @FunctionalInterface
   interface Youth {
     boolean test(long revision, long seconds);
@@ -178,6 +186,24 @@ final class NoteRow {
     if (forgotten != null && !youth.test(forgotten.revision, forgotten.seconds)) forgotten = null;
   }
 
+  /**
+   * Drops the older notes of a name that a newer one on the same shard can speak for. So a name
+   * takes a few places however often it is deleted.
+   *
+   * @param isRecordedByName whether all that queue's purges left their records under its name
+   */
+  void merge(long nameHash, Predicate<FormerQueue> isRecordedByName) {
+    var shards = new HashSet<Integer>();
+    int newer = 0;
+    for (var each = notes.reversed().iterator(); each.hasNext(); ) {
+      var note = each.next();
+      if (note.deleted == null || note.call.hash() != nameHash) continue;
+      boolean isSpokenFor = !shards.add(note.deleted.first().shard());
+      if (newer++ >= LAST_OF_A_NAME && isSpokenFor && isRecordedByName.test(note.deleted))
+        each.remove();
+    }
+  }
+
   /** The notes of calls and those of deleted names each have their own room. */
   void add(Note added, int mostCalls, Youth youth) {
     notes.add(added);
@@ -194,7 +220,6 @@ final class NoteRow {
             .thenComparingInt(note -> Math.max(spared, byKind.count(note.kind())));
     var dropped = Collections.max(rivals.subList(0, rivals.size() - 1), order);
     notes.remove(dropped);
-    // To a node that has just started all seem young, but the oldest of so many cannot be.
     if (!dropped.isOfYoungDeletion(youth) || byKind.count(dropped.kind()) > MOST_YOUNG_OF_A_NAME)
       return;
     if (forgotten == null) forgotten = new Forgotten(dropped.account, false, 0, 0);

@@ -58,6 +58,10 @@ final class QueueCalls {
     return recent.lastDeletion(name);
   }
 
+  boolean keepsNamesFree() {
+    return recent.keepsNamesFree();
+  }
+
   List<FormerQueue> possibleFormerQueues(QueueName name) {
     return recent.possibleFormerQueues(name);
   }

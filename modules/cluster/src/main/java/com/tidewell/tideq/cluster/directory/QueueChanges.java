@@ -79,8 +79,8 @@ final class QueueChanges {
   }
 
   /**
-   * A name stays free for a while after a deletion, so that a call which arrived before that can be
-   * told by its age, and kept from the new queue.
+   * A name may {@linkplain RecentCalls#keepsNamesFree stay free} for a while after a deletion, so
+   * that a call which arrived before that is kept from the new queue.
    */
   private void create(
       Job<Queue> job,
@@ -101,14 +101,14 @@ final class QueueChanges {
       adopt(job, entry.queue(), checkExisting);
     } else if (!hasRoomForQueue(name.account())) {
       job.refuse(Refusal.TOO_MANY_QUEUES);
-    } else if (deletion != null && !deletion.equals(waitedOut)) {
+    } else if (deletion != null && !deletion.equals(waitedOut) && recent.keepsNamesFree()) {
       loop.schedule(
           CallLimits.PROMPT_MILLIS,
           () -> job.resume(() -> create(job, name, settings, checkExisting, attempt, deletion)));
     } else {
       place(
           job,
-          name.account(),
+          name,
           settings.width(),
           parts -> {
             var queue = newQueue(name, parts, settings);
@@ -153,11 +153,16 @@ final class QueueChanges {
     link(job, existing);
   }
 
-  /** Chooses a new queue's parts. Each will leave a marker on disk for good. */
-  private void place(Job<Queue> job, long account, int width, Consumer<List<Part>> next) {
-    picker.extend(
+  /**
+   * Chooses a new queue's parts. Each will leave a marker on disk for good. It begins where the
+   * name's last queue did, since its purges must ask that shard.
+   */
+  private void place(Job<Queue> job, QueueName name, int width, Consumer<List<Part>> next) {
+    long account = name.account();
+    var former = recent.possibleFormerQueues(name);
+    picker.begin(
         job,
-        List.of(),
+        former.isEmpty() ? ShardPicker.ANY : former.getLast().first().shard(),
         width,
         parts -> {
           var markers = catalog.tables().markers.get(account);

@@ -111,13 +111,25 @@ record QueueDirectory(
   }
 
   @Override
+  public long revision() {
+    return catalog.revision();
+  }
+
+  @Override
+  public boolean wasReplacedAtOnceSince(Queue queue, long revision) {
+    return QueueEntry.revisionOf(queue.parts().getFirst().subject()) > revision
+        && calls.lastDeletion(QueueName.of(queue)) != null
+        && !calls.keepsNamesFree();
+  }
+
+  @Override
   public CompletableFuture<Boolean> mayHavePurgedFormer(
-      long account, String name, LongFunction<DedupKey> keyFor) {
+      long account, String name, LongFunction<DedupKey> keyFor, @Nullable DedupKey byName) {
     var key = new QueueName(account, name);
     var queues = calls.possibleFormerQueues(key);
     if (calls.mayHaveForgottenFormer(key)) return CompletableFuture.completedFuture(true);
     if (queues.isEmpty()) return CompletableFuture.completedFuture(false);
-    return start(job -> former.findPurge(job, queues, calls.formerQueues(key), keyFor));
+    return start(job -> former.findPurge(job, queues, keyFor, byName));
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.Directory.Deletion;
+import com.tidewell.tideq.api.Member;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
@@ -47,6 +48,9 @@ public final class RecentCalls {
 
   private final Catalog catalog;
   private final Shelf shelf;
+
+  /** The queues that were made after this revision have known only the current version. */
+  private long currentSince = Long.MAX_VALUE;
 
   public RecentCalls(Loop loop, Catalog catalog) {
     this(loop, catalog, CHANGES);
@@ -154,6 +158,18 @@ public final class RecentCalls {
         .orElse(null);
   }
 
+  /**
+   * Whether a deleted name is kept free, so that a call which has waited unread in some node can be
+   * told by its age. A lone node cannot have slept through the deletion, and needs no such wait.
+   */
+  boolean keepsNamesFree() {
+    return !catalog.version().isCurrent()
+        || catalog.topology().members().stream()
+                .filter(node -> node.role() != Member.Role.REMOVED)
+                .count()
+            > 1;
+  }
+
   /** The queues of that name that may have been deleted within a dedup window. */
   List<FormerQueue> formerQueues(QueueName name) {
     return formerQueues(name, note -> note.isOfYoungDeletion(this::mayBeYoung));
@@ -171,14 +187,13 @@ public final class RecentCalls {
         .toList();
   }
 
-  /** Whether {@link #formerQueues} may lack one that came before the name's present queue. */
+  /**
+   * Whether {@link #possibleFormerQueues} may lack one that came before the name's present queue.
+   */
   boolean mayHaveForgottenFormer(QueueName name) {
-    if (!read(rowOf(hashOf(name))).mayHaveForgotten(name.account(), this::mayBeYoung)) return false;
+    if (!read(rowOf(hashOf(name))).mayHaveForgotten(name.account(), inReach())) return false;
     var entry = catalog.tables().queues.get(name);
-    return entry == null
-        || mayBeYoung(
-            QueueEntry.revisionOf(entry.queue().parts().getFirst().subject()),
-            entry.queue().createdSeconds());
+    return entry == null || isInReach(entry.queue().createdSeconds());
   }
 
   /** The wall clock only bounds the doubt of a node that has just started. */
@@ -186,7 +201,11 @@ public final class RecentCalls {
     return isInReach(seconds) && catalog.ages().mayBeYoung(revision, loop.nowMillis());
   }
 
-  /** A dedup window, if two clocks are as wrong as signatures allow. */
+  private NoteRow.Youth inReach() {
+    return (_, seconds) -> isInReach(seconds);
+  }
+
+  /** A signature's life and a dedup window, by the clock that signatures are checked against. */
   private boolean isInReach(long seconds) {
     return loop.wallMillis() / 1000 - seconds <= AttemptTag.LOCK_OUT_SECONDS + KEPT_SECONDS;
   }
@@ -210,17 +229,23 @@ public final class RecentCalls {
   }
 
   private List<Edit> add(List<Note> notes) {
+    if (catalog.version().isCurrent()) currentSince = Math.min(currentSince, catalog.revision());
     long oldestSeconds = loop.wallMillis() / 1000 - KEPT_SECONDS;
     var changed = new TreeMap<Integer, NoteRow>();
     for (var note : notes) {
       var row = changed.computeIfAbsent(rowOf(note.call().hash()), this::read);
-      row.expire(oldestSeconds, this::mayBeYoung);
-      row.add(note, shelf.notesPerRow, this::mayBeYoung);
+      row.expire(oldestSeconds, inReach());
+      if (note.deleted() != null) row.merge(note.call().hash(), this::isRecordedByName);
+      row.add(note, shelf.notesPerRow, inReach());
     }
     return rows.putAll(Maps.transformValues(changed, NoteRow::encode));
   }
 
-  /** Clones share even a trusted ID, but one call makes no first attempts in two seconds. */
+  private boolean isRecordedByName(FormerQueue queue) {
+    return QueueEntry.revisionOf(queue.first().subject()) > currentSince;
+  }
+
+  /** A client may reuse even a trusted ID, but one call makes no first attempts in two seconds. */
   private Stream<Note> withId(CallStamp call) {
     return withHash(call.hash())
         .filter(note ->

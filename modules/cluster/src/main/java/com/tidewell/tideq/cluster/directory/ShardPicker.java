@@ -32,6 +32,9 @@ import java.util.stream.IntStream;
  * goes where its queue has least: first by shard, then by leading node.
  */
 final class ShardPicker {
+  /** Stands for no preference among the shards. */
+  static final int ANY = -1;
+
   private static final int CHOICES = 4;
   private static final long SERVED_MILLIS = 500;
 
@@ -62,7 +65,14 @@ final class ShardPicker {
   /** Adds parts, which have no subjects yet, until there are {@code width}. */
   void extend(Job<?> job, List<Part> parts, int width, Consumer<List<Part>> next) {
     if (parts.size() >= width) next.accept(parts);
-    else new Search(job, parts, width, next).round(0);
+    else new Search(job, parts, width, ANY, next).round(0);
+  }
+
+  /** Chooses all parts of a new queue. The first goes to that shard if it is serving. */
+  void begin(Job<?> job, int preferred, int width, Consumer<List<Part>> next) {
+    if (preferred == ANY) extend(job, List.of(), width, next);
+    else
+      new Search(job, List.of(), 1, preferred, first -> extend(job, first, width, next)).round(0);
   }
 
   /** Tries shards for all of one queue's missing parts at once, and more with each round. */
@@ -70,6 +80,7 @@ final class ShardPicker {
     private final Job<?> job;
     private final List<Part> parts;
     private final int width;
+    private final int preferred;
     private final Consumer<List<Part>> next;
 
     /** How many parts each shard gets if it answers. */
@@ -78,7 +89,8 @@ final class ShardPicker {
     private final Set<Integer> serving = new HashSet<>();
     private final Set<Integer> silent = new HashSet<>();
 
-    Search(Job<?> job, List<Part> parts, int width, Consumer<List<Part>> next) {
+    Search(Job<?> job, List<Part> parts, int width, int preferred, Consumer<List<Part>> next) {
+      this.preferred = preferred;
       this.job = job;
       this.parts = new ArrayList<>(parts);
       this.width = width;
@@ -94,7 +106,8 @@ final class ShardPicker {
 
       var planned = new ArrayList<>(parts);
       while (planned.size() < width && silent.size() < shards) {
-        int shard = candidate(planned, silent::contains);
+        int shard =
+            preferred != ANY && spares == 0 ? preferred : candidate(planned, silent::contains);
         // A shard that is only slow is better than a second part on one.
         if (!overdue.isEmpty() && planned.stream().anyMatch(part -> part.shard() == shard)) break;
         planned.add(new Part(shard, QueueEntry.THIS_REVISION));

@@ -202,7 +202,7 @@ final class PendingCall implements Calls.Ticket {
     int waitMillis = waitLeftMillis(nowMillis);
     if (kind == CallKind.RECEIVE && (attempts > 0 || waitMillis != fullWaitMillis))
       CallHead.again(encoded, keyBytes, waitMillis, attempts > 0);
-    if (kind == CallKind.PURGE)
+    if (kind.isPurge())
       CallHead.date(encoded, keyBytes, lead.streamMillis + arrivedMillis - lead.heardMillis);
     else if (kind.isDated()) CallHead.date(encoded, keyBytes, clock.shared(arrivedMillis));
     attempts++;

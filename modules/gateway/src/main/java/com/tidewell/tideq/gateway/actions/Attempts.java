@@ -13,13 +13,26 @@ final class Attempts {
   /** The route of the latest call that writes, or of the first that is in doubt. */
   private @Nullable Queue route;
 
+  /** A revision of the catalog from no later than the request's start. */
+  private long sinceRevision;
+
   private boolean partDone;
   private boolean inDoubt;
 
   void reset() {
     route = null;
+    sinceRevision = Long.MAX_VALUE;
     partDone = false;
     inDoubt = false;
+  }
+
+  /** Call it before a step that may have to look for another route. */
+  void beganAt(long revision) {
+    sinceRevision = Math.min(sinceRevision, revision);
+  }
+
+  long sinceRevision() {
+    return sinceRevision;
   }
 
   boolean areInDoubt() {

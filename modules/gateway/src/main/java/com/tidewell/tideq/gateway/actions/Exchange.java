@@ -168,9 +168,11 @@ public final class Exchange implements Queues, Encodable, Prefetchable {
   }
 
   boolean mayBeOlderThan(Queue queue) {
-    return isHeldUp()
-        && !onlyLooks()
-        && context.backend().directory().lastDeletion(queue.account(), queue.name()) != null;
+    var directory = context.backend().directory();
+    return !onlyLooks()
+        && (isHeldUp()
+            ? directory.lastDeletion(queue.account(), queue.name()) != null
+            : directory.wasReplacedAtOnceSince(queue, attempts.sinceRevision()));
   }
 
   private boolean isHeldUp() {

@@ -253,6 +253,7 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
     }
     try {
       var name = QueueName.of(queue());
+      exchange().attempts().beganAt(route().version());
       follow(name, Routes.resume(exchange(), name, type.permission, this::runStep, failure));
     } catch (RuntimeException e) {
       end(e, true);

@@ -3,6 +3,7 @@ package com.tidewell.tideq.gateway.actions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Creating, finding, purging and deleting a queue. */
 final class QueueActions {
@@ -91,11 +93,12 @@ final class QueueActions {
     LongFunction<DedupKey> keyFor =
         subject -> exchange.context().keys().purge(subject, exchange.invocation());
     var key = keyFor.apply(queue.parts().getFirst().subject());
-    return mayHaveMetFormerQueue(exchange, queue, key, keyFor)
-        .thenCompose(met ->
-            met
-                ? WideCalls.finishPurge(exchange, queue, key)
-                : WideCalls.purge(exchange, queue, key))
+    var byName =
+        exchange.invocation().hasId() && exchange.context().backend().version().isCurrent()
+            ? exchange.context().keys().purgeByName(queue, exchange.invocation())
+            : null;
+    return mayHaveMetFormerQueue(exchange, queue, key, keyFor, byName)
+        .thenCompose(met -> WideCalls.purge(exchange, queue, new Call.Purge(key, byName, !met)))
         .thenApply(_ -> Result.NONE)
         .exceptionallyCompose(failure ->
             Refusals.is(failure, Refusal.MAY_BE_RETRY)
@@ -117,7 +120,11 @@ final class QueueActions {
 
   /** Whether another attempt may have gone to a queue of this name whose keys died with it. */
   private static CompletableFuture<Boolean> mayHaveMetFormerQueue(
-      Exchange exchange, Queue queue, DedupKey key, LongFunction<DedupKey> keyFor) {
+      Exchange exchange,
+      Queue queue,
+      DedupKey key,
+      LongFunction<DedupKey> keyFor,
+      @Nullable DedupKey byName) {
     var call = exchange.invocation();
     var deletion = exchange.directory().lastDeletion(queue.account(), queue.name());
     if (deletion != null
@@ -131,7 +138,7 @@ final class QueueActions {
         return completedFuture(true);
     }
     // A first attempt may have been overtaken, and any clock may be wrong. The former queues know.
-    return exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor);
+    return exchange.directory().mayHavePurgedFormer(queue.account(), queue.name(), keyFor, byName);
   }
 
   /** With nothing to purge, it does not matter whether the call is new. */

@@ -72,6 +72,7 @@ final class Routes {
   private static <T> CompletableFuture<T> run(
       Exchange exchange, QueueName name, OnRoute<T> step, int tries) {
     exchange.checkPrefix(name);
+    exchange.attempts().beganAt(exchange.context().backend().directory().revision());
     var known = exchange.knownQueue(name);
     var outcome =
         known != null

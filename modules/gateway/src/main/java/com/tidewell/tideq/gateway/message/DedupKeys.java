@@ -28,7 +28,8 @@ public final class DedupKeys {
     UNNAMED_RECEIVE,
     GROUP,
     MOVE_TASK,
-    CHANGE
+    CHANGE,
+    PURGE_BY_NAME
   }
 
   private final Hmac mac;
@@ -82,6 +83,14 @@ public final class DedupKeys {
   /** An account's purges with no ID all have one hash, and so lock each other out. */
   public DedupKey purge(long firstSubject, Invocation invocation) {
     start(Purpose.PURGE, firstSubject, invocation, true);
+    var key = new SendKey();
+    finish(invocation.purgeTag(), key);
+    return key.toRecord();
+  }
+
+  /** For a purge with an ID. It is the same in every queue of that name. */
+  public DedupKey purgeByName(Queue queue, Invocation invocation) {
+    start(Purpose.PURGE_BY_NAME, queue.account(), invocation, true).text(queue.name());
     var key = new SendKey();
     finish(invocation.purgeTag(), key);
     return key.toRecord();

@@ -122,7 +122,7 @@ public final class Invocation {
         isSlowToRetry ? AttemptTag.ANONYMOUS_AND_SLOW : AttemptTag.ANONYMOUS, request);
   }
 
-  boolean hasId() {
+  public boolean hasId() {
     return !id.isEmpty();
   }
 
