@@ -192,6 +192,11 @@ public final class Node {
     catalog.revocations().whenRemoved(task);
   }
 
+  /** Runs the task on the first loop, once this node knows that the catalog has forgotten it. */
+  public void whenForgotten(Runnable task) {
+    catalog.revocations().whenForgotten(task);
+  }
+
   /**
    * While this is set, no lead is steered to this node, and it stands last in elections. It keeps
    * the leads that it has, and takes those that no other node can.

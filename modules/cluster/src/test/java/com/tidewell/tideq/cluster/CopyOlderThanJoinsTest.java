@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.base.Ports;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -55,16 +54,6 @@ class CopyOlderThanJoinsTest {
     cluster.on(3, node -> node.admin().acceptLoss(Admin.CATALOG, Set.of(1, 2, 4)));
 
     assertThat(queues()).map(Queue::name).containsExactly("older");
-  }
-
-  @Test
-  @KnownBug("accept-loss catalog forgets nodes that no running node has heard of")
-  void aSilentNodeThatNobodyHasHeardOfIsNotForgotten() {
-    cluster.kill(4);
-    cluster.start(1, 2, 3);
-    cluster.simulation.runFor(20_000);
-
-    assertThatThrownBy(() -> acceptLoss(3)).hasMessageContaining("[4]");
   }
 
   /** It is called by node 4, but gets nothing of that node's copy. */

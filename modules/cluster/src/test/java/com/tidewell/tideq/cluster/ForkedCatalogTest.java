@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.Tenant;
+import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Ports;
+import com.tidewell.tideq.cluster.catalog.RawWrites;
 import com.tidewell.tideq.cluster.placement.Groups;
+import com.tidewell.tideq.raft.Replica;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -58,6 +62,36 @@ class ForkedCatalogTest {
     cluster.simulation.runFor(3_000);
 
     assertThat(queuesAfterTheLoss()).containsExactly(first, second);
+  }
+
+  @Test
+  void tailThatRewroteEveryKeyInDisputeDisplacesNothingEither() {
+    var tenant = new Tenant("acme", ACCOUNT);
+    cluster.simulation.runFor(1_000);
+    others.forEach(id -> cluster.starve(id, Groups.CATALOG));
+    propose(survivor, RawWrites.of(tenant, first.version(), 40));
+    cluster.kill(survivor);
+    cluster.simulation.runFor(100);
+    cluster.feedAll();
+    var suspended = tenant.with(Tenant.State.SUSPENDED);
+    propose(cluster.leader(Admin.CATALOG), RawWrites.of(suspended, first.version(), 1));
+    cluster.simulation.runFor(1_000);
+    others.forEach(cluster::wipe);
+    cluster.start(survivor);
+    cluster.simulation.runFor(3_000);
+
+    assertThat(queuesAfterTheLoss()).containsExactly(first);
+    assertThat(cluster.node(4).backend(1).tenants().withAccount(ACCOUNT)).isEqualTo(suspended);
+  }
+
+  private void propose(int leader, List<Encodable> commands) {
+    var replica = cluster.node(leader).replicas().get(Groups.CATALOG);
+    cluster
+        .node(leader)
+        .backend(0)
+        .loop()
+        .execute(() -> commands.forEach(each -> replica.propose(each, Replica.NO_DEADLINE, null)));
+    cluster.simulation.runFor(200);
   }
 
   private List<Queue> queuesAfterTheLoss() {

@@ -14,7 +14,7 @@ final class HeldOrders {
   static final int ACCEPT_LOSS = 4;
   static final int DELETE_LOST = 7;
   static final int SPARE_BODIES = 13;
-  static final int RECOMMEND = 20;
+  static final int RECOMMEND = 30;
 
   private final List<Runnable> held = new ArrayList<>();
   private int sender;

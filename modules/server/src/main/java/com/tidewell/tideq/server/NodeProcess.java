@@ -18,6 +18,10 @@ import org.slf4j.LoggerFactory;
 /** The node that a process runs, from its start to its stop. */
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final String REMOVED =
+      "has been removed from the cluster, and serves no more. To use this machine again, make a new node with 'tideq join'.";
+  private static final String FORGOTTEN =
+      "is unknown to the catalog, which was restored from a copy older than this node. It may have the only copies of messages, so it stops and keeps its data. See 'A node that the catalog has forgotten' in docs/cluster.md.";
   private static final long HAND_OVER_SECONDS = 5;
 
   /** With the other waits, under the 30 s that the systemd unit allows. */
@@ -30,7 +34,7 @@ public final class NodeProcess {
   private final HeapCeiling heapCeiling;
   private final NodeServer server;
   private final Node node;
-  private final CompletableFuture<Boolean> removed = new CompletableFuture<>();
+  private final CompletableFuture<String> dismissed = new CompletableFuture<>();
   private @Nullable Channel clientListener;
   private boolean stopping;
 
@@ -83,26 +87,24 @@ public final class NodeProcess {
     var process = new NodeProcess(config, nodeDir);
     var calm = new CompletableFuture<Boolean>();
     process.node.afterFirstRush(() -> calm.complete(true));
-    process.node.whenRemoved(() -> process.removed.complete(true));
-    var rush = CompletableFuture.anyOf(calm, process.removed);
+    process.node.whenRemoved(() -> process.dismissed.complete(REMOVED));
+    process.node.whenForgotten(() -> process.dismissed.complete(FORGOTTEN));
+    var rush = CompletableFuture.anyOf(calm, process.dismissed);
     new WarmUp(config, nodeDir, process.node).run(rush);
     rush.join();
     return process;
   }
 
   public synchronized void serveClients() throws IOException {
-    if (stopping || removed.isDone()) return;
+    if (stopping || dismissed.isDone()) return;
     clientListener = server.serveClients();
     HeapWarmer.ofThisProcess().ifPresent(HeapWarmer::followCollections);
     server.tls().followRenewals();
   }
 
-  /** Returns only if this node learns that it has been removed, which it then logs. */
+  /** Returns only if this node learns that it has been removed or forgotten, which it then logs. */
   public void awaitRemoval() {
-    removed.join();
-    LOG.error(
-        "Node {} has been removed from the cluster, and serves no more. To use this machine again, make a new node with 'tideq join'.",
-        config.id());
+    LOG.error("Node {} {}", config.id(), dismissed.join());
   }
 
   /** Lets the process end without failing a call. Nothing needs saving: every start recovers. */

@@ -104,7 +104,11 @@ public final class Admission implements Greeter {
 
       @Override
       public boolean isStale() {
-        return theirs.youAreRemoved || isRemoved(peer) || isRemoved(self) || meeting.isStale();
+        return theirs.youAreRemoved
+            || isRemoved(peer)
+            || isRemoved(self)
+            || (known != null && known.isForgotten())
+            || meeting.isStale();
       }
     };
   }

@@ -51,9 +51,35 @@ sealed interface Answer extends Encodable {
    * @param reloadAt 0, or the revision at which a reload of everything began
    * @param complete whether nothing newer was left out. Only then is the copy whole as of {@code
    *     through}: a page lacks the keys that were changed again after it.
+   * @param position as in {@link CopyStamp}, if it is complete
    */
-  record Changes(long since, long reloadAt, long through, boolean complete, List<Entry> entries)
-      implements Answer {}
+  record Changes(
+      long since,
+      long reloadAt,
+      long through,
+      boolean complete,
+      List<Entry> entries,
+      LogPosition position)
+      implements Answer {
+    Changes(long since, long reloadAt, long through, boolean complete, List<Entry> entries) {
+      this(since, reloadAt, through, complete, entries, LogPosition.UNKNOWN);
+    }
+
+    Changes at(LogPosition known) {
+      return new Changes(since, reloadAt, through, complete, entries, known);
+    }
+
+    CopyStamp stamp() {
+      return new CopyStamp(through, position);
+    }
+
+    private static Changes decode(Decoder in) {
+      return new Changes(in.number(), in.number(), in.number(), in.bool(), in.list(Entry::decode));
+    }
+  }
+
+  /** To a {@link Question.OfMember}: this later catalog does not list the asker. */
+  record Forgotten() implements Answer {}
 
   /**
    * This node cannot help now.
@@ -70,9 +96,12 @@ sealed interface Answer extends Encodable {
           out.u8(1).number(confirmed.revision).choice(confirmed.outcome).value(time);
       case Outdated _ -> out.u8(4);
       case Changes changes -> {
-        out.u8(2).number(changes.since).number(changes.reloadAt).number(changes.through);
+        out.u8(changes.position.isKnown() ? 20 : 2);
+        out.number(changes.since).number(changes.reloadAt).number(changes.through);
         out.bool(changes.complete).list(changes.entries);
+        if (changes.position.isKnown()) out.value(changes.position);
       }
+      case Forgotten _ -> out.u8(21);
       case Elsewhere elsewhere -> out.u8(3).list(elsewhere.replicas).number(elsewhere.copyRevision);
     }
   }
@@ -81,8 +110,9 @@ sealed interface Answer extends Encodable {
     return switch (in.u8()) {
       case 1 ->
           new Timed(new Confirmed(in.number(), in.choice(Outcome.values())), LogTime.decode(in));
-      case 2 ->
-          new Changes(in.number(), in.number(), in.number(), in.bool(), in.list(Entry::decode));
+      case 2 -> Changes.decode(in);
+      case 20 -> Changes.decode(in).at(LogPosition.decode(in));
+      case 21 -> new Forgotten();
       case 3 -> new Elsewhere(in.list(Member::decode), in.number());
       case 4 -> new Outdated();
       default -> throw new MalformedException("unknown catalog answer");

@@ -2,7 +2,6 @@ package com.tidewell.tideq.cluster.catalog;
 
 import com.google.common.collect.Lists;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.cluster.rpc.Exchange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +21,7 @@ final class Borrowing {
   /** A dump from here on has nothing but changes. */
   private static final Bytes PAST_ALL_KEYS = Bytes.wrap(new byte[] {(byte) 0xFF});
 
-  private final Exchange exchange;
+  private final Enrolment enrolment;
   private final CatalogCopy copy;
   private final long maxBytes;
   private final Runnable filled;
@@ -31,9 +30,9 @@ final class Borrowing {
   /** What differs waits on the heap. Beyond the budget it is left to the feed. */
   private boolean tooLarge;
 
-  Borrowing(Exchange exchange, CatalogCopy copy, long maxBytes, Runnable filled) {
+  Borrowing(Enrolment enrolment, CatalogCopy copy, long maxBytes, Runnable filled) {
     this.maxBytes = maxBytes;
-    this.exchange = exchange;
+    this.enrolment = enrolment;
     this.copy = copy;
     this.filled = filled;
   }
@@ -70,9 +69,8 @@ final class Borrowing {
     }
 
     void fetch(Bytes afterKey) {
-      exchange.ask(
+      enrolment.ask(
           lender,
-          Contact.METHOD,
           new Question.Dump(afterKey, revision),
           PAGE_MILLIS,
           answer -> {
@@ -84,7 +82,10 @@ final class Borrowing {
     }
 
     private boolean fits(Answer.Changes page) {
-      return page.through() >= revision && isUnchanged() && copy.isOlderThan(page.through());
+      return page.through() >= revision
+          && isUnchanged()
+          && copy.isOlderThan(page.through())
+          && !page.stamp().isSupersededBy(copy.stamp());
     }
 
     private boolean isUnchanged() {
@@ -107,7 +108,7 @@ final class Borrowing {
       if (busy) {
         fetch(page.entries().getLast().key());
       } else if (!tooLarge) {
-        copy.levelWith(revision, Lists.transform(differences, this::latestOf));
+        copy.levelWith(page.stamp(), Lists.transform(differences, this::latestOf));
         filled.run();
       }
     }

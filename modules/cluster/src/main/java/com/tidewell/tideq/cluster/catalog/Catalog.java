@@ -57,6 +57,7 @@ public final class Catalog {
   private final Revocations revocations;
   private final int self;
   private final Exchange exchange;
+  private final Enrolment enrolment;
   private final Contact contact;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Deadlines deadlines;
@@ -93,11 +94,15 @@ public final class Catalog {
     revocations = new Revocations(self, home, tables, topology);
     budget = new CatalogBudget(peers.self(), sizes.budgetBytes(), tables, topology);
     exchange = new Exchange(home, peers, Ports.CATALOG, topology);
+    boolean isFounder = founders.stream().anyMatch(founder -> founder.id() == self);
+    enrolment =
+        new Enrolment(
+            self, isFounder, exchange, tables, version, revocations::learnOfBeingForgotten);
     contact =
         new Contact(
             peers.self(),
             home,
-            exchange,
+            enrolment,
             topology,
             new Contact.Listener() {
               @Override
@@ -125,7 +130,7 @@ public final class Catalog {
     copy().load();
     var borrowing =
         new Borrowing(
-            exchange,
+            enrolment,
             copy(),
             sizes.budgetBytes(),
             () -> {
@@ -327,21 +332,47 @@ public final class Catalog {
     copy().raiseLossNumber(number, durable);
   }
 
-  /** Not null if this node leads a catalog whose loss was accepted. Call it on the home loop. */
+  /** Call it on the home loop. */
+  public CopyStamp copyStamp() {
+    return copy().stamp();
+  }
+
+  /** As {@link Replica#acceptLoss}, for this node's replica. Call it on the home loop. */
+  public boolean acceptLoss(long losses) {
+    return server != null && version.isCurrent() && server.acceptLoss(losses);
+  }
+
+  /**
+   * Not null if this node leads a catalog whose loss was accepted, and may write what mends it.
+   * Call it on the home loop.
+   */
   public @Nullable Restoration restoration() {
-    return server != null && server.replica().isLeader() && server.awaitsRestoration()
+    return server != null && server.canRestore() && version.isCurrent()
         ? new Restoration(exchange, server)
         : null;
   }
 
   private void handle(int from, Question question, Consumer<Answer> answer) {
-    if (question instanceof Question.Dump dump) {
+    if (question instanceof Question.OfMember asked) {
+      handle(
+          from,
+          asked.question(),
+          given -> answer.accept(forgets(from, asked, given) ? new Answer.Forgotten() : given));
+    } else if (question instanceof Question.Dump dump) {
       answer.accept(copy().dump(dump));
     } else if (server == null) {
       answer.accept(elsewhere());
     } else {
       server.handle(from, question, answer);
     }
+  }
+
+  /** Whether those changes lead to a catalog that is later than the node's join, and lacks it. */
+  private boolean forgets(int node, Question.OfMember asked, Answer answer) {
+    if (!(answer instanceof Answer.Changes page)) return false;
+    if (asked.question() instanceof Question.Dump)
+      return page.through() >= asked.listedAt() && topology.member(node) == null;
+    return server != null && server.hasForgotten(node, asked.listedAt());
   }
 
   private void measure() {

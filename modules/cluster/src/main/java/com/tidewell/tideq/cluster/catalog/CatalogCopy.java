@@ -45,6 +45,9 @@ final class CatalogCopy {
   /** Whether the copy is exactly the catalog as of {@link #saved}, and not between two pages. */
   private boolean whole;
 
+  /** As in {@link CopyStamp}. It stays while nothing changes, since an earlier one proves more. */
+  private LogPosition logPosition = LogPosition.UNKNOWN;
+
   /** The latest revision at which the copy was whole. The tables never show less. */
   private volatile long wholeThrough;
 
@@ -99,6 +102,7 @@ final class CatalogCopy {
       var in = new Decoder(stored);
       saved = in.number();
       whole = in.bool();
+      if (in.remaining() > 0) logPosition = LogPosition.decode(in);
     }
     entries.scanFrom(
         Bytes.EMPTY,
@@ -182,13 +186,14 @@ final class CatalogCopy {
     return differences;
   }
 
-  /** Takes all the differences from a whole copy at that revision. It ends any reload. */
-  void levelWith(long revision, List<List<Entry>> differences) {
+  /** Takes all the differences from a whole copy with that stamp. It ends any reload. */
+  void levelWith(CopyStamp lender, List<List<Entry>> differences) {
+    long revision = lender.revision();
     unseen.clear();
     reloadAt = 0;
     differences.forEach(some -> take(new Answer.Changes(saved, 0, saved, false, some)));
     accessChanged = true;
-    take(new Answer.Changes(saved, 0, revision, true, List.of()));
+    take(new Answer.Changes(saved, 0, revision, true, List.of(), lender.position()));
     recent.startAt(revision);
   }
 
@@ -210,6 +215,10 @@ final class CatalogCopy {
     return whole ? saved : 0;
   }
 
+  CopyStamp stamp() {
+    return whole ? new CopyStamp(saved, logPosition) : CopyStamp.NONE;
+  }
+
   /**
    * What has changed since the asker's last page, and then a page of entries in the order of their
    * keys, which is empty after the last. Its revision is 0 if this copy cannot give both.
@@ -228,7 +237,7 @@ final class CatalogCopy {
         });
     boolean last = page.isEmpty();
     page.addAll(0, changed);
-    return new Answer.Changes(0, 0, wholeRevision(), last, page);
+    return new Answer.Changes(0, 0, wholeRevision(), last, page, stamp().position());
   }
 
   Question.Poll nextPoll(boolean park) {
@@ -251,8 +260,10 @@ final class CatalogCopy {
       reloadAt = 0;
     }
     cursor = page.through();
-    if (changed.isEmpty() && cursor == saved && (whole || !page.complete())) return;
-    store(new Answer.Changes(saved, 0, reloadAt == 0 ? cursor : saved, page.complete(), changed));
+    boolean isStamped = logPosition.isKnown() || !page.position().isKnown();
+    if (changed.isEmpty() && cursor == saved && ((whole && isStamped) || !page.complete())) return;
+    long through = reloadAt == 0 ? cursor : saved;
+    store(new Answer.Changes(saved, 0, through, page.complete(), changed, page.position()));
   }
 
   private void store(Answer.Changes record) {
@@ -287,7 +298,10 @@ final class CatalogCopy {
     changeCount++;
     saved = changes.through();
     whole = changes.complete();
-    position.put(POSITION_KEY, new Encoder(10).number(saved).bool(whole).toBytes());
+    logPosition = changes.position();
+    var out = new Encoder(32).number(saved).bool(whole);
+    if (logPosition.isKnown()) out.value(logPosition);
+    position.put(POSITION_KEY, out.toBytes());
     settle();
   }
 

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.cluster.placement.Groups;
 import com.tidewell.tideq.raft.Epoch;
 import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.StateMachine;
@@ -47,6 +48,9 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   private static final Comparator<Stamp> BY_REVISION =
       Comparator.comparingLong(Stamp::revision).thenComparing(Stamp::key);
 
+  /** Empty: they only give the forms of entries. */
+  private final Tables tables = new Tables();
+
   private final Executor steps;
   private TreeSet<Stamp> byRevision = new TreeSet<>(BY_REVISION);
   private TreeSet<Stamp> removals = new TreeSet<>(BY_REVISION);
@@ -63,6 +67,9 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
   /** No later write gets a revision below this, so a restored catalog repeats no subject. */
   private long epochStart;
 
+  /** Null unless a loss is still to be mended, and the state is that of its survivor's log. */
+  private Command.@Nullable Survived survived;
+
   /** Holds what has been read of a snapshot that is not loaded yet. */
   private @Nullable CatalogMachine prepared;
 
@@ -77,6 +84,15 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   long losses() {
     return losses;
+  }
+
+  Command.@Nullable Survived survived() {
+    return survived;
+  }
+
+  /** Whether the node has joined, or is a founder whose role has changed. */
+  boolean lists(int node) {
+    return find(tables.members.remove(node).key()) != null;
   }
 
   long revision() {
@@ -113,6 +129,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     horizon = read.horizon;
     losses = read.losses;
     epochStart = read.epochStart;
+    survived = read.survived;
   }
 
   /** Returns the key at which to go on, or null at the end. */
@@ -132,6 +149,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
             horizon = in.number();
             losses = in.number();
             epochStart = in.remaining() == 0 ? 0 : in.number();
+            survived = in.remaining() == 0 ? null : Command.Survived.decode(in);
           } else {
             index(null, Entry.decode(in));
           }
@@ -157,6 +175,8 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
       case Command.Write write -> write(write);
       case Command.Restore restore -> outcome(restore(restore));
       case Command.Leap leap -> outcome(leap(leap));
+      case Command.Survived survivor -> outcome(note(survivor));
+      case Command.Resume resume -> outcome(resume(resume));
       case Command.Reopen reopen -> outcome(reopen(reopen));
     };
   }
@@ -217,6 +237,7 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   private boolean restore(Command.Restore restore) {
     if (restore.losses() <= losses) return false;
+    survived = null;
     var last = restore.entries().isEmpty() ? null : restore.entries().getLast().key();
     var replaced = new ArrayList<Bytes>();
     pages()
@@ -233,53 +254,60 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
     return true;
   }
 
-  /**
-   * Whether a page of a copy's dump can be this catalog's past. A write that was never committed
-   * takes a revision here that the lost majority gave to another.
-   */
-  boolean follows(Bytes afterKey, Answer.Changes page) {
-    if (horizon > page.through()) return true;
-    var theirs = new TreeMap<Bytes, Entry>();
-    page.entries().forEach(entry -> theirs.put(entry.key(), entry));
-    var last = page.complete() ? null : theirs.lastKey();
-    var forked = new ArrayList<Entry>();
-    pages()
-        .scanFrom(
-            afterKey,
-            (key, value) -> {
-              if (last != null && key.compareTo(last) > 0) return false;
-              if (key.equals(afterKey) || key.equals(POSITION_KEY)) return true;
-              var own = Entry.decode(new Decoder(value));
-              var copied = theirs.remove(key);
-              boolean agrees = own.isRemoval() ? copied == null : own.equals(copied);
-              if (!agrees && own.revision() <= page.through()) forked.add(own);
-              return forked.isEmpty();
-            });
-    return forked.isEmpty() && theirs.isEmpty();
-  }
-
   /** Only a restoration that has not ended leaves entries that are newer than the catalog. */
   boolean isHalfRestored() {
     return !byRevision.isEmpty() && byRevision.last().revision() > revision;
   }
 
+  /** After a loss that was never mended, the state is no longer that of the survivor's log. */
+  private boolean note(Command.Survived survivor) {
+    if (survivor.end().losses() > losses) return false;
+    survived = survivor;
+    return true;
+  }
+
   /**
-   * The survivor of an earlier acceptance may have gone on alone, from the same revision or from
-   * its time of day, and its copy must not look newer. So each number of a loss leaps once more,
-   * which allows for clocks that are 19 hours apart.
+   * The survivor of an earlier acceptance may have gone on alone, from the same revision or in an
+   * epoch of its own. So each number of a loss leaps once more.
    */
-  static Command.Reopen reopening(long losses, long newestKnown, long wallMillis) {
-    long byClock = new Epoch(wallMillis, 0).skipFrom(0, BITS_PER_MILLI);
-    return new Command.Reopen(losses, Math.max(newestKnown, byClock - LEAP) + (losses - 1) * LEAP);
+  private boolean resume(Command.Resume resume) {
+    if (resume.losses() <= losses) return false;
+    long gapFrom = hasUnrecordedGap() ? 0 : resume.confirmed();
+    var unconfirmed =
+        List.copyOf(byRevision.tailSet(new Stamp(resume.confirmed() + 1, Bytes.EMPTY)));
+    long newest = Math.max(resume.newestKnown(), epochStart);
+    leapBeyond(resume.losses(), newest, resume.losses() * LEAP);
+
+    var gap = tables.gaps.put(revision, gapFrom);
+    store(new Entry(gap.key(), revision, gap.value()));
+    // A pending change takes its version and its new subjects from its entry's revision.
+    for (var stamp : unconfirmed) {
+      var entry = stored(stamp.key());
+      if (!entry.isRemoval() && tables.queues.holds(entry))
+        store(new Entry(entry.key(), ++revision, entry.value()));
+    }
+    horizon = revision;
+    return true;
+  }
+
+  /** Whether an earlier release has accepted a loss, which left no row in {@link Tables#gaps}. */
+  private boolean hasUnrecordedGap() {
+    boolean hasHadLoss = losses > 0 || find(tables.eras.remove(Groups.CATALOG).key()) != null;
+    return hasHadLoss && byRevision.stream().noneMatch(stamp -> tables.gaps.holdsKey(stamp.key()));
   }
 
   private boolean reopen(Command.Reopen reopen) {
     if (reopen.losses() <= losses) return false;
-    losses = reopen.losses();
-    long newest = Math.max(revision, reopen.newestKnown());
-    revision = Math.max(newest, byRevision.isEmpty() ? 0 : byRevision.last().revision()) + LEAP;
-    horizon = revision;
+    leapBeyond(reopen.losses(), reopen.newestKnown(), LEAP);
     return true;
+  }
+
+  private void leapBeyond(long mendedLosses, long newestKnown, long leap) {
+    losses = mendedLosses;
+    survived = null;
+    long newest = Math.max(revision, newestKnown);
+    revision = Math.max(newest, byRevision.isEmpty() ? 0 : byRevision.last().revision()) + leap;
+    horizon = revision;
   }
 
   /** A backup's own cluster may have gone on after it, as a lost catalog may have. */
@@ -295,15 +323,9 @@ final class CatalogMachine implements StateMachine<Outcomes<Answer.Confirmed>> {
 
   @Override
   public void save() {
-    pages()
-        .put(
-            POSITION_KEY,
-            new Encoder(20)
-                .number(revision)
-                .number(horizon)
-                .number(losses)
-                .number(epochStart)
-                .toBytes());
+    var out = new Encoder(20).number(revision).number(horizon).number(losses).number(epochStart);
+    if (survived != null) survived.encodeFields(out);
+    pages().put(POSITION_KEY, out.toBytes());
   }
 
   /**

@@ -1,6 +1,5 @@
 package com.tidewell.tideq.cluster.catalog;
 
-import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.GroupHost;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** This node's replica of the catalog, and what it answers to other nodes. */
 final class CatalogServer {
@@ -33,6 +33,12 @@ final class CatalogServer {
 
   private long announcedRevision;
 
+  /** What this replica had as it accepted a loss, until that is in its log. */
+  private Command.@Nullable Survived unrecorded;
+
+  /** The term in which to propose that, or 0 once it has been. */
+  private long unrecordedTerm;
+
   CatalogServer(GroupHost host, int pageBytes, Supplier<Answer> elsewhere) {
     this.pageBytes = pageBytes;
     this.loop = host.loop();
@@ -47,6 +53,7 @@ final class CatalogServer {
 
   void start() {
     replica.onApplied(this::announce);
+    replica.onLeaderChange(this::recordSurvival);
   }
 
   Replica<Outcomes<Answer.Confirmed>> replica() {
@@ -61,17 +68,45 @@ final class CatalogServer {
     return machine.revision();
   }
 
-  long wallMillis() {
-    return loop.wallMillis();
-  }
-
   /** From an accepted loss until the catalog has been restored, it answers nobody. */
   boolean awaitsRestoration() {
     return replica.lossesAccepted() > machine.losses();
   }
 
-  boolean follows(Bytes afterKey, Answer.Changes page) {
-    return machine.follows(afterKey, page);
+  /** See {@link Replica#acceptLoss}. */
+  boolean acceptLoss(long losses) {
+    var status = replica.status();
+    var end = new LogPosition(status.lastTerm(), status.lastIndex());
+    long committedRevision = machine.revision();
+    if (!replica.acceptLoss(losses)) return false;
+    unrecorded = new Command.Survived(end, committedRevision);
+    unrecordedTerm = replica.status().term();
+    return true;
+  }
+
+  /** Whether it leads a catalog whose restoration can begin. */
+  boolean canRestore() {
+    return replica.isLeader() && awaitsRestoration() && unrecorded == null;
+  }
+
+  /** If this fails, the best copy is taken, as if it were ahead of the survivor's log. */
+  private void recordSurvival() {
+    var survived = unrecorded;
+    if (survived == null || unrecordedTerm == 0 || !replica.isLeader()) return;
+    boolean isFirstToLead = replica.status().term() == unrecordedTerm;
+    unrecordedTerm = 0;
+    if (isFirstToLead)
+      replica.propose(survived, Replica.NO_DEADLINE, Outcomes.ofOne(_ -> unrecorded = null));
+    else unrecorded = null;
+  }
+
+  Command.@Nullable Survived survived() {
+    return machine.survived();
+  }
+
+  /** Whether the catalog has gone past that revision without a row for the node. */
+  boolean hasForgotten(int node, long listedAt) {
+    return machine.revision() >= listedAt && !machine.lists(node);
   }
 
   boolean isHalfRestored() {
@@ -92,7 +127,8 @@ final class CatalogServer {
                       : elsewhere.get()));
       case Question.Change change -> submit(change, answer);
       case Question.Poll poll -> poll(from, new Parked(poll, answer));
-      case Question.Dump _ -> throw Invariant.broken("a dump is the copy's to answer");
+      case Question.Dump _, Question.OfMember _ ->
+          throw Invariant.broken("the question is not for a replica");
     }
   }
 
@@ -157,8 +193,18 @@ final class CatalogServer {
     boolean level =
         machine.revision() == asked.poll.since() && machine.revision() >= asked.poll.reloadAt();
     boolean useful = hasNews(asked.poll) || (level && replica.leader() != 0);
-    asked.answer.accept(
-        useful && !wouldFollowLoss() ? machine.changes(asked.poll, pageBytes) : elsewhere.get());
+    asked.answer.accept(useful && !wouldFollowLoss() ? changes(asked.poll) : elsewhere.get());
+  }
+
+  /**
+   * The term is the replica's and not the entry's. An entry can commit in a later term than its
+   * own, and a log of a term between the two may lack it.
+   */
+  private Answer.Changes changes(Question.Poll poll) {
+    var page = machine.changes(poll, pageBytes);
+    return page.complete() && replica.version().isCurrent()
+        ? page.at(new LogPosition(replica.status().term(), replica.appliedIndex()))
+        : page;
   }
 
   private void catchUp(Runnable step) {

@@ -31,8 +31,45 @@ sealed interface Command extends Encodable {
    */
   record Restore(long losses, Bytes afterKey, List<Entry> entries) implements Command {}
 
-  /** Ends a restoration, far beyond any revision that was lost. Every copy then reloads. */
+  /** How earlier releases ended a restoration. It is only read. */
   record Reopen(long losses, long newestKnown) implements Command {}
+
+  /**
+   * What a survivor had as its loss was accepted.
+   *
+   * @param end of its log
+   * @param committedRevision the latest that it knew to be committed
+   */
+  record Survived(LogPosition end, long committedRevision) implements Command {
+    /** Whether that log has all that the copy shows, or belongs to a history that has ended it. */
+    boolean holds(CopyStamp copy) {
+      var position = copy.position();
+      return (position.isKnown() && end.isAtOrAfter(position))
+          || (copy.revision() <= committedRevision && position.losses() <= end.losses());
+    }
+
+    /** The latest revision that is surely committed, given a copy that it {@link #holds}. */
+    long confirmedBy(CopyStamp copy) {
+      boolean isOfItsHistory = copy.position().losses() == end.losses();
+      return Math.max(committedRevision, isOfItsHistory ? copy.revision() : 0);
+    }
+
+    static Survived decode(Decoder in) {
+      return new Survived(LogPosition.decode(in), in.number());
+    }
+
+    void encodeFields(Encoder out) {
+      out.value(end).number(committedRevision);
+    }
+  }
+
+  /**
+   * Ends a restoration, far beyond any revision that was lost. Every copy then reloads.
+   *
+   * @param confirmed a later revision may stand for another write in the history that was lost
+   * @param newestKnown the highest revision of any copy
+   */
+  record Resume(long losses, long confirmed, long newestKnown) implements Command {}
 
   /** Goes on far beyond a backup's revision, unless the catalog is there already. */
   record Leap(long backupRevision) implements Command {}
@@ -43,6 +80,9 @@ sealed interface Command extends Encodable {
       case Write write -> write.encodeFields(out.u8(8));
       case Restore restore ->
           out.u8(2).number(restore.losses).bytes(restore.afterKey).list(restore.entries);
+      case Survived survived -> survived.encodeFields(out.u8(20));
+      case Resume resume ->
+          out.u8(21).number(resume.losses).number(resume.confirmed).number(resume.newestKnown);
       case Leap leap -> out.u8(4).number(leap.backupRevision);
       case Reopen reopen -> out.u8(3).number(reopen.losses).number(reopen.newestKnown);
     }
@@ -55,6 +95,8 @@ sealed interface Command extends Encodable {
       case 3 -> new Reopen(in.number(), in.number());
       case 4 -> new Leap(in.number());
       case 8 -> Write.decode(in);
+      case 20 -> Survived.decode(in);
+      case 21 -> new Resume(in.number(), in.number(), in.number());
       default -> throw new MalformedException("unknown catalog command");
     };
   }

@@ -39,7 +39,7 @@ final class Contact {
 
   private final int self;
   private final Loop loop;
-  private final Exchange exchange;
+  private final Enrolment enrolment;
   private final Topology topology;
   private final Listener listener;
   private final ArrayDeque<Integer> untried = new ArrayDeque<>();
@@ -57,10 +57,10 @@ final class Contact {
 
   private long failedMillis;
 
-  Contact(int self, Loop loop, Exchange exchange, Topology topology, Listener listener) {
+  Contact(int self, Loop loop, Enrolment enrolment, Topology topology, Listener listener) {
     this.self = self;
     this.loop = loop;
-    this.exchange = exchange;
+    this.enrolment = enrolment;
     this.topology = topology;
     this.listener = listener;
   }
@@ -87,9 +87,8 @@ final class Contact {
               });
         };
     var timer = loop.schedule(patienceMillis, giveUp);
-    exchange.ask(
+    enrolment.ask(
         asked,
-        METHOD,
         question,
         Math.max(patienceMillis, LONGEST_MILLIS),
         answer -> {

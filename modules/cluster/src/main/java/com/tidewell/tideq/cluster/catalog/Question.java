@@ -38,6 +38,11 @@ sealed interface Question extends Encodable {
     }
   }
 
+  /**
+   * A poll or a dump from a node whose copy lists it as of that revision. See {@link Enrolment}.
+   */
+  record OfMember(long listedAt, Question question) implements Question {}
+
   @Override
   default void encode(Encoder out) {
     switch (this) {
@@ -45,6 +50,7 @@ sealed interface Question extends Encodable {
       case Write write -> write.command.encodeFields(out.u8(2).value(write.deadline));
       case Poll poll -> out.u8(3).number(poll.since).number(poll.reloadAt).bool(poll.park);
       case Leap leap -> out.u8(5).number(leap.command.backupRevision()).value(leap.deadline);
+      case OfMember asked -> out.u8(20).number(asked.listedAt).value(asked.question);
       case Dump dump -> out.u8(4).bytes(dump.afterKey).number(dump.since);
     }
   }
@@ -59,6 +65,7 @@ sealed interface Question extends Encodable {
       case 5 -> new Leap(new Command.Leap(in.number()), LogTime.decode(in));
       case 3 -> new Poll(in.number(), in.number(), in.bool());
       case 4 -> new Dump(in.bytes(), in.number());
+      case 20 -> new OfMember(in.number(), decode(in));
       default -> throw new MalformedException("unknown catalog question");
     };
   }

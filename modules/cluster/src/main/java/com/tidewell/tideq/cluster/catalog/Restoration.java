@@ -6,13 +6,27 @@ import com.tidewell.tideq.raft.Outcomes;
 import com.tidewell.tideq.raft.Proposal;
 import com.tidewell.tideq.raft.Replica;
 import java.util.ArrayList;
-import java.util.function.Consumer;
+import java.util.Collection;
+import java.util.SortedMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a catalog whose loss was accepted up to the newest copy that any node has, and reopens it.
- * Nodes have acted on what their copies show: going back would make them drop replicas in use.
+ * Reopens a catalog whose loss was accepted. Nodes have acted on what their copies show, and going
+ * back would make them drop replicas in use.
+ *
+ * <ol>
+ *   <li>The survivor commits its whole log, whose tail the lost majority may have overruled. It
+ *       then records where that log ended: {@link Command.Survived}. It answers nobody.
+ *   <li>It is kept if an election would have preferred that log to the best copy. Otherwise the
+ *       copy replaces it, a page at a time: {@link Command.Restore}.
+ *   <li>It goes on far beyond every lost revision: {@link Command.Resume}.
+ * </ol>
+ *
+ * <p>Invariant: the reopened catalog has all that the best copy has, and gives no queue a subject
+ * or a version that the lost majority can have given to another. Any leader can begin steps 2 and 3
+ * again, since they depend only on the replicated state and on the copies.
  */
 public final class Restoration {
   private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
@@ -31,80 +45,59 @@ public final class Restoration {
     losses = server.replica().lossesAccepted();
   }
 
-  /** That of the catalog as it has survived, or 0 if a broken restoration has left a mixture. */
-  public long ownRevision() {
-    return server.isHalfRestored() ? 0 : server.revision();
-  }
+  /**
+   * Runs {@code done} whether or not it succeeds. It does nothing if the result would be empty,
+   * since every node would drop its replicas.
+   *
+   * @param copies by node, of those that answer
+   * @param expected copies that the result must be as good as, though their nodes may be silent
+   */
+  public void run(
+      SortedMap<Integer, CopyStamp> copies, Collection<CopyStamp> expected, Runnable done) {
+    int donor = CopyStamp.bestOf(copies);
+    var best = copies.getOrDefault(donor, CopyStamp.NONE);
+    long newest = copies.values().stream().mapToLong(CopyStamp::revision).max().orElse(0);
+    var survived = server.survived();
+    boolean keeps =
+        donor == 0
+            ? server.revision() > 0 && !server.isHalfRestored()
+            : survived != null && survived.holds(best);
+    Predicate<CopyStamp> isMet =
+        copy -> best.covers(copy) || (keeps && survived != null && survived.holds(copy));
 
-  /** Runs {@code done} whether or not it succeeds. A broken restoration can be begun again. */
-  public void run(int donor, long donorRevision, Runnable done) {
-    LOG.warn(
-        "Restoring the catalog, which is at revision {}; node {} has {}",
-        server.revision(),
-        donor,
-        donorRevision);
-    // An older copy is better than a mixture, in which entries name others that are not there.
-    if (donorRevision > ownRevision()) {
-      copyAfter(Bytes.EMPTY, donor, donorRevision, done);
-    } else if (donorRevision > 0) {
-      compareAfter(Bytes.EMPTY, donor, donorRevision, done);
+    if ((donor == 0 && !keeps) || !expected.stream().allMatch(isMet)) {
+      done.run();
+    } else if (keeps) {
+      LOG.warn("Reopening the catalog from its survivor, at revision {}", server.revision());
+      long confirmed = survived == null ? 0 : survived.confirmedBy(best);
+      propose(new Command.Resume(losses, confirmed, newest), done, done);
     } else {
-      reopen(ownRevision(), done);
+      LOG.warn("Restoring the catalog from node {}, at revision {}", donor, best.revision());
+      var resume = new Command.Resume(losses, best.revision(), newest);
+      copyAfter(Bytes.EMPTY, donor, best.revision(), () -> propose(resume, done, done), done);
     }
   }
 
-  /** What has survived is kept only if it goes on from the copy. */
-  private void compareAfter(Bytes key, int donor, long revision, Runnable done) {
-    fetchAfter(
-        key,
-        donor,
-        revision,
-        done,
-        page -> {
-          if (!server.follows(key, page)) {
-            LOG.warn("Dropping writes of the catalog that were never committed");
-            copyAfter(Bytes.EMPTY, donor, revision, done);
-          } else if (page.complete()) {
-            reopen(ownRevision(), done);
-          } else {
-            compareAfter(page.entries().getLast().key(), donor, revision, done);
-          }
-        });
-  }
-
-  private void copyAfter(Bytes key, int donor, long revision, Runnable done) {
-    fetchAfter(
-        key,
-        donor,
-        revision,
-        done,
-        page -> {
-          Runnable next =
-              page.complete()
-                  ? () -> reopen(revision, done)
-                  : () -> copyAfter(page.entries().getLast().key(), donor, revision, done);
-          var entries = new ArrayList<>(page.entries());
-          if (key.length() == 0 && !page.complete()) entries.addFirst(mark());
-          propose(new Command.Restore(losses, key, entries), next, done);
-        });
-  }
-
-  private void fetchAfter(
-      Bytes key, int donor, long revision, Runnable failed, Consumer<Answer.Changes> next) {
+  private void copyAfter(Bytes key, int donor, long revision, Runnable copied, Runnable failed) {
     exchange.ask(
         donor,
         Contact.METHOD,
         new Question.Dump(key),
         PAGE_MILLIS,
         answer -> {
-          if (answer instanceof Answer.Changes page && page.through() == revision)
-            next.accept(page);
-          else failed.run();
+          if (!(answer instanceof Answer.Changes page) || page.through() != revision) {
+            failed.run();
+            return;
+          }
+          Runnable next =
+              page.complete()
+                  ? copied
+                  : () ->
+                      copyAfter(page.entries().getLast().key(), donor, revision, copied, failed);
+          var entries = new ArrayList<>(page.entries());
+          if (key.length() == 0 && !page.complete()) entries.addFirst(mark());
+          propose(new Command.Restore(losses, key, entries), next, failed);
         });
-  }
-
-  private void reopen(long newestKnown, Runnable done) {
-    propose(CatalogMachine.reopening(losses, newestKnown, server.wallMillis()), done, done);
   }
 
   /** Shows that the catalog is half restored, even if its first pages only remove entries. */

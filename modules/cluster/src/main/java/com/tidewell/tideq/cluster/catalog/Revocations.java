@@ -22,6 +22,7 @@ public final class Revocations {
   private final Tables tables;
   private final Topology topology;
   private final CompletableFuture<Boolean> removal = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> forgotten = new CompletableFuture<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable Sources sources;
   private volatile boolean selfRemoved;
@@ -95,6 +96,22 @@ public final class Revocations {
   /** The task runs once this node knows that it has been removed, and will not forget it. */
   public void whenRemoved(Runnable task) {
     var _ = removal.thenRunAsync(task, home);
+  }
+
+  /**
+   * The task runs once this node has met a catalog that has forgotten it: see {@link Enrolment}.
+   */
+  public void whenForgotten(Runnable task) {
+    var _ = forgotten.thenRunAsync(task, home);
+  }
+
+  /** It is not recorded, so that the node can take part in a better restoration. */
+  void learnOfBeingForgotten() {
+    forgotten.complete(true);
+  }
+
+  boolean isForgotten() {
+    return forgotten.isDone();
   }
 
   public boolean isRemoved(int node) {

@@ -95,7 +95,11 @@ public final class Table<K extends Comparable<K>, V> {
   }
 
   boolean holds(Entry entry) {
-    return new Decoder(entry.key()).u8() == number;
+    return holdsKey(entry.key());
+  }
+
+  boolean holdsKey(Bytes key) {
+    return new Decoder(key).u8() == number;
   }
 
   void show(Entry entry) {

@@ -37,7 +37,7 @@ public final class Tables {
 
   /** The nodes that joined later, and the founders whose role has changed. */
   public final Table<Integer, Member> members =
-      new Table<>(5, ID, new Codec<>(Encoder::value, Member::decode));
+      new Table<>(5, ID, new Codec<>(Encoder::value, Member::decode)).keepingRevisions();
 
   /** The shards that have ever left their first placement. An entry is never removed. */
   public final Table<Integer, Placement> placements =
@@ -66,6 +66,12 @@ public final class Tables {
 
   /** By heir, the subject whose copy to it went on after a second loss had closed it. */
   public final Table<Long, Long> refills = new Table<>(42, NUMBER, NUMBER);
+
+  /**
+   * The stretches of revisions whose writes a loss of the catalog may have taken: by the last
+   * revision of each, the one before its first.
+   */
+  public final Table<Long, Long> gaps = new Table<>(50, NUMBER, NUMBER);
 
   /** The shards that have ever weighed other than the average. */
   public final Table<Integer, Weight> weights =
@@ -107,6 +113,7 @@ public final class Tables {
           recentCalls,
           markers,
           cells,
+          gaps,
           weights);
 
   Tables() {

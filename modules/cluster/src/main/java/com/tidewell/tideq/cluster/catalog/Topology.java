@@ -143,6 +143,22 @@ public final class Topology implements Exchange.AddressBook {
         .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
+  /** Whether a loss of the catalog has ever been accepted. */
+  public boolean hasGaps() {
+    return !tables.gaps.sorted().isEmpty() || era(Groups.CATALOG) != 0;
+  }
+
+  /**
+   * Whether a loss of the catalog may have taken the write that made the subject. If not, and no
+   * queue has it, its queue was deleted. Earlier releases did not record what a loss took.
+   */
+  public boolean mayBeForgotten(long subject) {
+    if (tables.gaps.sorted().isEmpty()) return hasGaps();
+    long revision = QueueEntry.revisionOf(subject);
+    return tables.gaps.sorted().tailMap(revision).values().stream()
+        .anyMatch(from -> from < revision);
+  }
+
   /** Removed nodes too. */
   public @Nullable Member member(int node) {
     var changed = tables.members.get(node);

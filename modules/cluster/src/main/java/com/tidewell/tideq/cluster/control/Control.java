@@ -63,7 +63,7 @@ public final class Control {
     this.cpuMillis = cpuMillis;
     this.storage = storage;
     run = home.wallMillis();
-    donors = new Donors(this, catalog.topology());
+    donors = new Donors(this, catalog);
     lookout = new Lookout(self, home, exchange, catalog.topology(), hosting);
     hosting.bequeathBy(new Bequests(self, home, exchange, catalog.topology())::settle);
   }
@@ -383,7 +383,9 @@ public final class Control {
                     accepted.accept(
                         isRecent(order.surveyed())
                             && order.holdsFor(replica.status(), catalog.topology().era(group))
-                            && replica.acceptLoss(order.losses())),
+                            && (group == Groups.CATALOG
+                                ? catalog.acceptLoss(order.losses())
+                                : replica.acceptLoss(order.losses()))),
                 done);
     if (group == Groups.CATALOG) {
       afterHearingTheTime(sender, accept);

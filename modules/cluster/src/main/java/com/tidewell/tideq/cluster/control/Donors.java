@@ -5,14 +5,21 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Gather;
+import com.tidewell.tideq.cluster.catalog.Catalog;
+import com.tidewell.tideq.cluster.catalog.CopyStamp;
+import com.tidewell.tideq.cluster.catalog.Restoration;
 import com.tidewell.tideq.cluster.catalog.Topology;
 import com.tidewell.tideq.cluster.rpc.Exchange;
 import com.tidewell.tideq.cluster.rpc.Job;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Finds the copy to restore the catalog from. The survivor's own may be too old to name the nodes
@@ -23,6 +30,7 @@ final class Donors {
   private static final long INSIST_MILLIS = 15_000;
 
   private static final long ANSWER_MILLIS = 5_000;
+  private static final long DESCRIBE_MILLIS = 1_500;
 
   private record Address(int node, String peer) implements Encodable {
     @Override
@@ -42,14 +50,14 @@ final class Donors {
     }
   }
 
-  private record Recommendation(Address holder, long revision) implements Encodable {
+  private record Recommendation(Address holder, CopyStamp copy) implements Encodable {
     @Override
     public void encode(Encoder out) {
-      out.value(holder).number(revision);
+      out.value(holder).value(copy);
     }
 
     static Recommendation decode(Decoder in) {
-      return new Recommendation(Address.decode(in), in.number());
+      return new Recommendation(Address.decode(in), CopyStamp.decode(in));
     }
   }
 
@@ -58,20 +66,25 @@ final class Donors {
           21, _ -> Orders.NOTHING, in -> new Acquaintances(in.list(Address::decode)));
 
   private static final Exchange.Method<Recommendation, Encodable> RECOMMEND =
-      new Exchange.Method<>(20, Recommendation::decode, _ -> Orders.NOTHING);
+      new Exchange.Method<>(30, Recommendation::decode, _ -> Orders.NOTHING);
+  private static final Exchange.Method<Encodable, CopyStamp> DESCRIBE_COPY =
+      new Exchange.Method<>(31, _ -> Orders.NOTHING, CopyStamp::decode);
 
   private final Control control;
+  private final Catalog catalog;
   private final Topology topology;
 
-  /** When each revision was last recommended. An order that comes late displaces no better one. */
-  private final NavigableMap<Long, Long> recommended = new TreeMap<>();
+  /** When each copy was last recommended. An order that comes late displaces no better one. */
+  private final Map<CopyStamp, Long> recommended = new LinkedHashMap<>();
 
-  Donors(Control control, Topology topology) {
+  Donors(Control control, Catalog catalog) {
     this.control = control;
-    this.topology = topology;
+    this.catalog = catalog;
+    topology = catalog.topology();
   }
 
   void serveOn(Exchange exchange) {
+    exchange.serve(DESCRIBE_COPY, (_, _, answer) -> answer.accept(catalog.copyStamp()));
     exchange.serve(
         INTRODUCE,
         (_, _, answer) ->
@@ -84,7 +97,7 @@ final class Donors {
         RECOMMEND,
         (_, order, answer) -> {
           topology.hearOf(order.holder.node, order.holder.peer);
-          recommended.put(order.revision, control.home().nowMillis());
+          recommended.put(order.copy, control.home().nowMillis());
           answer.accept(Orders.NOTHING);
         });
   }
@@ -93,7 +106,7 @@ final class Donors {
    * Surveys every node that any node in sight has heard of. This node's copy may be older than some
    * joins, and only those nodes may have a newer one.
    */
-  void surveyEveryone(Job<?> job, Consumer<Survey> next) {
+  private void surveyEveryone(Job<?> job, Consumer<Survey> next) {
     var nodes = topology.acquaintances().keySet();
     control.survey(
         job,
@@ -142,43 +155,80 @@ final class Donors {
                 silent);
             return;
           }
-          var best = survey.newestCopy().orElse(null);
-          var peer = best == null ? null : nodes.get(best.node());
-          if (best == null || peer == null) {
-            next.accept(survey);
-            return;
-          }
-          control.order(
+          describeCopies(
               job,
-              survivor,
-              RECOMMEND,
-              new Recommendation(new Address(best.node(), peer), best.restorableRevision()),
-              ANSWER_MILLIS,
-              answer -> {
-                if (answer == null) job.refuse(Refusal.UNAVAILABLE);
-                else next.accept(survey);
+              survey.up(),
+              copies -> {
+                if (copies.size() < survey.up().size()) job.refuse(Refusal.UNAVAILABLE);
+                else recommend(job, survivor, copies, () -> next.accept(survey));
               });
         });
   }
 
-  /**
-   * Gives the report of the best donor, or runs the other task if none will do yet. An empty
-   * catalog never does: every node would drop its replicas.
-   *
-   * @param ownRevision that of the catalog as it has survived
-   */
-  void choose(Job<?> job, long ownRevision, Consumer<Report> chosen, Runnable none) {
-    control.survey(
+  private void recommend(
+      Job<?> job, int survivor, SortedMap<Integer, CopyStamp> copies, Runnable next) {
+    int best = CopyStamp.bestOf(copies);
+    var copy = copies.get(best);
+    var peer = topology.peerAddress(best);
+    if (copy == null || peer == null) {
+      next.run();
+      return;
+    }
+    control.order(
+        job,
+        survivor,
+        RECOMMEND,
+        new Recommendation(new Address(best, peer), copy),
+        ANSWER_MILLIS,
+        answer -> {
+          if (answer == null) job.refuse(Refusal.UNAVAILABLE);
+          else next.run();
+        });
+  }
+
+  /** Gives the node with the best copy among those that are up, or this one if none is whole. */
+  void findBest(Job<?> job, IntConsumer next) {
+    surveyEveryone(
+        job,
+        survey ->
+            describeCopies(
+                job,
+                survey.up(),
+                copies -> {
+                  int best = CopyStamp.bestOf(copies);
+                  next.accept(best == 0 ? control.self() : best);
+                }));
+  }
+
+  /** Tries the restoration once, with the copies that are in sight. */
+  void restore(Job<?> job, Restoration restoration, Runnable done) {
+    describeCopies(
         job,
         topology.acquaintances().keySet(),
-        survey -> {
+        copies -> {
           long now = control.home().nowMillis();
           recommended.values().removeIf(millis -> now - millis >= INSIST_MILLIS);
-          long least = Math.max(1, recommended.isEmpty() ? 0 : recommended.lastKey());
-          survey
-              .newestCopy()
-              .filter(donor -> Math.max(donor.restorableRevision(), ownRevision) >= least)
-              .ifPresentOrElse(chosen, none);
+          restoration.run(copies, recommended.keySet(), done);
         });
+  }
+
+  /** Leaves out the nodes that do not answer. */
+  private void describeCopies(
+      Job<?> job, Collection<Integer> nodes, Consumer<SortedMap<Integer, CopyStamp>> next) {
+    var copies = new TreeMap<Integer, CopyStamp>();
+    Gather.<Integer, Boolean>all(
+        nodes,
+        (node, done) ->
+            control.order(
+                job,
+                node,
+                DESCRIBE_COPY,
+                Orders.NOTHING,
+                DESCRIBE_MILLIS,
+                copy -> {
+                  if (copy != null) copies.put(node, copy);
+                  done.accept(true);
+                }),
+        _ -> next.accept(copies));
   }
 }

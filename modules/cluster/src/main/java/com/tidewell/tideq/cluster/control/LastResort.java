@@ -3,6 +3,7 @@ package com.tidewell.tideq.cluster.control;
 import com.google.common.collect.Maps;
 import com.tidewell.tideq.api.Admin;
 import com.tidewell.tideq.api.Refusal;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.Gather;
 import com.tidewell.tideq.base.Invariant;
 import com.tidewell.tideq.cluster.catalog.Catalog;
@@ -149,17 +150,13 @@ final class LastResort {
                 "This node's copy of the catalog is out of date: %s is on nodes %s. Ask one of them.",
                 Groups.describe(shard), hosts);
         };
-    if (!catalog.hasCopy()) {
+    if (shard == Groups.CATALOG_SHARD && !catalog.version().isCurrent()) {
+      job.reject("The loss of the catalog cannot be accepted yet. %s", ClusterVersion.REMEDY);
+    } else if (!catalog.hasCopy()) {
       job.reject(
           "This node has lost its copy of the catalog. Ask another node, or wait until it has one.");
     } else if (shard == Groups.CATALOG_SHARD) {
-      control
-          .donors()
-          .surveyEveryone(
-              job,
-              all ->
-                  findCatalog(
-                      job, all.newestCopy().map(Report::node).orElse(control.self()), ifCurrent));
+      control.donors().findBest(job, informant -> findCatalog(job, informant, ifCurrent));
     } else {
       catalog.sync(job, () -> ifCurrent.accept(catalog.topology().placement(shard).hosts()));
     }

@@ -104,14 +104,7 @@ public final class Steward {
     round.whenOver(this::start);
     var restoration = catalog.restoration();
     if (restoration != null) {
-      Runnable end = () -> round.succeed(true);
-      control
-          .donors()
-          .choose(
-              round,
-              restoration.ownRevision(),
-              donor -> restoration.run(donor.node(), donor.restorableRevision(), end),
-              end);
+      control.donors().restore(round, restoration, () -> round.succeed(true));
     } else if (surveyDue) {
       catalog.sync(round, () -> control.surveyAll(round, survey -> review(round, survey)));
     } else {

@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -86,11 +85,6 @@ final class Survey {
 
   long catalogLossNumber() {
     return byNode.values().stream().mapToLong(Report::catalogLossNumber).max().orElse(0);
-  }
-
-  /** The report of the node whose copy of the catalog is newest. */
-  Optional<Report> newestCopy() {
-    return byNode.values().stream().max(Comparator.comparingLong(Report::restorableRevision));
   }
 
   /** Whether each of the shard's groups has a leader. */

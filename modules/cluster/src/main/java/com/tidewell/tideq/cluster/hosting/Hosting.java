@@ -244,7 +244,9 @@ public final class Hosting {
         });
   }
 
+  /** A catalog that does not know this node cannot say that its replicas are safe elsewhere. */
   private List<Integer> strays() {
+    if (topology.member(self) == null) return List.of();
     return present.stream()
         .filter(shard -> !belongsHere(shard) && !bequeathing.contains(shard))
         .toList();

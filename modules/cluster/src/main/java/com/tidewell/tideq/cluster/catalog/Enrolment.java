@@ -1,0 +1,52 @@
+package com.tidewell.tideq.cluster.catalog;
+
+import com.tidewell.tideq.base.ClusterVersion;
+import com.tidewell.tideq.cluster.rpc.Exchange;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node that the catalog has forgotten from taking that catalog for its own. No row of a
+ * member is ever removed. So if this node's copy lists it, and a later catalog does not, that one
+ * was restored from before the node joined, and this node may have the only copies of messages.
+ * Each request for changes says since when its sender is listed, and such a node gets none.
+ */
+final class Enrolment {
+  private final int self;
+  private final Exchange exchange;
+  private final Tables tables;
+  private final ClusterVersion version;
+  private final boolean isFounder;
+  private final Runnable forgotten;
+
+  Enrolment(
+      int self,
+      boolean isFounder,
+      Exchange exchange,
+      Tables tables,
+      ClusterVersion version,
+      Runnable forgotten) {
+    this.self = self;
+    this.isFounder = isFounder;
+    this.exchange = exchange;
+    this.tables = tables;
+    this.version = version;
+    this.forgotten = forgotten;
+  }
+
+  /** As {@link Exchange#ask}. A node that has forgotten this one counts as silent. */
+  void ask(int node, Question question, long timeoutMillis, Consumer<@Nullable Answer> done) {
+    boolean isForChanges = question instanceof Question.Poll || question instanceof Question.Dump;
+    long listedAt =
+        isForChanges && !isFounder && version.isCurrent() ? tables.members.revisionOf(self) : 0;
+    exchange.ask(
+        node,
+        Contact.METHOD,
+        listedAt == 0 ? question : new Question.OfMember(listedAt, question),
+        timeoutMillis,
+        answer -> {
+          if (answer instanceof Answer.Forgotten) forgotten.run();
+          done.accept(answer instanceof Answer.Forgotten ? null : answer);
+        });
+  }
+}
