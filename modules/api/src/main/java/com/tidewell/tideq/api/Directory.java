@@ -139,12 +139,12 @@ public interface Directory {
       long account, String name, LongUnaryOperator attemptFor, long stamp);
 
   /**
-   * Whether the name's last queue, if it was deleted lately, is found to have stored one of these
-   * sends. Only its first part is asked, briefly, and only by a few callers at a time.
+   * Whether one of these sends may have been stored under that name, in a queue that has been
+   * deleted or changed lately. It is also true if a shard does not say at once.
    *
    * @param keysFor gives their keys in the queue with that first subject, during this call
    */
-  CompletableFuture<Boolean> wasSentToFormer(
+  CompletableFuture<Boolean> mayHaveStored(
       long account, String name, LongFunction<List<DedupKey>> keysFor);
 
   /** The account's queues whose names have the prefix and sort after {@code afterName}. */

@@ -70,7 +70,7 @@ public record Queue(
     return parts.get(partIndex(key.low(), width));
   }
 
-  static int partIndex(long keyLow, int width) {
+  public static int partIndex(long keyLow, int width) {
     return width == 1 ? 0 : Hashing.consistentHash(keyLow, width);
   }
 

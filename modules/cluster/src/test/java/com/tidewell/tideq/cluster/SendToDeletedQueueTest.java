@@ -7,10 +7,11 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,6 @@ class SendToDeletedQueueTest {
   }
 
   @Test
-  @KnownBug("A retry that is not marked can be refused though its first attempt took effect")
   void aWideQueueTellsOfTheSendsInAllItsParts() {
     Queue wide =
         cluster.on(
@@ -54,22 +54,66 @@ class SendToDeletedQueueTest {
     cluster.on(3, node -> node.directory().delete(ACCOUNT, "jobs", null));
 
     assertThat(keys).allMatch(key -> cluster.finish(ask(key)));
+    assertThat(LongStream.range(0, 20)).noneMatch(i -> cluster.finish(ask(new DedupKey(77, i, 0))));
   }
 
   @Test
-  void itsShardIsNotWaitedForLongAndByFewCallers() {
+  void beforeAnUpgradeIsFinalizedANewSendToAWideQueueIsRefusedAsEver() {
+    var mixed = TestCluster.unfinalized(1, 3, 4);
+    mixed.on(
+        1, node -> node.directory().create(ACCOUNT, "jobs", TestCluster.SETTINGS.withWidth(4)));
+    mixed.on(1, node -> node.directory().delete(ACCOUNT, "jobs"));
+    var keys = LongStream.range(0, 10).mapToObj(i -> new DedupKey(77, i, 0)).toList();
+
+    boolean isInDoubt =
+        mixed.on(1, node -> node.directory().mayHaveStored(ACCOUNT, "jobs", _ -> keys));
+
+    assertThat(isInDoubt).isFalse();
+  }
+
+  @Test
+  void aQueueTellsThoughItsNameHasHadAnotherSince() {
+    cluster.create(1, "jobs");
+    cluster.on(3, node -> node.directory().delete(ACCOUNT, "jobs", null));
+
+    assertThat(cluster.finish(ask(sent))).isTrue();
+  }
+
+  @Test
+  void aQueueThatMayHaveWithdrawnAGrantTellsTooUntilItsChangeIsOld() {
+    var next = cluster.create(3, "jobs");
+    cluster.simulation.runFor(400_000);
+    cluster.finish(cluster.call(3, next, send));
+    assertThat(cluster.finish(ask(sent))).isFalse();
+
+    cluster.on(3, node -> node.directory().update(ACCOUNT, "jobs", old -> old));
+
+    assertThat(cluster.finish(ask(sent))).isTrue();
+    assertThat(cluster.finish(ask(UNSENT))).isFalse();
+  }
+
+  @Test
+  void eachOfABurstOfSendsGetsItsOwnAnswer() {
+    var keys = IntStream.range(0, 200).mapToObj(i -> i % 2 == 0 ? sent : UNSENT).toList();
+
+    var answers = keys.stream().map(this::ask).toList();
+
+    assertThat(answers.stream().map(cluster::finish))
+        .containsExactlyElementsOf(keys.stream().map(sent::equals).toList());
+  }
+
+  @Test
+  void aShardThatIsDownIsNotWaitedForLongAndLeavesTheSendInDoubt() {
     for (int id : cluster.hosts(TestCluster.shardOf(queue))) if (id != 3) cluster.kill(id);
 
     var questions = Stream.generate(() -> ask(sent)).limit(20).toList();
-    cluster.simulation.runFor(100);
-    assertThat(questions).filteredOn(question -> !question.isDone()).hasSizeLessThanOrEqualTo(8);
 
-    cluster.simulation.runFor(2_000);
-    assertThat(questions).allMatch(question -> !question.getNow(true));
+    cluster.simulation.runFor(2_100);
+    assertThat(questions).allMatch(question -> question.getNow(false));
   }
 
   private CompletableFuture<Boolean> ask(DedupKey... keys) {
     return cluster.begin(
-        3, node -> node.directory().wasSentToFormer(ACCOUNT, "jobs", _ -> List.of(keys)));
+        3, node -> node.directory().mayHaveStored(ACCOUNT, "jobs", _ -> List.of(keys)));
   }
 }

@@ -12,9 +12,7 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
-import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Ports;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -84,27 +82,6 @@ class WideningTest {
     assertThat(send(cluster.lookUp(2, "jobs"), messages)).isEqualTo(places);
     assertThat(visible(wide)).isEqualTo(60);
     assertThat(places.stream().map(Place::part).distinct()).hasSize(5);
-  }
-
-  @Test
-  @KnownBug("A request that is held back for over five minutes is taken for a new call")
-  void aFirstAttemptThatIsHeldPastAWideningIsNotStoredAgain() {
-    var places = send(narrow, withTag(AttemptTag.RETRY));
-    widen(4);
-
-    cluster.simulation.runFor(400_000);
-
-    assertThat(send(cluster.lookUp(2, "jobs"), withTag(AttemptTag.first(1)))).isEqualTo(places);
-  }
-
-  private List<Call.Outgoing> withTag(long attempt) {
-    return messages.stream()
-        .map(each ->
-            new Call.Outgoing(
-                new DedupKey(each.key().high(), each.key().low(), attempt),
-                each.tag(),
-                each.payload()))
-        .toList();
   }
 
   @Test

@@ -205,9 +205,15 @@ final class FakeCatalog implements Directory, Admin {
   }
 
   @Override
-  public CompletableFuture<Boolean> wasSentToFormer(
+  public CompletableFuture<Boolean> mayHaveStored(
       long account, String name, LongFunction<List<DedupKey>> keysFor) {
-    return completedFuture(keysFor.apply(1).stream().anyMatch(formerSends::contains));
+    return completedFuture(
+        keysFor.apply(1).stream()
+            .anyMatch(key ->
+                formerSends.stream()
+                    .anyMatch(sent ->
+                        sent.high() == key.high()
+                            && AttemptTag.mayRepeat(key.attempt(), sent.attempt()))));
   }
 
   @Override

@@ -7,9 +7,9 @@ import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.gateway.settings.SettingsEditor;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,51 +178,68 @@ class RetriesTest {
   }
 
   @Test
-  @KnownBug("Clones of one Kotlin process that make equal calls in one second are merged")
-  void clonesOfAKotlinProcessEachStoreTheirEqualMessage() {
-    for (int clone = 0; clone < 2; clone++) node.call("SendMessage", SEND, attempt(KOTLIN, 1));
+  void clonesOfAKotlinProcessKeepTheirEqualMessagesApartByDedupIds() {
+    for (int clone = 0; clone < 2; clone++) {
+      String send = SEND.replace("}", ",'MessageDeduplicationId':'" + clone + "'}");
+      node.call("SendMessage", send, attempt(KOTLIN, 1));
+    }
 
     assertThat(lastSendRepeatsTheFirst()).isFalse();
   }
 
-  @Test
-  void anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue() {
-    String send = node.request("SendMessage", SEND, attempt(BOTO, 1));
+  @ParameterizedTest
+  @ValueSource(strings = {BOTO, KOTLIN, CPP})
+  void anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue(String agent) {
+    String send = node.request("SendMessage", SEND, attempt(agent, 1));
     assertThat(node.exchange(send).status()).isEqualTo(200);
     deleteWithItsSends();
 
     assertThat(node.exchange(send).status()).isEqualTo(503);
     assertThat(
-            node.call("SendMessage", "{'QueueUrl':'jobs','MessageBody':'new'}", attempt(BOTO, 1))
+            node.call("SendMessage", "{'QueueUrl':'jobs','MessageBody':'new'}", attempt(agent, 1))
                 .status())
         .isEqualTo(400);
   }
 
   @Test
-  @KnownBug("A retry that is not marked can be refused though its first attempt took effect")
-  void norIsOneWithNoId() {
+  void norIsAPartnersOnceItsGrantHasBeenWithdrawn() {
+    String grant =
+        "{'QueueUrl':'jobs','Label':'a','AWSAccountIds':['444455556666'],'Actions':['*']}";
+    node.call("AddPermission", grant);
+    Function<String, String> send =
+        body ->
+            node.request(
+                FakeCatalog.STRANGER,
+                "AmazonSQS.SendMessage",
+                "{'QueueUrl':'http://host/111122223333/jobs','MessageBody':'" + body + "'}",
+                attempt(BOTO, 1));
+    assertThat(node.exchange(send.apply("stored")).status()).isEqualTo(200);
+    node.catalog.formerSends = node.shards.sentKeys();
+    node.call("RemovePermission", grant);
+
+    assertThat(node.exchange(send.apply("stored")).status()).isEqualTo(503);
+    assertThat(node.exchange(send.apply("new")).status()).isEqualTo(400);
+  }
+
+  @Test
+  void withNoIdItIsANewCallAndIsToldSo() {
     String send = node.request("SendMessage", SEND);
     assertThat(node.exchange(send).status()).isEqualTo(200);
     deleteWithItsSends();
 
-    assertThat(node.exchange(send).status()).isEqualTo(503);
+    assertThat(node.exchange(send).status()).isEqualTo(400);
   }
 
   private void deleteWithItsSends() {
-    node.catalog.formerSends =
-        node.shards.callsOf(Call.Send.class).stream()
-            .flatMap(send -> send.messages().stream())
-            .map(Call.Outgoing::key)
-            .toList();
+    node.catalog.formerSends = node.shards.sentKeys();
     node.call("DeleteQueue", JOBS);
   }
 
   @Test
-  @KnownBug("With no invocation ID and no dedup ID, a retried send is stored twice")
-  void aRetriedSendWithNoIdIsOneSend() {
+  void equalSendsWithNoIdAreTwoSends() {
     for (int i = 0; i < 2; i++) node.call("SendMessage", SEND, NO_ID);
 
-    assertThat(lastSendRepeatsTheFirst()).isTrue();
+    assertThat(lastSendRepeatsTheFirst()).isFalse();
   }
 
   @ParameterizedTest

@@ -21,11 +21,7 @@ final class FormerQueues {
   private static final long BRIEF_MILLIS = 1_000;
   private static final Reply OVERTAKEN = new Reply.Refused(Refusal.OVERTAKEN);
 
-  /** Each is a write that no tenant is charged for, and a producer may send on for minutes. */
-  private static final int MOST_ASKING_FOR_SENDS = 8;
-
   private final Router router;
-  private int askingForSends;
 
   FormerQueues(Router router) {
     this.router = router;
@@ -77,32 +73,6 @@ final class FormerQueues {
           router.call(part, 0, call, BRIEF_MILLIS, done);
         },
         replies -> found.complete(replies.contains(OVERTAKEN)));
-    return found;
-  }
-
-  /** False if the last of them does not say otherwise at once. */
-  CompletableFuture<Boolean> findSend(
-      List<FormerQueue> former, LongFunction<List<DedupKey>> keysFor) {
-    if (former.isEmpty()
-        || askingForSends == MOST_ASKING_FOR_SENDS
-        || router.hasStalled(former.getLast().first()))
-      return CompletableFuture.completedFuture(false);
-    var part = former.getLast().first();
-    var keys = keysFor.apply(part.subject());
-    if (keys.isEmpty()) return CompletableFuture.completedFuture(false);
-    var found = new CompletableFuture<Boolean>();
-    askingForSends++;
-    router.call(
-        part,
-        0,
-        new Call.FindSends(keys),
-        BRIEF_MILLIS,
-        reply -> {
-          askingForSends--;
-          found.complete(
-              reply instanceof Reply.Found sent
-                  && sent.sequences().stream().anyMatch(each -> each != Reply.Found.NOTHING));
-        });
     return found;
   }
 }

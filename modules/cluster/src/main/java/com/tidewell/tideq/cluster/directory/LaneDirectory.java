@@ -26,6 +26,7 @@ public final class LaneDirectory {
   private final LaneTenants tenants;
   private final Routes routes;
   private final FormerQueues former;
+  private final SendTraces sends;
   private final Holds holds;
   private final QueueChanges changes;
   private final QueueCalls calls;
@@ -46,6 +47,7 @@ public final class LaneDirectory {
     this.index = index;
     routes = new Routes(loop, catalog, router, lobby);
     former = new FormerQueues(router);
+    sends = new SendTraces(loop, router, catalog.version());
     var steps = new ChangeSteps(loop, catalog, routes, lobby);
     holds = new Holds(loop, catalog, routes, steps);
     changes =
@@ -65,7 +67,7 @@ public final class LaneDirectory {
   }
 
   public Directory directory() {
-    return new QueueDirectory(loop, catalog, index, routes, former, calls, 0);
+    return new QueueDirectory(loop, catalog, index, routes, former, sends, calls, 0);
   }
 
   public Queues queues() {

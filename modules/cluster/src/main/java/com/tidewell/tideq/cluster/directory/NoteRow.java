@@ -77,6 +77,15 @@ final class NoteRow {
       return deleted != null && (revision == THIS_REVISION || youth.test(revision, notedSeconds));
     }
 
+    private boolean isOfWideQueue() {
+      return deleted != null && deleted.parts().size() > 1;
+    }
+
+    private Note withFirstPartOnly() {
+      var trimmed = deleted == null ? null : deleted.withFirstPartOnly();
+      return new Note(account, call, found, notedSeconds, trimmed, revision);
+    }
+
     private Kind kind() {
       return new Kind(call.hash(), found);
     }
@@ -207,6 +216,7 @@ final class NoteRow {
   /** The notes of calls and those of deleted names each have their own room. */
   void add(Note added, int mostCalls, Youth youth) {
     notes.add(added);
+    if (added.isOfWideQueue()) trimWideQueues();
     boolean isOfName = added.deleted != null;
     var rivals = notes.stream().filter(note -> (note.deleted != null) == isOfName).toList();
     if (rivals.size() <= (isOfName ? MOST_NAMES : mostCalls)) return;
@@ -224,5 +234,12 @@ final class NoteRow {
       return;
     if (forgotten == null) forgotten = new Forgotten(dropped.account, false, 0, 0);
     forgotten = forgotten.and(dropped);
+  }
+
+  /** A row is written whole, so only a few notes may name up to 64 parts each. */
+  private void trimWideQueues() {
+    var wide = notes.stream().filter(Note::isOfWideQueue).toList();
+    if (wide.size() > LAST_OF_A_NAME)
+      notes.set(notes.indexOf(wide.getFirst()), wide.getFirst().withFirstPartOnly());
   }
 }

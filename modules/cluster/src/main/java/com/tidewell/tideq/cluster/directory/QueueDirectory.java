@@ -26,12 +26,13 @@ record QueueDirectory(
     QueueIndex index,
     Routes routes,
     FormerQueues former,
+    SendTraces sends,
     QueueCalls calls,
     long pinnedBytes)
     implements Directory {
   @Override
   public Directory pinning(long bytes) {
-    return new QueueDirectory(loop, catalog, index, routes, former, calls, bytes);
+    return new QueueDirectory(loop, catalog, index, routes, former, sends, calls, bytes);
   }
 
   @Override
@@ -139,9 +140,10 @@ record QueueDirectory(
   }
 
   @Override
-  public CompletableFuture<Boolean> wasSentToFormer(
+  public CompletableFuture<Boolean> mayHaveStored(
       long account, String name, LongFunction<List<DedupKey>> keysFor) {
-    return former.findSend(calls.formerQueues(new QueueName(account, name)), keysFor);
+    var key = new QueueName(account, name);
+    return sends.mayHaveStored(calls.formerQueues(key), routes.known(key), keysFor);
   }
 
   @Override

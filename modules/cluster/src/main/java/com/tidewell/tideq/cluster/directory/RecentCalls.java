@@ -221,7 +221,8 @@ public final class RecentCalls {
     if (deleted != null) {
       long signedSeconds = call == null ? nowSeconds : call.signedSeconds();
       var byName = new CallStamp(hashOf(QueueName.of(deleted)), AttemptTag.ANY, signedSeconds);
-      var former = FormerQueue.of(deleted);
+      var whole = FormerQueue.of(deleted);
+      var former = catalog.version().isCurrent() ? whole : whole.withFirstPartOnly();
       notes.add(
           new Note(deleted.account(), byName, true, nowSeconds, former, NoteRow.THIS_REVISION));
     }

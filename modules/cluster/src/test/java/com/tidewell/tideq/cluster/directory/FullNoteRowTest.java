@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullNoteRowTest {
-  private static final FormerQueue FORMER = new FormerQueue(new Part(0, 1), List.of(1));
+  private static final FormerQueue FORMER = new FormerQueue(List.of(new Part(0, 1)), List.of(1));
 
   private NoteRow row = new NoteRow();
   private long calls;
@@ -134,6 +134,20 @@ class FullNoteRowTest {
     var stored = new Encoder(64).list(List.of(note)).number(8).bool(true).value(FORMER);
 
     assertThat(NoteRow.decode(stored.toBytes(), 99).notes()).containsExactly(note);
+  }
+
+  @Test
+  void onlyTheLastFewWideQueuesKeepAllTheirParts() {
+    var wide = new FormerQueue(List.of(new Part(0, 1), new Part(1, 2)), List.of(1, 2));
+    for (int i = 0; i < 20; i++) {
+      row.add(new Note(1, new CallStamp(i, AttemptTag.ANY, 0), true, 0, wide, 1), 64, youth);
+      row = NoteRow.decode(row.encode(), 1);
+    }
+
+    assertThat(notes().subList(0, 12))
+        .extracting(Note::deleted)
+        .containsOnly(wide.withFirstPartOnly());
+    assertThat(notes().subList(12, 20)).extracting(Note::deleted).containsOnly(wide);
   }
 
   private List<Note> notes() {

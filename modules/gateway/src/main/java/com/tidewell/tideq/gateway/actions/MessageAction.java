@@ -57,8 +57,11 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   /** Ends in {@link #call} or {@link #await}, or throws a refusal that rests on the route alone. */
   abstract void run(QueueRoute route);
 
-  /** Whether an attempt that it may repeat, unmarked, took effect in a queue that is gone now. */
-  CompletableFuture<Boolean> metFormerQueue(QueueName name) {
+  /**
+   * Whether an attempt that it may repeat, unmarked, took effect before its queue or its grant
+   * went.
+   */
+  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name) {
     return CompletableFuture.completedFuture(false);
   }
 
@@ -263,10 +266,10 @@ abstract sealed class MessageAction implements CallContext, Encodable, Result
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
   private void follow(QueueName name, CompletableFuture<Result> routes) {
     routes.whenComplete((_, failure) -> {
-      if (failure == null || !Refusals.is(failure, Refusal.NO_SUCH_QUEUE)) end(failure, true);
+      if (failure == null || !Refusals.deniesTheQueue(failure)) end(failure, true);
       else
         CompletableFuture.completedFuture(name)
-            .thenCompose(this::metFormerQueue)
+            .thenCompose(this::mayRepeatASuccess)
             .whenComplete((met, unknown) -> {
               if (unknown == null && met) exchange().attempts().markInDoubt();
               end(unknown == null ? failure : unknown, true);

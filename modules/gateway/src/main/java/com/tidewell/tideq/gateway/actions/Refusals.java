@@ -92,12 +92,20 @@ public final class Refusals {
   /** For actions that name a queue by ARN, which have other errors for one that is absent. */
   static <T> CompletableFuture<T> replacingNotFound(
       CompletableFuture<T> future, SqsException replacement) {
-    return future.exceptionallyCompose(failure -> {
-      boolean notFound =
-          is(failure, Refusal.NO_SUCH_QUEUE)
-              || (unwrap(failure) instanceof SqsException known
-                  && known.error() == SqsError.QUEUE_DOES_NOT_EXIST);
-      return failedFuture(notFound ? replacement : failure);
-    });
+    return future.exceptionallyCompose(
+        failure -> failedFuture(isNotFound(failure) ? replacement : failure));
+  }
+
+  /** Whether the queue is not there, or not for this caller. */
+  static boolean deniesTheQueue(Throwable failure) {
+    return isNotFound(failure) || isError(failure, SqsError.ACCESS_DENIED);
+  }
+
+  private static boolean isNotFound(Throwable failure) {
+    return is(failure, Refusal.NO_SUCH_QUEUE) || isError(failure, SqsError.QUEUE_DOES_NOT_EXIST);
+  }
+
+  private static boolean isError(Throwable failure, SqsError error) {
+    return unwrap(failure) instanceof SqsException known && known.error() == error;
   }
 }

@@ -7,6 +7,7 @@ import com.tidewell.tideq.api.QueueRoute;
 import com.tidewell.tideq.api.SentFrame;
 import com.tidewell.tideq.api.SentTag;
 import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import com.tidewell.tideq.base.Invariant;
@@ -101,14 +102,13 @@ final class Send extends EntryAction<SendEntry> {
             draft.key);
   }
 
-  /** Only a key that is made from a unique ID tells a repeat from a new call. */
+  /** Only a key that is made from an invocation ID tells a repeat from a new call. */
   @Override
-  CompletableFuture<Boolean> metFormerQueue(QueueName name) {
+  CompletableFuture<Boolean> mayRepeatASuccess(QueueName name) {
     var exchange = exchange();
-    if (exchange.mayHaveActed()
-        || !exchange.invocation().unique()
-        || name.account() != exchange.account()) return CompletableFuture.completedFuture(false);
-    return exchange.directory().wasSentToFormer(name.account(), name.name(), this::unnamedKeysIn);
+    if (exchange.mayHaveActed() || !exchange.invocation().hasId())
+      return CompletableFuture.completedFuture(false);
+    return exchange.directory().mayHaveStored(name.account(), name.name(), this::unnamedKeysIn);
   }
 
   private List<DedupKey> unnamedKeysIn(long firstSubject) {
@@ -119,7 +119,10 @@ final class Send extends EntryAction<SendEntry> {
         var entry = entry(i);
         if (entry.unreadable != null || draft(entry).hasGivenDedupId) continue;
         setUnnamedKey(entry, firstSubject);
-        keys.add(draft(entry).key.toRecord());
+        var key = draft(entry).key;
+        // A doubtful tag names one request, and would not find that of its repeat.
+        long tag = AttemptTag.isDoubtful(key.attempt()) ? AttemptTag.ANY : key.attempt();
+        keys.add(new DedupKey(key.high(), key.low(), tag));
       }
     } finally {
       workspace.finishRequest();
