@@ -7,7 +7,7 @@
       <layout class="com.tidewell.tideq.server.monitor.LogLines"><format>${TIDEQ_LOG_FORMAT:-text}</format></layout>
     </encoder>
   </appender>
-  <logger name="audit" level="INFO"/>
+  <logger name="audit" level="${tideq.auditLevel:-INFO}"/>
   <!-- With only a loopback interface it warns, which every command would show. -->
   <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="${TIDEQ_LOG_LEVEL:-INFO}"><appender-ref ref="out"/></root>

@@ -20,13 +20,13 @@ final class MoveWatch {
   private static final Logger LOG = LoggerFactory.getLogger(MoveWatch.class);
   private static final long PERIOD_SECONDS = 2;
 
-  private final Path nodeDir;
+  private final Path file;
   private final Node node;
   private NodeConfig inUse;
   private @Nullable String lastProblem;
 
-  MoveWatch(Path nodeDir, NodeConfig config, Node node) {
-    this.nodeDir = nodeDir;
+  MoveWatch(Path file, NodeConfig config, Node node) {
+    this.file = file;
     this.node = node;
     inUse = config;
   }
@@ -40,7 +40,7 @@ final class MoveWatch {
 
   private void look() {
     try {
-      follow(NodeConfig.read(nodeDir));
+      follow(NodeConfig.readFile(file));
       lastProblem = null;
     } catch (IOException | UserException e) {
       if (!Objects.equals(e.getMessage(), lastProblem))
@@ -52,13 +52,13 @@ final class MoveWatch {
   private void follow(NodeConfig read) {
     UserException.require(
         read.id() == inUse.id()
-            && read.secret().equals(inUse.secret())
+            && read.secretBytes().equals(inUse.secretBytes())
             && foundersIds(read).equals(foundersIds(inUse)),
-        NodeConfig.file(nodeDir) + " now has another id, secret or set of founders");
+        file + " now has another id, secret or set of founders");
     if (read.founding().equals(inUse.founding()) && read.moved().equals(inUse.moved())) return;
     inUse = read;
     node.relocate(read.founding(), read.moved());
-    LOG.info("The node has taken up the addresses in {}", NodeConfig.file(nodeDir));
+    LOG.info("The node has taken up the addresses in {}", file);
   }
 
   private static List<Integer> foundersIds(NodeConfig config) {

@@ -1,5 +1,7 @@
 package com.tidewell.tideq.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.tidewell.tideq.base.Bytes;
@@ -21,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of {@code node.yaml}; docs/configuration.md explains each setting.
  *
- * @param secret the cluster's permanent secret, in Base64
+ * @param secret the cluster's permanent secret, in Base64; {@link #readFile} takes it from {@code
+ *     secretFile} if that is given
  * @param cellSize 0, as in a file that has none, for a cluster without cells
  * @param movedNodes nodes that are no longer where they joined
  */
 public record NodeConfig(
     int id,
-    String secret,
+    @Nullable String secret,
+    @Nullable String secretFile,
     int shards,
     int cellSize,
     String clientListen,
@@ -37,6 +41,9 @@ public record NodeConfig(
     boolean behindTlsProxy,
     @Nullable String certificateFile,
     @Nullable String keyFile,
+    @Nullable String authorityFile,
+    @Nullable String nodeCertificateFile,
+    @Nullable String nodeKeyFile,
     @Nullable Integer memoryMb,
     @Nullable Integer threads,
     @Nullable Long maxDiskMb,
@@ -47,7 +54,8 @@ public record NodeConfig(
     @Nullable List<Member> movedNodes) {
 
   private static final int SECRET_BYTES = 32;
-  private static final int MIN_MEMORY_MB = 256;
+  private static final String SECRET_FORM = "[A-Za-z0-9+/]{43}=";
+  static final int MIN_MEMORY_MB = 256;
   private static final int DEFAULT_MEMORY_MB = 4096;
   private static final int DEFAULT_WARM_UP_SECONDS = 27;
   private static final int MAX_DEFAULT_THREADS = 8;
@@ -87,7 +95,9 @@ public record NodeConfig(
     requireCellSize(cellSize);
     UserException.require(founders != null && !founders.isEmpty(), "founders must be given");
     UserException.require(
-        secret != null && secret.matches("[A-Za-z0-9+/]{43}="),
+        secret == null || secretFile == null, "give secret or secretFile, not both");
+    UserException.require(
+        secretFile != null || (secret != null && secret.matches(SECRET_FORM)),
         "secret must be the one that 'tideq init' wrote");
     UserException.require(
         memoryMb == null || memoryMb >= MIN_MEMORY_MB,
@@ -139,10 +149,87 @@ public record NodeConfig(
   }
 
   public static NodeConfig read(Path nodeDir) throws IOException {
+    return readFile(existingFile(nodeDir));
+  }
+
+  public static Path existingFile(Path nodeDir) {
     UserException.require(
         Files.exists(file(nodeDir)),
         nodeDir + " has no node.yaml. Create a cluster with 'tideq init' or 'tideq dev'.");
-    return YamlFiles.read(file(nodeDir), NodeConfig.class);
+    return file(nodeDir);
+  }
+
+  /** The result holds the secret itself, and no path in it depends on where the file was. */
+  public static NodeConfig readFile(Path file) throws IOException {
+    return YamlFiles.read(file, NodeConfig.class).resolvedBeside(file.toAbsolutePath());
+  }
+
+  private NodeConfig resolvedBeside(Path file) throws IOException {
+    return new NodeConfig(
+        id,
+        secretFile == null ? secret : secretIn(file.resolveSibling(secretFile)),
+        /* secretFile= */ null,
+        shards,
+        cellSize,
+        clientListen,
+        peerListen,
+        publicUrl,
+        tlsOnLoopback,
+        behindTlsProxy,
+        certificateFile == null ? null : beside(file, certificateFile),
+        keyFile == null ? null : beside(file, keyFile),
+        beside(file, Objects.requireNonNullElse(authorityFile, NodeTls.AUTHORITY)),
+        beside(file, Objects.requireNonNullElse(nodeCertificateFile, NodeTls.CERTIFICATE)),
+        beside(file, Objects.requireNonNullElse(nodeKeyFile, NodeTls.KEY)),
+        memoryMb,
+        threads,
+        maxDiskMb,
+        bufferedWrites,
+        replaceAfterSeconds,
+        warmUpSeconds,
+        founders,
+        movedNodes);
+  }
+
+  private static String beside(Path file, String path) {
+    return file.resolveSibling(path).toString();
+  }
+
+  private static String secretIn(Path file) throws IOException {
+    var text = new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "").strip();
+    UserException.require(
+        text.matches(SECRET_FORM),
+        "secretFile " + file + " must hold the secret that 'tideq init' wrote, and nothing else");
+    return text;
+  }
+
+  /** The only node of a new cluster with one shard, on loopback ports that the system picks. */
+  static NodeConfig solitary(int memoryMb, long maxDiskMb) {
+    var anyPort = "127.0.0.1:0";
+    return new NodeConfig(
+        /* id= */ 1,
+        newSecret(),
+        /* secretFile= */ null,
+        /* shards= */ 1,
+        /* cellSize= */ 0,
+        anyPort,
+        anyPort,
+        /* publicUrl= */ null,
+        /* tlsOnLoopback= */ false,
+        /* behindTlsProxy= */ false,
+        /* certificateFile= */ null,
+        /* keyFile= */ null,
+        /* authorityFile= */ null,
+        /* nodeCertificateFile= */ null,
+        /* nodeKeyFile= */ null,
+        memoryMb,
+        /* threads= */ 1,
+        maxDiskMb,
+        /* bufferedWrites= */ true,
+        /* replaceAfterSeconds= */ null,
+        /* warmUpSeconds= */ 0,
+        List.of(new Member(1, anyPort, "http://" + anyPort, null, null)),
+        /* movedNodes= */ null);
   }
 
   public static String newSecret() {
@@ -152,7 +239,7 @@ public record NodeConfig(
   }
 
   /** Parses the {@code host:port} that the setting holds. */
-  static HostAndPort address(String setting, @Nullable String value) {
+  public static HostAndPort address(String setting, @Nullable String value) {
     try {
       var address = HostAndPort.fromString(Objects.requireNonNullElse(value, ""));
       if (address.hasPort() && !address.getHost().isEmpty()) return address;
@@ -164,7 +251,7 @@ public record NodeConfig(
   }
 
   public Bytes secretBytes() {
-    return Bytes.wrap(Base64.getDecoder().decode(secret));
+    return Bytes.wrap(Base64.getDecoder().decode(Objects.requireNonNull(secret)));
   }
 
   /** No setting gives plain text beyond loopback, but the one that says a proxy stands in front. */
@@ -205,8 +292,9 @@ public record NodeConfig(
     return 1000L * Objects.requireNonNullElse(warmUpSeconds, DEFAULT_WARM_UP_SECONDS);
   }
 
+  /** Without the setting it is the launcher's choice, which follows a container's limit. */
   public int totalMemoryMb() {
-    return Objects.requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB);
+    return memoryMb != null ? memoryMb : Integer.getInteger("tideq.memoryMb", DEFAULT_MEMORY_MB);
   }
 
   /** What caches and buffers are sized from. Half of the smallest node is the JVM and its code. */

@@ -2,6 +2,7 @@ package com.tidewell.tideq.server;
 
 import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.base.NodeMemory;
+import com.tidewell.tideq.base.disk.Disk;
 import com.tidewell.tideq.cluster.Node;
 import com.tidewell.tideq.server.warmup.WarmUp;
 import com.tidewell.tideq.storage.NodeStorage;
@@ -38,7 +39,7 @@ public final class NodeProcess {
   private @Nullable Channel clientListener;
   private boolean stopping;
 
-  private NodeProcess(NodeConfig config, Path nodeDir) throws IOException {
+  private NodeProcess(NodeConfig config, Path configFile, Path nodeDir) throws IOException {
     this.config = config;
     var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail);
     heapCeiling = new HeapCeiling(nodeDir, new NodeMemory(config.memoryBytes()));
@@ -47,7 +48,7 @@ public final class NodeProcess {
     node = server.node();
     addresses.learnFrom(node);
     var _ = server.servePeers();
-    new MoveWatch(nodeDir, config, node).start();
+    new MoveWatch(configFile, config, node).start();
   }
 
   /** Makes the directory if need be, and refuses it if {@link #create} could not use it. */
@@ -56,35 +57,48 @@ public final class NodeProcess {
         !Files.exists(NodeConfig.file(nodeDir)), nodeDir + " already holds a node");
     Files.createDirectories(nodeDir);
     try (var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail)) {
-      UserException.require(
-          NodeStorage.isBlank(disk), NodeConfig.dataDir(nodeDir) + " already holds data");
+      requireBlank(nodeDir, disk);
     }
   }
 
   /** Makes the directory of a node that has never run. */
   public static void create(Path nodeDir, NodeConfig config) throws IOException {
     requireUnused(nodeDir, config);
+    format(nodeDir, config);
+    YamlFiles.create(NodeConfig.file(nodeDir), config);
+  }
+
+  /**
+   * Records that the node has never run, which an empty directory does not show: that may have been
+   * wiped. Only such nodes can found a cluster.
+   */
+  public static void format(Path nodeDir, NodeConfig config) throws IOException {
     try (var disk = NodeServer.openDisk(nodeDir, config, NodeProcess::fail)) {
+      requireBlank(nodeDir, disk);
       // A node that joins learns from its first peer whether the cluster is that far.
       boolean founds = config.founding().stream().anyMatch(founder -> founder.id() == config.id());
       NodeStorage.format(disk, founds ? ClusterVersion.CURRENT : ClusterVersion.PREVIOUS);
       new DataOwnership(config, nodeDir, disk).mark();
     }
     HeapCeiling.create(nodeDir);
-    YamlFiles.create(NodeConfig.file(nodeDir), config);
+  }
+
+  private static void requireBlank(Path nodeDir, Disk disk) {
+    UserException.require(
+        NodeStorage.isBlank(disk), NodeConfig.dataDir(nodeDir) + " already holds data");
   }
 
   /** Returns once the node is fit to {@link #serveClients}, or knows that it has been removed. */
-  public static NodeProcess start(Path nodeDir) throws IOException {
-    var config = NodeConfig.read(nodeDir);
+  public static NodeProcess start(Path nodeDir, Path configFile) throws IOException {
+    var config = NodeConfig.readFile(configFile);
     // The launcher sizes the heap, and has to find the setting without a YAML parser.
     UserException.require(
         Integer.getInteger("tideq.memoryMb", config.totalMemoryMb()) == config.totalMemoryMb(),
-        NodeConfig.file(nodeDir)
+        configFile
             + ": write 'memoryMb: "
             + config.totalMemoryMb()
             + "' on a line of its own, in UTF-8.");
-    var process = new NodeProcess(config, nodeDir);
+    var process = new NodeProcess(config, configFile, nodeDir);
     var calm = new CompletableFuture<Boolean>();
     process.node.afterFirstRush(() -> calm.complete(true));
     process.node.whenRemoved(() -> process.dismissed.complete(REMOVED));
@@ -138,7 +152,7 @@ public final class NodeProcess {
   }
 
   /** Skips shutdown hooks: after a failed sync or a broken invariant, nothing more may be said. */
-  private static void fail(Throwable cause) {
+  static void fail(Throwable cause) {
     LOG.error("The node stops at once", cause);
     Runtime.getRuntime().halt(EXIT_FAILED);
   }

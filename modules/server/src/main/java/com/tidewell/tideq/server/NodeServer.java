@@ -167,12 +167,7 @@ public final class NodeServer implements AutoCloseable {
       int lane = i;
       loops.get(lane).execute(() -> gateway.attach(node.backend(lane)));
     }
-    var listener =
-        Acceptor.listen(
-            socketAddress("clientListen", config.clientListen()),
-            loopGroup,
-            new ConnectionLimit(files.forClientPort()),
-            tls.securing(this::serveClient, loops));
+    var listener = listenForClients(socketAddress("clientListen", config.clientListen()));
     LOG.info(
         "Node {} listens for clients on {}, {}",
         config.id(),
@@ -183,6 +178,15 @@ public final class NodeServer implements AutoCloseable {
         files.limit(),
         files.clientConnections());
     return listener;
+  }
+
+  /** Opens a further port, once {@link #serveClients} has been called. */
+  Channel listenForClients(InetSocketAddress address) throws IOException {
+    return Acceptor.listen(
+        address,
+        loopGroup,
+        new ConnectionLimit(files.forClientPort()),
+        tls.securing(this::serveClient, loops));
   }
 
   /** Ends the node as a crash would, and frees its threads, files and memory. */

@@ -1,6 +1,7 @@
 package com.tidewell.tideq.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.transport.Acceptor;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's certificates, and which of its ports use them. */
 public final class NodeTls {
+  static final String AUTHORITY = "tls/ca.pem";
+  static final String CERTIFICATE = "tls/node.pem";
+  static final String KEY = "tls/node-key.pem";
+
   private static final long REFRESH_SECONDS = 2;
 
   private final NodeConfig config;
@@ -28,9 +33,10 @@ public final class NodeTls {
 
   NodeTls(NodeConfig config, Path nodeDir) throws IOException {
     this.config = config;
-    var certificate = certificateFile(nodeDir);
-    var key = keyFile(nodeDir);
-    peers = config.usesPeerTls() ? new PeerTls(authorityFile(nodeDir), certificate, key) : null;
+    var certificate = certificateFile(config, nodeDir);
+    var key = keyFile(config, nodeDir);
+    peers =
+        config.usesPeerTls() ? new PeerTls(authorityFile(config, nodeDir), certificate, key) : null;
     if (config.certificateFile() != null) {
       certificate = nodeDir.resolve(config.certificateFile());
       key = nodeDir.resolve(requireNonNull(config.keyFile()));
@@ -48,9 +54,9 @@ public final class NodeTls {
 
   /** Writes the files with which a new node proves who it is, and knows its peers. */
   public static void create(Path nodeDir, String authority, Identity node) throws IOException {
-    PrivateFiles.create(authorityFile(nodeDir), authority);
-    PrivateFiles.create(certificateFile(nodeDir), node.certificate());
-    PrivateFiles.create(keyFile(nodeDir), node.key());
+    PrivateFiles.create(nodeDir.resolve(AUTHORITY), authority);
+    PrivateFiles.create(nodeDir.resolve(CERTIFICATE), node.certificate());
+    PrivateFiles.create(nodeDir.resolve(KEY), node.key());
   }
 
   LinkSecurity linkSecurity() {
@@ -94,15 +100,15 @@ public final class NodeTls {
     handshakes.shutdown();
   }
 
-  public static Path authorityFile(Path nodeDir) {
-    return nodeDir.resolve("tls/ca.pem");
+  public static Path authorityFile(NodeConfig config, Path nodeDir) {
+    return nodeDir.resolve(requireNonNullElse(config.authorityFile(), AUTHORITY));
   }
 
-  public static Path certificateFile(Path nodeDir) {
-    return nodeDir.resolve("tls/node.pem");
+  public static Path certificateFile(NodeConfig config, Path nodeDir) {
+    return nodeDir.resolve(requireNonNullElse(config.nodeCertificateFile(), CERTIFICATE));
   }
 
-  public static Path keyFile(Path nodeDir) {
-    return nodeDir.resolve("tls/node-key.pem");
+  public static Path keyFile(NodeConfig config, Path nodeDir) {
+    return nodeDir.resolve(requireNonNullElse(config.nodeKeyFile(), KEY));
   }
 }

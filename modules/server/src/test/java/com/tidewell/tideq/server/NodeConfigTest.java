@@ -50,6 +50,7 @@ class NodeConfigTest {
           memoryMb: 512        | memoryMb: 2 GB         | setting 'memoryMb'
           memoryMb: 512        | memoryMb: 512.5        | setting 'memoryMb'
           memoryMb: 512        | shards: 8              | 'shards' is given twice
+          memoryMb: 512        | secretFile: secret     | secret or secretFile, not both
           memoryMb: 512        | threads: 0             | threads must be
           memoryMb: 512        | tlsOnLoopback: maybe   | setting 'tlsOnLoopback'
           memoryMb: 512        | keyFile: key.pem       | certificateFile and keyFile
@@ -73,6 +74,27 @@ class NodeConfigTest {
         .hasMessageContaining("line 2")
         .message()
         .doesNotContain(SECRET.substring(0, 8));
+  }
+
+  @Test
+  void theSecretMayLieInAFileOfItsOwnAndPathsStartAtTheSettings() throws IOException {
+    var settings = Files.createDirectory(dir.resolve("settings")).resolve("node2.yaml");
+    Files.writeString(
+        settings,
+        SAMPLE.replace("secret: " + SECRET, "secretFile: ../secret\nnodeKeyFile: ../key.pem"));
+    Files.writeString(dir.resolve("secret"), "\uFEFF" + SECRET + "\r\n");
+
+    var config = NodeConfig.readFile(settings);
+
+    assertThat(config.secretBytes()).isEqualTo(read(SAMPLE).secretBytes());
+    var elsewhere = Path.of("/elsewhere");
+    assertThat(NodeTls.keyFile(config, elsewhere).normalize()).isEqualTo(dir.resolve("key.pem"));
+    assertThat(NodeTls.authorityFile(config, elsewhere))
+        .isEqualTo(dir.resolve("settings/tls/ca.pem"));
+    Files.writeString(dir.resolve("secret"), "secret: " + SECRET);
+    assertThatThrownBy(() -> NodeConfig.readFile(settings))
+        .hasMessageContaining("must hold the secret")
+        .hasMessageNotContaining(SECRET);
   }
 
   @Test

@@ -16,11 +16,16 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "dev",
@@ -30,10 +35,34 @@ final class DevCommand implements Callable<Integer> {
 
   @Mixin private ClusterOptions options = new ClusterOptions();
 
+  @ArgGroup(exclusive = false, heading = "%nFor an app's own tests:%n")
+  private @Nullable EphemeralOptions ephemeral;
+
+  @Spec private @Nullable CommandSpec command;
+
   private final NodeChildren children = new NodeChildren();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (ephemeral == null) startCluster();
+    else startEphemeral(ephemeral);
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private void startEphemeral(EphemeralOptions node) throws IOException {
+    var parsed = Objects.requireNonNull(command).commandLine().getParseResult();
+    for (var option : parsed.matchedOptions()) {
+      UserException.require(
+          option.group() != null || option.inherited(),
+          "--ephemeral runs one node with one shard at --listen, so leave out "
+              + option.longestName());
+    }
+    System.out.printf(
+        "ready: %s with %s. Its data ends with this process.%n", node.start(), node.describeKey());
+  }
+
+  private void startCluster() throws IOException, InterruptedException {
     var cluster = Files.exists(options.clusterFile()) ? reopen() : create();
     Runtime.getRuntime().addShutdownHook(new Thread(children::stop, "stop"));
     var started = new ArrayList<ClusterFile.Node>();
@@ -63,8 +92,6 @@ final class DevCommand implements Callable<Integer> {
         cluster.endpoints().stream().map(URI::toString).collect(Collectors.joining(" ")),
         options.clusterFile(),
         cluster.endpoints().getFirst());
-    Thread.currentThread().join();
-    return 0;
   }
 
   private ClusterFile create() throws IOException {

@@ -84,6 +84,7 @@ record Founding(
     return new NodeConfig(
         id,
         secret,
+        /* secretFile= */ null,
         shards,
         cellSize,
         host.listenAddress(host.clientPort()),
@@ -93,6 +94,9 @@ record Founding(
         behindTlsProxy,
         /* certificateFile= */ null,
         /* keyFile= */ null,
+        /* authorityFile= */ null,
+        /* nodeCertificateFile= */ null,
+        /* nodeKeyFile= */ null,
         host.memoryMb(),
         host.threads(),
         host.maxDiskMb(),

@@ -5,31 +5,25 @@ import ch.qos.logback.core.ConsoleAppender;
 import com.tidewell.tideq.server.NodeProcess;
 import com.tidewell.tideq.server.UserException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(name = "node", description = "Run one node in the foreground, until it is told to stop.")
 final class NodeCommand implements Callable<Integer> {
   /** EX_CONFIG. The systemd unit does not restart a node after it. */
   private static final int EXIT_REMOVED = 78;
 
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "NODE_DIR",
-      description = "Holds node.yaml and data/.")
-  private Path dir = Path.of("");
+  @Mixin private NodeLocation location = new NodeLocation();
 
   @Override
   public Integer call() throws IOException {
     requireOneOf("TIDEQ_LOG_LEVEL", "OFF", "ERROR", "WARN", "INFO", "DEBUG", "TRACE");
     requireOneOf("TIDEQ_LOG_FORMAT", "text", "json");
     logToStandardOutput();
-    var node = NodeProcess.start(dir);
+    var node = NodeProcess.start(location.dir(), location.configFile());
     // Before the port opens, so that a node which has said that it is ready always stops in order.
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
     node.serveClients();

@@ -10,6 +10,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The options that set a queue's attributes. */
 final class QueueOptions {
+  static final int DEFAULT_MAX_RECEIVES = 5;
+
   @Option(
       names = "--visibility-seconds",
       paramLabel = "N",
@@ -64,7 +66,10 @@ final class QueueOptions {
               "maxReceiveCount",
               Objects.requireNonNullElse(
                   maxReceives,
-                  JsonMapper.shared().readTree(redrivePolicy).path("maxReceiveCount").asInt(5)));
+                  JsonMapper.shared()
+                      .readTree(redrivePolicy)
+                      .path("maxReceiveCount")
+                      .asInt(DEFAULT_MAX_RECEIVES)));
       attributes.put("RedrivePolicy", JsonMapper.shared().writeValueAsString(policy));
     }
     return attributes;

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
@@ -39,6 +40,7 @@ import tools.jackson.databind.JsonNode;
       DevCommand.class,
       InitCommand.class,
       NodeCommand.class,
+      FormatCommand.class,
       JoinCommand.class,
       StatusCommand.class,
       TenantCommand.class,
@@ -68,6 +70,9 @@ public final class Tideq implements ClusterSource {
   static final String DEFAULT_DIR = ".tideq";
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
+  private static final Pattern INHERITED_OPTION =
+      Pattern.compile("(-h|--help|-V|--version|--cluster)(=.*)?");
+
   /** What Netty puts before the system's own words for a socket's error. */
   private static final Pattern SYSTEM_CALL =
       Pattern.compile("\\w+\\(\\.\\.\\) failed( with error\\(-?\\d+\\))?: ");
@@ -85,12 +90,17 @@ public final class Tideq implements ClusterSource {
 
   public static void main(String[] args) {
     // To read every command's options would hold a node's start up by half a second.
-    if (args.length == 3
-        && args[0].equals("node")
-        && args[1].equals("--dir")
-        && !args[2].startsWith("-"))
-      System.exit(commandLine(new NodeCommand()).execute(args[1], args[2]));
+    if (args.length > 1 && Arrays.stream(args).noneMatch(INHERITED_OPTION.asMatchPredicate())) {
+      if (args[0].equals("node")) System.exit(executeAlone(new NodeCommand(), args));
+      if (args[0].equals("dev")) System.exit(executeAlone(new DevCommand(), args));
+    }
     System.exit(commandLine().execute(args));
+  }
+
+  private static int executeAlone(Object subcommand, String[] args) {
+    return commandLine(subcommand)
+        .setCommandName("tideq " + args[0])
+        .execute(Arrays.copyOfRange(args, 1, args.length));
   }
 
   static CommandLine commandLine() {

@@ -61,7 +61,7 @@ final class ScratchCluster implements AutoCloseable {
 
   Trust trust() throws IOException {
     return new Trust(
-        model.usesClientTls() ? Files.readString(NodeTls.authorityFile(modelDir)) : null);
+        model.usesClientTls() ? Files.readString(NodeTls.authorityFile(model, modelDir)) : null);
   }
 
   /** Of the nodes that run now. Safe for any thread. */
@@ -118,6 +118,7 @@ final class ScratchCluster implements AutoCloseable {
     return new NodeConfig(
         id,
         secret,
+        /* secretFile= */ null,
         SHARDS,
         Cells.UNBOUNDED,
         ANY_PORT,
@@ -125,8 +126,11 @@ final class ScratchCluster implements AutoCloseable {
         model.publicUrl() != null ? endpoint(0) : null,
         /* tlsOnLoopback= */ false,
         /* behindTlsProxy= */ false,
-        model.usesClientTls() ? NodeTls.certificateFile(modelDir).toString() : null,
-        model.usesClientTls() ? NodeTls.keyFile(modelDir).toString() : null,
+        model.usesClientTls() ? NodeTls.certificateFile(model, modelDir).toString() : null,
+        model.usesClientTls() ? NodeTls.keyFile(model, modelDir).toString() : null,
+        /* authorityFile= */ null,
+        /* nodeCertificateFile= */ null,
+        /* nodeKeyFile= */ null,
         MEMORY_MB,
         THREADS,
         DISK_MB,
