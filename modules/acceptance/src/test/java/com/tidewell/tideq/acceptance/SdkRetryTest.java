@@ -8,7 +8,6 @@ import com.tidewell.tideq.client.Call;
 import com.tidewell.tideq.client.Client;
 import com.tidewell.tideq.client.Outcome;
 import com.tidewell.tideq.client.Trust;
-import com.tidewell.tideq.simkit.KnownBug;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -80,7 +79,6 @@ class SdkRetryTest {
   }
 
   @Test
-  @KnownBug("A retried start of a move task can begin a second task")
   void aRetriedStartBeginsNoTaskOnAQueueThatWasCreatedMeanwhile(DevCluster cluster, Tenant tenant) {
     String url = tenant.createQueue("dead");
     tenant.createQueue("jobs", "RedrivePolicy", tenant.redrivePolicy("dead", 1));

@@ -213,9 +213,46 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
   }
 
+  /** Asks what a move task would have to do in this part. */
+  record Measure() implements Call<Reply.Extent> {}
+
   /**
-   * Starts a task, unless one is active or {@linkplain Redrive#mayBeFrom may be this call's}. The
-   * reply then lacks {@code id}.
+   * Starts a move task, on a queue's first part.
+   *
+   * @param destination null to send each message back to its own source
+   * @param destinationName empty if there is no destination
+   * @param perSecond 0 for the default
+   * @param otherParts as they were measured during the client's call
+   * @param mayBegin if not, it only finds the task that an earlier attempt has started
+   */
+  record StartTask(
+      TaskRequest request,
+      @Nullable Part destination,
+      String destinationName,
+      int perSecond,
+      List<Reply.Extent> otherParts,
+      boolean mayBegin)
+      implements Call<Reply.Started> {
+    /** On a queue of one part. */
+    public StartTask(long id, @Nullable Part destination, int perSecond) {
+      this(new TaskRequest(id), destination, "", perSecond, List.of(), true);
+    }
+  }
+
+  /**
+   * From a move task to a part: begin up to {@code max} moves, unless this step or a later one has
+   * been spent. With a {@code max} of 0 it is spent on nothing.
+   *
+   * @param through no later message may move
+   * @param toMove the most that the task may move from this part, in all its steps
+   */
+  record MoveStep(
+      long task, long number, @Nullable Part destination, long through, long toMove, int max)
+      implements Call<Reply.Stepped> {}
+
+  /**
+   * Version 6's start of one part's share of a task. The reply lacks {@code id} if another is
+   * active or {@linkplain Redrive#mayBeFrom may be this call's}.
    *
    * @param id the same for every attempt at this call
    * @param destination null to send each message back to its own source
@@ -224,17 +261,13 @@ public sealed interface Call<R extends Reply> extends Encodable {
    */
   record StartRedrive(
       long id, @Nullable Part destination, int perSecond, long inAllParts, Redrive.Start start)
-      implements Call<Reply.Redrives> {
-    public StartRedrive(long id, @Nullable Part destination, int perSecond, long inAllParts) {
-      this(id, destination, perSecond, inAllParts, Redrive.Start.UNKNOWN);
-    }
-  }
+      implements Call<Reply.Redrives> {}
 
   /**
    * Stops the task if it is running.
    *
-   * @param barsStart whether a part that lacks the task records it as cancelled, so that a start
-   *     which is still under way does nothing
+   * @param barsStart for a task of version 6: whether a part that lacks the task records it as
+   *     cancelled, so that a start which is still under way does nothing
    */
   record CancelRedrive(long id, boolean barsStart) implements Call<Reply.Redrives> {
     public CancelRedrive(long id) {
@@ -242,16 +275,8 @@ public sealed interface Call<R extends Reply> extends Encodable {
     }
   }
 
-  /**
-   * Gives a part's tasks.
-   *
-   * @param seenOnAll 0, or the ID of a task that the caller has seen on all its parts
-   */
-  record ListRedrives(long seenOnAll) implements Call<Reply.Redrives> {
-    public ListRedrives() {
-      this(0);
-    }
-  }
+  /** Gives a part's tasks. */
+  record ListRedrives() implements Call<Reply.Redrives> {}
 
   /**
    * Takes messages from another engine, each once, in the order of their numbers.

@@ -3,6 +3,7 @@ package com.tidewell.tideq.api;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encoder;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Turns {@link Call} records into the wire form and back: a {@link CallHead}, then the rest. */
 final class CallCodec {
@@ -65,16 +66,27 @@ final class CallCodec {
               int perSecond,
               long inAllParts,
               var start) -> {
-        CallHead.write(out, CallKind.START_REDRIVE).fixed64(id).bool(destination != null);
-        if (destination != null) out.value(destination);
+        destination(CallHead.write(out, CallKind.START_REDRIVE).fixed64(id), destination);
         out.number(perSecond).number(inAllParts).value(start);
       }
       case Call.CancelRedrive cancel ->
           CallHead.write(out, CallKind.CANCEL_REDRIVE)
               .fixed64(cancel.id())
               .bool(cancel.barsStart());
-      case Call.ListRedrives list ->
-          CallHead.write(out, CallKind.LIST_REDRIVES).fixed64(list.seenOnAll());
+      // Version 6 reads a task's ID here.
+      case Call.ListRedrives _ -> CallHead.write(out, CallKind.LIST_REDRIVES).fixed64(0);
+      case Call.Measure _ -> CallHead.write(out, CallKind.MEASURE);
+      case Call.StartTask start -> {
+        CallHead.write(out, CallKind.START_TASK).value(start.request());
+        destination(out, start.destination());
+        out.text(start.destinationName()).number(start.perSecond());
+        out.list(start.otherParts(), ReplyCodec::extent).bool(start.mayBegin());
+      }
+      case Call.MoveStep step -> {
+        CallHead.write(out, CallKind.MOVE_STEP).fixed64(step.task()).number(step.number());
+        destination(out, step.destination());
+        out.number(step.through()).number(step.toMove()).number(step.max());
+      }
       case Call.Admit admit ->
           CallHead.write(out, CallKind.ADMIT, admit.source())
               .number(admit.sourceSubject())
@@ -120,12 +132,32 @@ final class CallCodec {
       case START_REDRIVE ->
           new Call.StartRedrive(
               in.fixed64(),
-              in.bool() ? Part.decode(in) : null,
+              destination(in),
               in.smallNumber(),
               in.number(),
               Redrive.Start.decode(in));
       case CANCEL_REDRIVE -> new Call.CancelRedrive(in.fixed64(), in.bool());
-      case LIST_REDRIVES -> new Call.ListRedrives(in.fixed64());
+      case LIST_REDRIVES -> {
+        in.skip(Long.BYTES);
+        yield new Call.ListRedrives();
+      }
+      case MEASURE -> new Call.Measure();
+      case START_TASK ->
+          new Call.StartTask(
+              TaskRequest.decode(in),
+              destination(in),
+              in.text(),
+              in.smallNumber(),
+              in.list(ReplyCodec::extent),
+              in.bool());
+      case MOVE_STEP ->
+          new Call.MoveStep(
+              in.fixed64(),
+              in.number(),
+              destination(in),
+              in.number(),
+              in.number(),
+              in.smallNumber());
       case ADMIT -> new Call.Admit(head.owner(in), in.number(), in.list(CallCodec::moved));
     };
   }
@@ -177,6 +209,15 @@ final class CallCodec {
       changes.add(new Call.Change(receipt, reader.visibilitySeconds()));
     }
     return new Call.ChangeVisibility(changes, reader.stamp());
+  }
+
+  private static void destination(Encoder out, @Nullable Part part) {
+    out.bool(part != null);
+    if (part != null) out.value(part);
+  }
+
+  private static @Nullable Part destination(Decoder in) {
+    return in.bool() ? Part.decode(in) : null;
   }
 
   private static void moved(Encoder out, Call.Moved message) {

@@ -25,7 +25,10 @@ public enum CallKind {
   FIND_ARRIVALS,
   /** From version 7, the two with a key by name. */
   RECORDED_PURGE,
-  FIND_RECORDED_PURGE;
+  FIND_RECORDED_PURGE,
+  MEASURE,
+  START_TASK,
+  MOVE_STEP;
 
   static final CallKind[] ALL = values();
 

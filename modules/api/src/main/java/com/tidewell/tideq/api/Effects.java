@@ -21,6 +21,7 @@ public final class Effects {
           FIND_RECORDED_PURGE,
           FIND_CLAIM,
           CHECK,
+          MEASURE,
           LIST_REDRIVES ->
           false;
       default -> true;

@@ -5,17 +5,20 @@ import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task that drains a dead-letter queue.
+ * A task that drains a dead-letter queue, as a part lists it. For a task of version 6 or older this
+ * is also the stored form, and covers that part's share alone. Only those use {@code inAllParts},
+ * {@code lastSequence}, {@code queueVersion} and most of {@code start}.
  *
  * @param destination null if each message goes back to its own source
  * @param perSecond 0 if the tenant set no rate
  * @param toMove the messages that the queue held when the task began
  * @param inAllParts the same for all parts of a wide queue, which share the rate; else 0
  * @param lastSequence the part's newest message when the task began; it moves no later one
- * @param queueVersion as the part had it when the task began; a later loss ends the task
+ * @param queueVersion as the part had it when the task began
  */
 public record Redrive(
     long id,
@@ -35,6 +38,16 @@ public record Redrive(
    * of one of format 4 or older.
    */
   public static final long UNBOUNDED = Long.MAX_VALUE;
+
+  private static final List<Status> GRAVEST_FIRST =
+      List.of(
+          Status.RUNNING,
+          Status.CANCELLING,
+          Status.FAILED_DESTINATION_GONE,
+          Status.FAILED_NO_SOURCE,
+          Status.FAILED_UNREADABLE,
+          Status.CANCELLED,
+          Status.COMPLETED);
 
   private static final int HAS_DESTINATION = 1;
   private static final int HAS_START = 2;
@@ -99,6 +112,15 @@ public record Redrive(
     public boolean isActive() {
       return this == RUNNING || this == CANCELLING;
     }
+
+    public boolean isCancelled() {
+      return this == CANCELLING || this == CANCELLED;
+    }
+
+    /** The status of a task that has these two on different parts. */
+    public Status graver(Status other) {
+      return GRAVEST_FIRST.indexOf(this) < GRAVEST_FIRST.indexOf(other) ? this : other;
+    }
   }
 
   /** Stands for a task that was cancelled before it began on this part. */
@@ -115,13 +137,29 @@ public record Redrive(
   /** It keeps its status if that is final or none is given. A cancelled task never completes. */
   public Redrive changed(@Nullable Status wanted, long newlyMoved) {
     var next = wanted == null || !status.isActive() ? status : wanted;
+    return with(
+        status == Status.CANCELLING && next == Status.COMPLETED ? Status.CANCELLED : next,
+        Math.max(0, moved + newlyMoved),
+        toMove);
+  }
+
+  /** With another part's share of the same task. */
+  public Redrive plus(Redrive other) {
+    return with(status.graver(other.status), moved + other.moved, toMove + other.toMove);
+  }
+
+  public Redrive withStatus(Status next) {
+    return with(next, moved, toMove);
+  }
+
+  private Redrive with(Status next, long newMoved, long newToMove) {
     return new Redrive(
         id,
-        status == Status.CANCELLING && next == Status.COMPLETED ? Status.CANCELLED : next,
+        next,
         destination,
         perSecond,
-        Math.max(0, moved + newlyMoved),
-        toMove,
+        newMoved,
+        newToMove,
         inAllParts,
         startedWallMillis,
         start,
@@ -131,12 +169,9 @@ public record Redrive(
 
   /** Whether a start with that {@link Start#doubtfulCall} may be another attempt at this one's. */
   public boolean mayBeFrom(long doubtfulCall, long wallMillis) {
-    return doubtfulCall != 0 && doubtfulCall == start.doubtfulCall && mayBeRetriedAt(wallMillis);
-  }
-
-  /** Whether another attempt at the call that began this task may still come. */
-  public boolean mayBeRetriedAt(long wallMillis) {
-    return wallMillis - startedWallMillis < AttemptTag.LOCK_OUT_SECONDS * 1000L;
+    return doubtfulCall != 0
+        && doubtfulCall == start.doubtfulCall
+        && wallMillis - startedWallMillis < AttemptTag.LOCK_OUT_SECONDS * 1000L;
   }
 
   /**
@@ -147,12 +182,7 @@ public record Redrive(
     return status.isActive()
         || (start.leadsOthers()
             && next.start.follows != id
-            && isStartingAt(next.startedWallMillis));
-  }
-
-  /** Whether a call that was under way when this task began may still be. */
-  public boolean isStartingAt(long wallMillis) {
-    return Math.abs(wallMillis - startedWallMillis) < STARTING_MILLIS;
+            && Math.abs(next.startedWallMillis - startedWallMillis) < STARTING_MILLIS);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.tidewell.tideq.base.Decoder;
 import com.tidewell.tideq.base.Encodable;
 import com.tidewell.tideq.base.Encoder;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's answer to a {@link Call}. */
@@ -155,8 +156,54 @@ public sealed interface Reply extends Encodable {
     }
   }
 
-  /** The queue's last ten tasks, the newest first. */
-  record Redrives(List<Redrive> tasks) implements Reply {}
+  /** The queue's last ten tasks or more, the newest first. */
+  record Redrives(List<Redrive> tasks) implements Reply {
+    public Optional<Redrive> find(long id) {
+      return tasks.stream().filter(task -> task.id() == id).findFirst();
+    }
+  }
+
+  /**
+   * What a part holds for a move task.
+   *
+   * @param isBusy whether it has an active task
+   */
+  record Extent(Part part, long lastSequence, long visible, boolean isBusy) implements Reply {}
+
+  /** What has become of a start, and the ID of the task that stands for it, or 0. */
+  record Started(Decision decision, long task) implements Reply {
+    public enum Decision {
+      /** Now, or by an earlier attempt. */
+      STARTED,
+      /** Another attempt may have started a task, and a second could take newer messages. */
+      MAY_BE_RETRY,
+      /** Another task is active. */
+      BUSY,
+      /** The queue has no room to remember the request. */
+      TOO_MANY
+    }
+  }
+
+  /**
+   * How far a task has come in a part.
+   *
+   * @param isSpent whether the step will begin no more moves
+   * @param moved how many of the task's messages have arrived, in all its steps
+   * @param moving how many more are on their way
+   */
+  record Stepped(boolean isSpent, long moved, long moving, Outcome outcome) implements Reply {
+    public enum Outcome {
+      GOES_ON,
+      /** It waits for moves under way, or for messages that stand behind one in flight. */
+      HELD_UP,
+      DRAINED,
+      /** The next message was sent straight here, so it has nowhere to go back to. */
+      NO_SOURCE,
+      /** Only messages whose bodies could not be read are left. */
+      UNREADABLE,
+      DESTINATION_GONE
+    }
+  }
 
   /** The first {@code count} messages are stored. The rest never will be: the queue is gone. */
   record Admitted(int count) implements Reply {}

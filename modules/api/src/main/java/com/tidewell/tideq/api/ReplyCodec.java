@@ -46,6 +46,13 @@ final class ReplyCodec {
           out.choice(ReplyKind.ARRIVALS)
               .number(arrivals.lastNumber())
               .number(arrivals.streamMillis());
+      case Reply.Extent extent -> extent(out.choice(ReplyKind.EXTENT), extent);
+      case Reply.Started started ->
+          out.choice(ReplyKind.STARTED).choice(started.decision()).fixed64(started.task());
+      case Reply.Stepped step -> {
+        out.choice(ReplyKind.STEPPED).bool(step.isSpent()).number(step.moved());
+        out.number(step.moving()).choice(step.outcome());
+      }
       case Reply.Refused refused -> out.choice(ReplyKind.REFUSED).choice(refused.refusal());
       case Reply.Retry retry -> out.choice(ReplyKind.RETRY).number(retry.leader());
     }
@@ -69,9 +76,23 @@ final class ReplyCodec {
       case PURGED -> new Reply.Purged(in.choice(Reply.Purged.Standing.values()), in.fixed64());
       case ADMITTED -> new Reply.Admitted(in.smallNumber());
       case ARRIVALS -> new Reply.Arrivals(in.number(), in.number());
+      case EXTENT -> extent(in);
+      case STARTED -> new Reply.Started(in.choice(Reply.Started.Decision.values()), in.fixed64());
+      case STEPPED ->
+          new Reply.Stepped(
+              in.bool(), in.number(), in.number(), in.choice(Reply.Stepped.Outcome.values()));
       case REFUSED -> new Reply.Refused(in.choice(REFUSALS));
       case RETRY -> new Reply.Retry(in.smallNumber());
     };
+  }
+
+  static void extent(Encoder out, Reply.Extent extent) {
+    out.value(extent.part()).number(extent.lastSequence()).number(extent.visible());
+    out.bool(extent.isBusy());
+  }
+
+  static Reply.Extent extent(Decoder in) {
+    return new Reply.Extent(Part.decode(in), in.number(), in.number(), in.bool());
   }
 
   private static <T> List<T> repeat(int count, Supplier<T> next) {

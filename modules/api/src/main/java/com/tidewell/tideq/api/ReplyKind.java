@@ -17,7 +17,10 @@ public enum ReplyKind {
   RETRY,
   FOUND,
   PURGED,
-  ARRIVALS;
+  ARRIVALS,
+  EXTENT,
+  STARTED,
+  STEPPED;
 
   static final ReplyKind[] ALL = values();
 

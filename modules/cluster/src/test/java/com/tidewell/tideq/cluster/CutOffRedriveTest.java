@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
-import com.tidewell.tideq.api.WideRedrives;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,33 +42,26 @@ class CutOffRedriveTest {
 
   @Test
   void itCompletes() {
-    start(0);
+    tasks().start(7, target, 0);
 
     cluster.simulation.runFor(30_000);
 
-    assertThat(latest())
+    assertThat(tasks().latest())
         .returns(5L, Redrive::moved)
         .returns(Redrive.Status.COMPLETED, Redrive::status);
   }
 
   @Test
   void itCanBeCancelled() {
-    start(1);
+    tasks().start(7, target, 1);
 
-    cluster.<Optional<Redrive>>on(gateway, node -> WideRedrives.cancel(node.queues(), wide, 7));
+    tasks().cancel(7);
     cluster.simulation.runFor(30_000);
 
-    assertThat(latest().status()).isEqualTo(Redrive.Status.CANCELLED);
+    assertThat(tasks().latest().status()).isEqualTo(Redrive.Status.CANCELLED);
   }
 
-  private void start(int perSecond) {
-    var order = new WideRedrives.Order(7, 0, target, perSecond);
-    cluster.<List<Redrive>>on(gateway, node -> WideRedrives.start(node.queues(), wide, order));
-  }
-
-  private Redrive latest() {
-    return cluster
-        .<List<Redrive>>on(gateway, node -> WideRedrives.list(node.queues(), wide))
-        .getFirst();
+  private TestTasks tasks() {
+    return new TestTasks(cluster, gateway, wide);
   }
 }

@@ -84,7 +84,7 @@ class DeadLetterLinkTest {
     cluster.simulation.runFor(30_000);
     assertThat(cluster.finish(cluster.call(2, first, new Call.Count())).visible()).isEqualTo(1);
 
-    cluster.finish(cluster.call(2, first, new Call.StartRedrive(7, null, 0, 0)));
+    cluster.finish(cluster.call(2, first, new Call.StartTask(7, null, 0)));
     cluster.simulation.runFor(10_000);
 
     assertThat(cluster.finish(cluster.call(2, first, new Call.ListRedrives())).tasks())

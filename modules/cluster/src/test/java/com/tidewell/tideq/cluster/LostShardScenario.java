@@ -84,7 +84,7 @@ abstract class LostShardScenario {
 
   final void startRedrive(String name, @Nullable String destination, int perSecond) {
     var part = destination == null ? null : queue(destination).parts().getFirst();
-    call(name, new Call.StartRedrive(1, part, perSecond, 0));
+    call(name, new Call.StartTask(1, part, perSecond));
   }
 
   final void awaitVisible(String name, int count) {

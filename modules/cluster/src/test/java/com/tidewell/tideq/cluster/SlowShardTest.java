@@ -227,19 +227,17 @@ class SlowShardTest {
     int leader = cluster.leader(0);
     cluster.passLead(other, leader);
     cluster.hosts(other).forEach(node -> cluster.starve(node, Groups.stream(other)));
-    cluster.finish(
-        cluster.call(1, stalled, new Call.StartRedrive(7, sound.parts().getFirst(), 0, 0)));
+    cluster.finish(cluster.call(1, stalled, new Call.StartTask(7, sound.parts().getFirst(), 0)));
     cluster.simulation.runFor(300);
     cluster.feedAll();
     stallFollowersOfShardZero(cluster);
     cluster.simulation.runFor(500);
     cluster.passLead(other, leader);
 
-    cluster.finish(
-        cluster.call(leader, sound, new Call.StartRedrive(8, next.parts().getFirst(), 0, 0)));
+    cluster.finish(cluster.call(leader, sound, new Call.StartTask(8, next.parts().getFirst(), 0)));
     cluster.simulation.runFor(500);
 
-    var tasks = cluster.finish(cluster.call(leader, sound, new Call.ListRedrives(0)));
+    var tasks = cluster.finish(cluster.call(leader, sound, new Call.ListRedrives()));
     assertThat(tasks.tasks()).map(Redrive::status).containsExactly(Redrive.Status.COMPLETED);
   }
 

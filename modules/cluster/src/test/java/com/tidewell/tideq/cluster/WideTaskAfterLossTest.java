@@ -8,7 +8,6 @@ import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.WideCalls;
-import com.tidewell.tideq.api.WideRedrives;
 import com.tidewell.tideq.cluster.placement.Groups;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,8 +23,7 @@ class WideTaskAfterLossTest extends LostShardScenario {
     assertThat(wide.parts().getLast().shard()).isEqualTo(SHARD);
     for (int i = 0; i < 100; i++)
       cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
-    var order = new WideRedrives.Order(7, 0, cluster.create(1, "target"), 1);
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    new TestTasks(cluster, 2, wide).start(7, cluster.create(1, "target"), 1);
     cluster.simulation.runFor(2_000);
     loseFirstDisk();
 
@@ -37,14 +35,15 @@ class WideTaskAfterLossTest extends LostShardScenario {
     assertThat(
             cluster.<Reply.Counts>on(2, node -> WideCalls.count(node.queues(), salvaged)).visible())
         .isPositive();
-    assertThat(cluster.<List<Redrive>>on(2, node -> WideRedrives.list(node.queues(), salvaged)))
-        .isEmpty();
+    assertThat(new TestTasks(cluster, 2, salvaged).list())
+        .map(Redrive::status)
+        .containsExactly(Redrive.Status.CANCELLED);
   }
 
   @Test
   void wideTaskWhoseFirstPartWasLostStopsOrIsListed() {
     var salvaged = loseTheFirstPartOfASlowTask();
-    List<Redrive> listed = cluster.on(2, node -> WideRedrives.list(node.queues(), salvaged));
+    List<Redrive> listed = new TestTasks(cluster, 2, salvaged).list();
     long movedBefore = call(healthy, new Call.Count()).visible();
 
     cluster.simulation.runFor(10_000);
@@ -56,12 +55,10 @@ class WideTaskAfterLossTest extends LostShardScenario {
   @Test
   void nextTaskDoesNotWaitForOneWhoseFirstPartWasLost() {
     var salvaged = loseTheFirstPartOfASlowTask();
-    var order = new WideRedrives.Order(8, 0, queue(healthy), 500);
-
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), salvaged, order));
+    new TestTasks(cluster, 2, salvaged).start(8, queue(healthy), 500);
     cluster.simulation.runFor(5_000);
 
-    assertThat(cluster.<List<Redrive>>on(2, node -> WideRedrives.list(node.queues(), salvaged)))
+    assertThat(new TestTasks(cluster, 2, salvaged).list())
         .map(Redrive::status)
         .containsExactly(Redrive.Status.COMPLETED);
     assertThat(call(healthy, new Call.Count()).visible()).isEqualTo(100);
@@ -73,8 +70,7 @@ class WideTaskAfterLossTest extends LostShardScenario {
             1, node -> node.directory().update(ACCOUNT, lost, old -> old.withWidth(2)));
     for (int i = 0; i < 100; i++)
       cluster.on(2, node -> node.queues().call(wide, wide.parts().getLast(), cluster.sendOf("j")));
-    var order = new WideRedrives.Order(7, 0, queue(healthy), 1);
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    new TestTasks(cluster, 2, wide).start(7, queue(healthy), 1);
     acceptLoss();
     awaitSalvage();
     return queue(lost);
@@ -125,10 +121,14 @@ class WideTaskAfterLossTest extends LostShardScenario {
     cluster.simulation.runFor(5_000);
     cluster.start(leader);
     cluster.awaitReady();
-    cluster.drain(2, target);
-    cluster.simulation.runFor(10_000);
+    var salvaged = queue(healthy);
+    for (var part : salvaged.parts())
+      cluster.on(2, node -> node.queues().call(salvaged, part, cluster.sendOf("new")));
+    cluster.simulation.runFor(60_000);
 
-    assertThat(cluster.drain(2, target)).isEmpty();
+    assertThat(new TestTasks(cluster, 2, salvaged).latest().status())
+        .isEqualTo(Redrive.Status.COMPLETED);
+    assertThat(cluster.drain(2, target)).hasSize(100).containsOnly("old");
   }
 
   /** On a queue whose second part is on the shard that will be lost. Gives the destination. */
@@ -143,8 +143,7 @@ class WideTaskAfterLossTest extends LostShardScenario {
             .filter(queue -> TestCluster.shardOf(queue) != SHARD)
             .findFirst()
             .orElseThrow();
-    var order = new WideRedrives.Order(7, 0, target, 2);
-    cluster.<List<Redrive>>on(2, node -> WideRedrives.start(node.queues(), wide, order));
+    new TestTasks(cluster, 2, wide).start(7, target, 2);
     cluster.simulation.runFor(2_000);
     return target;
   }

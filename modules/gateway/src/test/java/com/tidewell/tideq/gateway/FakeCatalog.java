@@ -196,7 +196,7 @@ final class FakeCatalog implements Directory, Admin {
   public CompletableFuture<Boolean> mayHavePurgedFormer(
       long account, String name, LongFunction<DedupKey> keyFor, @Nullable DedupKey byName) {
     var key = keyFor.apply(1);
-    return completedFuture(
+    return formerAnswer.thenApply(_ ->
         formerPurges.stream()
             .anyMatch(made ->
                 made.high() == key.high()

@@ -10,6 +10,7 @@ import com.tidewell.tideq.api.Part;
 import com.tidewell.tideq.api.Payloads;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Queues;
+import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.RefusedException;
 import com.tidewell.tideq.api.Reply;
@@ -48,6 +49,12 @@ final class FakeShards implements Queues {
 
   /** The latest watch on each part. None is ever answered by itself. */
   final Map<Part, CompletableFuture<Reply>> watches = new HashMap<>();
+
+  /** What becomes of every start of a move task. */
+  Reply.Started.Decision taskDecision = Reply.Started.Decision.BUSY;
+
+  /** The move tasks that each part lists. */
+  final Map<Part, List<Redrive>> tasks = new HashMap<>();
 
   /** When the latest call was said to have arrived. */
   long arrivedMillis;
@@ -171,8 +178,25 @@ final class FakeShards implements Queues {
           new Reply.Verdicts(Collections.nCopies(change.changes().size(), Reply.Verdict.OK));
       case Call.FindDeadLetter _ -> new Reply.Messages(List.of());
       case Call.Count _ -> new Reply.Counts(messages.size(), 0, 0, 0, 0);
-      case Call.StartRedrive _, Call.CancelRedrive _, Call.ListRedrives _ ->
-          new Reply.Redrives(List.of());
+      case Call.Measure _ -> new Reply.Extent(part, messages.size(), messages.size(), false);
+      case Call.StartTask start -> new Reply.Started(taskDecision, start.request().id());
+      case Call.StartRedrive start ->
+          new Reply.Redrives(
+              List.of(
+                  new Redrive(
+                      start.id(),
+                      Redrive.Status.RUNNING,
+                      null,
+                      0,
+                      0,
+                      0,
+                      0,
+                      0,
+                      start.start(),
+                      0,
+                      0)));
+      case Call.CancelRedrive _, Call.ListRedrives _ ->
+          new Reply.Redrives(tasks.getOrDefault(part, List.of()));
       default -> new Reply.Done();
     };
   }

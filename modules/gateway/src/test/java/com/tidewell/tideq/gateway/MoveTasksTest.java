@@ -2,14 +2,21 @@ package com.tidewell.tideq.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tidewell.tideq.api.Allowance;
 import com.tidewell.tideq.api.Call;
+import com.tidewell.tideq.api.Part;
+import com.tidewell.tideq.api.Redrive;
+import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.base.ClusterVersion;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MoveTasksTest {
-  private final TestNode node = new TestNode();
+  private TestNode node = new TestNode();
   private final String arn = createQueues("jobs");
 
   @Test
@@ -20,27 +27,24 @@ class MoveTasksTest {
     assertThat(answers).extracting(answer -> answer.status()).containsExactly(400, 503);
   }
 
-  @Test
-  void aFirstAttemptWhoseRetryWentToADeletedQueueStartsNothingOnTheNext() {
-    var _ = start("id-1", 2);
-    node.catalog.formerReceives =
-        node.shards.callsOf(Call.FindClaim.class).stream()
-            .map(noted ->
-                new Call.Receive(
-                    1, 0, 0, noted.attempt(), true, Allowance.ANY, false, noted.stamp()))
-            .toList();
+  @ParameterizedTest
+  @CsvSource({"2, 1", "1, 2", "1, 1"})
+  void anAttemptAtAStartThatADeletedQueueTookStartsNothingOnTheNext(int taken, int late) {
+    var _ = start("id-1", taken);
+    node.catalog.formerPurges = List.of(node.shards.callsOf(Call.Purge.class).getFirst().key());
     node.call("DeleteQueue", "{'QueueUrl':'dead'}");
     var _ = createQueues("more");
 
-    assertThat(start("id-1", 1).status()).isEqualTo(503);
-    assertThat(node.shards.callsOf(Call.StartRedrive.class)).hasSize(1);
-
+    var _ = start("id-1", late);
     var _ = start("id-2", 1);
-    assertThat(node.shards.callsOf(Call.StartRedrive.class)).hasSize(2);
+
+    assertThat(starts()).map(Call.StartTask::mayBegin).containsExactly(true, false, true);
+    assertThat(node.shards.callsOf(Call.Purge.class)).noneMatch(Call.Purge::mayBegin);
   }
 
   @Test
-  void aRetryIsNotedThoughAnotherRequestComesWhileItWaits() {
+  void aRetryKeepsItsRequestThoughAnotherComesWhileItWaits() {
+    var _ = start("id-1", 1);
     node.catalog.formerAnswer = new CompletableFuture<>();
     var socket = node.connect().write(startRequest("id-1", 2));
     node.call("SendMessage", "{'QueueUrl':'jobs','MessageBody':'job'}");
@@ -48,7 +52,77 @@ class MoveTasksTest {
     node.catalog.formerAnswer.complete(true);
 
     assertThat(socket.read()).isNotNull();
-    assertThat(node.shards.callsOf(Call.FindClaim.class)).hasSize(1);
+    assertThat(starts()).hasSize(2).allMatch(starts().getFirst()::equals);
+  }
+
+  @Test
+  void theRetryOfACancellationIsRefusedForGoodOnlyIfItsTaskHasCompleted() {
+    String cancel = startedTask();
+    assertThat(retry("CancelMessageMoveTask", cancel).status()).as("forgotten").isEqualTo(503);
+    assertThat(node.call("CancelMessageMoveTask", cancel).body()).contains("ResourceNotFound");
+
+    list(0, 1, Status.FAILED_DESTINATION_GONE);
+    assertThat(retry("CancelMessageMoveTask", cancel).status()).isEqualTo(503);
+    list(0, 1, Status.CANCELLED);
+    assertThat(retry("CancelMessageMoveTask", cancel).status()).isEqualTo(200);
+    list(0, 1, Status.COMPLETED);
+    assertThat(retry("CancelMessageMoveTask", cancel).status()).isBetween(400, 404);
+  }
+
+  @Test
+  void aWideTaskIsMeasuredOnTheOtherPartsAndIsThenKnownToTheFirstAlone() {
+    widen();
+    String cancel = startedTask();
+    assertThat(starts().getFirst().otherParts()).hasSize(1);
+    list(0, 1, Status.CANCELLED);
+    node.shards.down.add(part(1));
+
+    assertThat(node.call("CancelMessageMoveTask", cancel).status()).isEqualTo(200);
+    assertThat(listing().text("/Results/0/Status")).isEqualTo("CANCELLED");
+  }
+
+  @Test
+  void theCopiesOfAWideTaskOfVersionSixAreListedAndCancelledAsOne() {
+    widen();
+    String cancel = startedTask();
+    list(0, 2, Status.COMPLETED);
+    assertThat(listing().body()).as("a part has forgotten it").doesNotContain("Status");
+
+    list(1, 2, Status.RUNNING);
+    assertThat(listing().body())
+        .contains("RUNNING", "\"ApproximateNumberOfMessagesMoved\":6")
+        .contains("\"ApproximateNumberOfMessagesToMove\":8");
+
+    list(0, 2, Status.FAILED_NO_SOURCE);
+    list(1, 2, Status.CANCELLED);
+    assertThat(retry("CancelMessageMoveTask", cancel).body()).contains(":6");
+    assertThat(node.shards.callsOf(Call.CancelRedrive.class))
+        .map(Call.CancelRedrive::barsStart)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void beforeTheUpgradeIsFinalizedEachPartGetsItsCopyOfATask() {
+    node = TestNode.unfinalized();
+    var _ = createQueues("jobs");
+    widen();
+
+    assertThat(start("id-1", 1).status()).isEqualTo(200);
+
+    assertThat(node.shards.callsOf(Call.StartRedrive.class))
+        .map(call -> call.start().part())
+        .containsExactly(0, 1);
+    assertThat(starts()).isEmpty();
+  }
+
+  @Test
+  void beforeTheUpgradeIsFinalizedAQueueThatWasCreatedAgainStartsNoTask() {
+    node = TestNode.unfinalized();
+    var _ = createQueues("jobs");
+    node.catalog.deletedSeconds = node.loop.wallMillis() / 1000;
+
+    assertThat(start("id-1", 1).body()).contains(ClusterVersion.REMEDY);
+    assertThat(node.shards.callsOf(Call.StartRedrive.class)).isEmpty();
   }
 
   @Test
@@ -59,7 +133,43 @@ class MoveTasksTest {
     assertThat(node.call("ListDeadLetterSourceQueues", "{'QueueUrl':'dead'}").body())
         .contains("/jobs");
     var _ = start("id-1", 1);
-    assertThat(node.shards.callsOf(Call.StartRedrive.class)).hasSize(1);
+    assertThat(starts()).hasSize(1);
+  }
+
+  private List<Call.StartTask> starts() {
+    return node.shards.callsOf(Call.StartTask.class);
+  }
+
+  /** Gives the body of a call that cancels it. */
+  private String startedTask() {
+    node.shards.taskDecision = Reply.Started.Decision.STARTED;
+    return "{'TaskHandle':'" + start("id-1", 1).text("/TaskHandle") + "'}";
+  }
+
+  /** Has a part list the task that was started, with three of four messages moved. */
+  private void list(int part, int width, Status status) {
+    long id = starts().getFirst().request().id();
+    var start = new Redrive.Start(0, part, width, "");
+    node.shards.tasks.put(
+        part(part), List.of(new Redrive(id, status, null, 0, 3, 4, 0, 0, start, 4, 1)));
+  }
+
+  private Answer listing() {
+    return node.call("ListMessageMoveTasks", "{'SourceArn':'" + arn + "'}");
+  }
+
+  private void widen() {
+    node.call("DeleteQueue", "{'QueueUrl':'dead'}");
+    node.call("CreateQueue", "{'QueueName':'dead','Attributes':{'Width':'2'}}");
+  }
+
+  private Part part(int index) {
+    long account = Long.parseLong(arn.replaceAll(".*:(\\d+):dead", "$1"));
+    return node.catalog.known(account, "dead").parts().get(index);
+  }
+
+  private Answer retry(String action, String body) {
+    return node.exchange(request(action, body, "id-9", 2));
   }
 
   private String createQueues(String source) {
@@ -79,9 +189,13 @@ class MoveTasksTest {
   }
 
   private String startRequest(String id, int attempt) {
+    return request("StartMessageMoveTask", "{'SourceArn':'" + arn + "'}", id, attempt);
+  }
+
+  private String request(String action, String body, String id, int attempt) {
     return node.request(
-        "StartMessageMoveTask",
-        "{'SourceArn':'" + arn + "'}",
+        action,
+        body,
         "User-Agent",
         "Botocore/1.43",
         "amz-sdk-invocation-id",

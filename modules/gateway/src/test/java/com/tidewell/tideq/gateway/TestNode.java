@@ -35,15 +35,7 @@ final class TestNode {
   final FakeShards shards = new FakeShards(catalog);
 
   final FakeCalls calls = new FakeCalls(loop, shards);
-  private final Backend backend =
-      new Backend(
-          loop,
-          calls,
-          shards,
-          catalog,
-          tenants,
-          catalog,
-          new ClusterVersion(ClusterVersion.CURRENT));
+  private final Backend backend;
   private final Gateway gateway;
 
   TestNode() {
@@ -59,6 +51,17 @@ final class TestNode {
   }
 
   TestNode(Gateway gateway) {
+    this(gateway, ClusterVersion.CURRENT);
+  }
+
+  static TestNode unfinalized() {
+    var settings = new GatewaySettings(SECRET, null, 64 << 20, Integer.MAX_VALUE);
+    return new TestNode(new Gateway(settings, (_, _) -> false, _ -> {}), ClusterVersion.PREVIOUS);
+  }
+
+  private TestNode(Gateway gateway, int version) {
+    backend =
+        new Backend(loop, calls, shards, catalog, tenants, catalog, new ClusterVersion(version));
     this.gateway = gateway;
     gateway.attach(backend);
   }

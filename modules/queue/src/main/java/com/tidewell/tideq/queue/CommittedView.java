@@ -234,7 +234,7 @@ abstract class CommittedView extends MessageWindow {
     deadLetter = next.rules().deadLetter();
     dropped = next.dropped();
     takesMoves = next.arrivalsFrom() != 0;
-    redriving = next.activeRedrive() != null;
+    redriving = next.tasks().hasActive();
   }
 
   void onAppended(long sequence, long timeMillis, long tag) {

@@ -41,6 +41,10 @@ final class Departures {
     return redriveShards.elementSet();
   }
 
+  int redrivenCount() {
+    return redriveShards.size();
+  }
+
   long heapBytes() {
     return sequences.size() * MOVE_BYTES
         + sequences.heapBytes()

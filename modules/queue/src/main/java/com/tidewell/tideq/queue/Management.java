@@ -2,7 +2,6 @@ package com.tidewell.tideq.queue;
 
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Owner;
-import com.tidewell.tideq.api.Redrive;
 import com.tidewell.tideq.api.Refusal;
 import com.tidewell.tideq.api.Reply;
 import com.tidewell.tideq.api.Reply.Purged.Standing;
@@ -10,7 +9,6 @@ import com.tidewell.tideq.base.CallLimits;
 import com.tidewell.tideq.stream.Stream;
 import com.tidewell.tideq.stream.StreamOutcome;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,51 +129,6 @@ final class Management {
         exchange.subject(),
         last,
         exchange.ifSure(() -> awaitMoves(exchange, last, reply, MOVES_POLLS)));
-  }
-
-  void startRedrive(Exchange exchange, Call.StartRedrive call) {
-    exchange.confirmBoth(view -> {
-      long toMove = view.visibleCount();
-      var task =
-          new Redrive(
-              call.id(),
-              Redrive.Status.RUNNING,
-              call.destination(),
-              call.perSecond(),
-              0,
-              toMove,
-              call.inAllParts(),
-              stores.loop().wallMillis(),
-              call.start(),
-              view.lastSequence(),
-              view.profile().version());
-      changeRedrives(exchange, profile -> profile.withNewRedrive(task));
-    });
-  }
-
-  void cancelRedrive(Exchange exchange, Call.CancelRedrive call) {
-    exchange.confirmState(_ ->
-        changeRedrives(
-            exchange,
-            profile ->
-                (call.barsStart()
-                        ? profile.withRedriveBarred(call.id(), stores.loop().wallMillis())
-                        : profile)
-                    .withRedriveChanged(call.id(), Redrive.Status.CANCELLING, 0)));
-  }
-
-  void listRedrives(Exchange exchange, Call.ListRedrives call) {
-    shard.redriver().allPartsHave(exchange.subject(), call.seenOnAll());
-    listRedrives(exchange);
-  }
-
-  private void listRedrives(Exchange exchange) {
-    exchange.confirmState(view -> exchange.answer(new Reply.Redrives(view.profile().redrives())));
-  }
-
-  private void changeRedrives(Exchange exchange, UnaryOperator<Profile> change) {
-    exchange.markWritten();
-    stores.updateProfile(exchange.subject(), change, exchange.ifSure(() -> listRedrives(exchange)));
   }
 
   /**

@@ -409,7 +409,7 @@ final class Mover {
 
   /**
    * Changes each move's record, given its index, and goes on with the lane. Redriven messages that
-   * come back leave their task's count in the same write, and end it with that status, if any.
+   * did not arrive leave their task's count in the same write, and end it with that status, if any.
    *
    * @param admitted how many of the first moves the target has taken
    */
@@ -432,7 +432,10 @@ final class Mover {
             });
     for (int i = 0; i < moves.size(); i++) change.accept(moves.get(i).record, i);
     long returned =
-        moves.stream().filter(move -> move.record.isLeased() && move.record.isRedrive()).count();
+        moves.stream()
+            .skip(admitted)
+            .filter(move -> move.record.isRedrive() && !move.record.isMoving())
+            .count();
 
     stores.state().beginTogether();
     if (returned > 0)

@@ -25,6 +25,7 @@ public final class QueueEngine implements Engine {
   private final LookUps lookUps;
   private final Inspection inspection;
   private final Management management;
+  private final TaskSteps taskSteps;
 
   public QueueEngine(
       int shard,
@@ -41,6 +42,7 @@ public final class QueueEngine implements Engine {
     lookUps = new LookUps(stream);
     inspection = new Inspection(this.shard, courier);
     management = new Management(this.shard);
+    taskSteps = new TaskSteps(this.shard);
     this.shard.start();
   }
 
@@ -149,9 +151,12 @@ public final class QueueEngine implements Engine {
       case Call.Purge call -> management.purge(exchange, call);
       case Call.Configure call -> management.configure(exchange, call);
       case Call.Drop call -> management.drop(exchange, call);
-      case Call.StartRedrive call -> management.startRedrive(exchange, call);
-      case Call.CancelRedrive call -> management.cancelRedrive(exchange, call);
-      case Call.ListRedrives list -> management.listRedrives(exchange, list);
+      case Call.Measure _ -> shard.tasks().measure(exchange);
+      case Call.StartTask call -> shard.tasks().start(exchange, call);
+      case Call.StartRedrive call -> shard.tasks().startLegacy(exchange, call);
+      case Call.CancelRedrive call -> shard.tasks().cancel(exchange, call);
+      case Call.ListRedrives _ -> shard.tasks().list(exchange);
+      case Call.MoveStep call -> taskSteps.take(exchange, call);
     }
   }
 }

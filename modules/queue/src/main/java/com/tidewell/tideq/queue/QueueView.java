@@ -127,6 +127,12 @@ final class QueueView extends CommittedView implements Prefetchable {
     return departures == null ? Set.of() : departures.redriveShards();
   }
 
+  /** How many such moves there are. */
+  int redrivenCount() {
+    var departures = departures();
+    return departures == null ? 0 : departures.redrivenCount();
+  }
+
   /** Whether the last pick stopped looking to keep its turn short, so that more may be found. */
   boolean hasMoreToSearch() {
     return isBehindTime() || (groups != null && groups.hasMoreToSearch());

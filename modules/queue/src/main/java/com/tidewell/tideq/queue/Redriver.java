@@ -1,219 +1,181 @@
 package com.tidewell.tideq.queue;
 
+import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Part;
-import com.tidewell.tideq.api.Redrive;
-import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.api.Reply.Stepped.Outcome;
 import com.tidewell.tideq.base.Bytes;
-import com.tidewell.tideq.base.Invariant;
+import com.tidewell.tideq.base.Loop;
 import com.tidewell.tideq.raft.Replica;
 import com.tidewell.tideq.state.WriteListener;
-import com.tidewell.tideq.state.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs redrive tasks on the leader, a paced batch at a time. A task is part of its queue's {@link
- * Profile} and each message is an ordinary move, so a new leader simply goes on.
- */
+/** Chooses a batch of a part's messages for a move task, and begins their moves. */
 final class Redriver {
-  private static final int MAX_PER_SECOND = 500;
-  private static final long SHORTEST_BATCH_MILLIS = 100;
-  private static final long LONGEST_BATCH_MILLIS = 1_000;
-  private static final long WAIT_MILLIS = 50;
+  private static final long ARRIVAL_POLL_MILLIS = 2;
+  private static final long ARRIVAL_PATIENCE_MILLIS = 1_000;
 
-  /** How often a task looks again at messages that wait behind one in flight, or may come back. */
-  private static final long HELD_UP_MILLIS = 500;
+  /** A part is not told that a task has ended, so it forgets a search that has rested so long. */
+  private static final long IDLE_MILLIS = 5_000;
 
-  /** How soon a cancellation is noticed during a long pause. */
-  private static final long LONGEST_NAP_MILLIS = 1_000;
+  /**
+   * What is asked for, and how it is recorded.
+   *
+   * @param begun how many moves the task has begun on this part
+   * @param isCurrent whether the records are still as they were when the batch was asked for
+   * @param counting adds a number of moves to them
+   */
+  record Batch(
+      Call.MoveStep step,
+      long begun,
+      Predicate<Tasks> isCurrent,
+      BiFunction<Tasks, Integer, Tasks> counting) {}
 
-  /** How often a task tries its unreadable messages again, and how far apart, before it fails. */
-  private static final int REREADS = 15;
-
-  private static final long REREAD_MILLIS = 1_000;
-
-  /** What the leader keeps of a running task. */
-  private static final class Progress {
-    long pickedMillis;
-    int rereads;
-    @Nullable OtherParts others;
+  /** What the leader keeps from one of a task's batches to the next. */
+  private static final class Search {
+    final long task;
+    final long through;
     final Detour detour = new Detour();
-
-    /** The ID of a task that a gateway has seen on all its parts. */
-    long seenOnAll;
+    boolean isBusy;
+    Loop.Timer expiry = () -> {};
 
     /** Ends the reservations that keep unreadable messages out of the way of the others. */
     final List<Runnable> unreadable = new ArrayList<>();
 
+    Search(Call.MoveStep step) {
+      task = step.task();
+      through = step.through();
+    }
+
     void releaseUnreadable() {
-      unreadable.forEach(Runnable::run);
+      var releases = List.copyOf(unreadable);
       unreadable.clear();
+      releases.forEach(Runnable::run);
+    }
+  }
+
+  private record Job(QueueView view, Batch batch, Search search, Consumer<Outcome> done) {
+    Call.MoveStep step() {
+      return batch.step;
     }
   }
 
   private final Shard shard;
   private final Stores stores;
-  private final Views views;
-  private final Engine.Courier courier;
   private final Engine.Names names;
   private final MoveMemory memory;
 
   /** By subject. */
-  private final Long2ObjectMap<Progress> running = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Search> searches = new Long2ObjectOpenHashMap<>();
 
-  Redriver(Shard shard, Engine.Courier courier, Engine.Names names, MoveMemory memory) {
-    this.courier = courier;
-    this.names = names;
+  Redriver(Shard shard, MoveMemory memory) {
     this.shard = shard;
     this.stores = shard.stores();
-    this.views = shard.views();
+    this.names = shard.names();
     this.memory = memory;
   }
 
-  /** Takes a queue that has an active task. */
-  void notice(QueueView view) {
-    if (!running.containsKey(view.subject())) {
-      var progress = new Progress();
-      progress.pickedMillis = stores.loop().nowMillis();
-      running.put(view.subject(), progress);
-      var task = Invariant.present(view.profile().activeRedrive(), "an active task");
-      stepAfter(firstPauseMillis(task), view.subject());
-    }
-  }
-
-  /** For a leader that cannot reach them to ask. */
-  void allPartsHave(long subject, long taskId) {
-    var progress = running.get(subject);
-    if (progress != null && taskId != 0) progress.seenOnAll = taskId;
-  }
-
-  /** A wide queue's parts take turns, or each would add its first batch to one burst. */
-  private static long firstPauseMillis(Redrive task) {
-    if (task.toMove() == 0) return 0;
-    return pauseMillis(task, leastBatch(task)) * task.start().part() / task.start().width();
-  }
-
-  private static long pauseMillis(Redrive task, long messages) {
-    return (long) (messages * 1000L / perSecond(task));
-  }
-
-  /** The barriers keep a stream that lags from passing for an empty queue. */
-  private void stepAfter(long delayMillis, long subject) {
-    long napMillis = Math.min(delayMillis, LONGEST_NAP_MILLIS);
-    stores
-        .loop()
-        .schedule(
-            napMillis,
-            () ->
-                stores.barriers(passed ->
-                    step(subject, passed && !shard.missesALoss(), delayMillis - napMillis)));
-  }
-
-  private void step(long subject, boolean current, long pauseLeftMillis) {
-    var view = stores.isLeader() ? views.get(subject) : null;
-    var task = view == null ? null : view.profile().activeRedrive();
-    if (view == null || task == null) {
-      running.remove(subject).releaseUnreadable();
+  /** For just after a barrier on both stores, or a stream that lags passes for an empty queue. */
+  void begin(QueueView view, Batch batch, Consumer<Outcome> done) {
+    var search = searchFor(view.subject(), batch.step);
+    if (search.isBusy) {
+      done.accept(Outcome.HELD_UP);
       return;
     }
-    boolean hasLostAPart = hasLostAPart(subject, task);
-    if (current && !hasLostAPart)
-      others(subject, task).tell(subject, task, stores.loop().nowMillis());
-    boolean isEnding = task.status() == Status.CANCELLING || hasLostAPart;
-    if (!current || (awaitsMoves(view) && (isEnding || !mayGoAround(view, task)))) {
-      stepAfter(Math.max(WAIT_MILLIS, pauseLeftMillis), subject);
-    } else if (isEnding) {
-      end(subject, task, Status.CANCELLED);
-    } else if (pauseLeftMillis > 0 && hasMoreToMove(view, task)) {
-      stepAfter(pauseLeftMillis, subject);
-    } else {
-      takeTurn(view, task);
+    search.isBusy = true;
+    search.expiry.cancel();
+    var job = new Job(view, batch, search, done);
+    if (view.redrivenCount() > 0 && !mayGoAround(job)) {
+      end(job, Outcome.HELD_UP);
+      return;
     }
+    var hold = memory.newHold();
+    hold.awaitTurn(
+        stores.loop(),
+        () -> {
+          boolean reads = mayGoOn(job) && pick(job, hold);
+          if (!reads) hold.set(0);
+        });
   }
 
-  private static boolean awaitsMoves(QueueView view) {
-    return !view.shardsAwaitedByRedrive().isEmpty();
+  /**
+   * Has the queue's task take over a message that a receive could not read, if it is one of its
+   * own. Waiting polls would otherwise hold it in turns, and the task would wait for it for ever.
+   */
+  void noticeUnreadable(QueueView view, long sequence) {
+    var search = searches.get(view.subject());
+    if (search != null && sequence <= search.through) setAside(view, search, sequence);
+  }
+
+  private Search searchFor(long subject, Call.MoveStep step) {
+    var known = searches.get(subject);
+    if (known != null && (known.task == step.task() || known.isBusy)) return known;
+    if (known != null) forget(subject);
+    var search = new Search(step);
+    searches.put(subject, search);
+    return search;
+  }
+
+  private void forget(long subject) {
+    var search = searches.remove(subject);
+    search.expiry.cancel();
+    search.releaseUnreadable();
+  }
+
+  private void end(Job job, Outcome outcome) {
+    job.search.isBusy = false;
+    job.search.expiry = stores.loop().schedule(IDLE_MILLIS, () -> forget(job.view.subject()));
+    job.done.accept(outcome);
   }
 
   /**
    * Whether the moves under way are this task's, all wait for silent shards, and other messages may
    * have other sources. A FIFO queue is not searched out of order.
    */
-  private boolean mayGoAround(QueueView view, Redrive task) {
-    return task.destination() == null
-        && task.moved() > 0
-        && !view.isFifo()
-        && view.shardsAwaitedByRedrive().stream().allMatch(memory::isSilent);
+  private boolean mayGoAround(Job job) {
+    return job.step().destination() == null
+        && job.batch.begun > 0
+        && !job.view.isFifo()
+        && awaitsOnlySilentShards(job.view);
   }
 
-  /** A salvaged part has forgotten the task, and would begin it anew. So every part ends it. */
-  private boolean hasLostAPart(long subject, Redrive task) {
-    return names.isClosed(shard.part(subject))
-        || names.partsOf(subject).stream()
-            .limit(task.start().width())
-            .anyMatch(part ->
-                names.isClosed(part) || names.hasLossAfter(part.shard(), task.queueVersion()));
+  private boolean awaitsOnlySilentShards(QueueView view) {
+    return view.shardsAwaitedByRedrive().stream().allMatch(memory::isSilent);
   }
 
-  private static boolean hasMoreToMove(QueueView view, Redrive task) {
-    view.catchUpWithTime();
-    return task.moved() < task.toMove() && (view.hasMoreToSearch() || mayYetPick(view, task));
-  }
-
-  /** A dead letter comes back if its move is undone. */
-  private static boolean mayYetPick(QueueView view, Redrive task) {
-    return view.hasVisibleThrough(task.lastSequence()) || view.isMovingThrough(task.lastSequence());
-  }
-
-  private OtherParts others(long subject, Redrive task) {
-    var progress = running.get(subject);
-    if (progress.others == null || !progress.others.isFor(task))
-      progress.others = new OtherParts(courier, names, task.id());
-    return progress.others;
-  }
-
-  private void takeTurn(QueueView view, Redrive task) {
-    var hold = memory.newHold();
-    hold.awaitTurn(
-        stores.loop(),
-        () -> {
-          boolean reads = mayGoOn(view, task) && pickBatch(view, task, hold);
-          if (!reads) hold.set(0);
-        });
-  }
-
-  /**
-   * Whether the task is as it was, and no message is due to expire. If not, it starts the step
-   * over.
-   */
-  private boolean mayGoOn(QueueView view, Redrive task) {
-    if (!shard.leads() || view.isDiscarded() || !task.equals(view.profile().activeRedrive()))
-      stepAfter(0, view.subject());
+  /** Whether the batch is still wanted, and no message is due to expire. If not, it has ended. */
+  private boolean mayGoOn(Job job) {
+    var view = job.view;
+    if (!shard.leads()
+        || view.isDiscarded()
+        || view.isDropped()
+        || !job.batch.isCurrent.test(view.profile().tasks())) end(job, Outcome.GOES_ON);
     else if (shard.retention().isDue(view))
-      shard.retention().enforce(view, sure -> stepAfter(sure ? 0 : WAIT_MILLIS, view.subject()));
+      shard.retention().enforce(view, _ -> end(job, Outcome.GOES_ON));
     else return true;
     return false;
   }
 
   /** Returns whether it reads bodies, and so gives the memory back itself. */
-  private boolean pickBatch(QueueView view, Redrive task, MoveMemory.Hold hold) {
+  private boolean pick(Job job, MoveMemory.Hold hold) {
+    var view = job.view;
     view.catchUpWithTime();
-    var progress = running.get(view.subject());
-    long left = task.toMove() - task.moved() - progress.unreadable.size();
-    long max = Math.min(left, takeAllowance(progress, task));
+    long left = job.step().toMove() - job.batch.begun - job.search.unreadable.size();
+    int max = (int) Math.min(left, job.step().max());
     var picked = new LongArrayList();
-    if (max > 0) progress.detour.pick(view, task.lastSequence(), (int) max, picked);
+    if (max > 0) job.search.detour.pick(view, job.step().through(), max, picked);
     if (picked.isEmpty()) {
-      if (max > 0 && view.hasMoreToSearch()) stepAfter(WAIT_MILLIS, view.subject());
-      else if (awaitsMoves(view)
-          || (max > 0 && progress.unreadable.isEmpty() && mayYetPick(view, task)))
-        stepAfter(HELD_UP_MILLIS, view.subject());
-      else endPass(view.subject(), task, progress);
+      var outcome = whyNone(job, max > 0);
+      if (outcome == Outcome.UNREADABLE) job.search.releaseUnreadable();
+      end(job, outcome);
       return false;
     }
 
@@ -228,146 +190,103 @@ final class Redriver {
     }
     var entries = candidates.stream().map(Candidate::entry).toList();
     hold.set(bytes);
-    Runnable ended = () -> picked.forEach(sequence -> shard.unreserve(view, sequence));
+    Runnable unreserve = () -> picked.forEach(sequence -> shard.unreserve(view, sequence));
     stores.readBodies(
         view.subject(),
         entries,
         bodies -> {
           hold.set(0);
-          if (mayGoOn(view, task)) begin(view, task, candidates, bodies, ended);
-          else ended.run();
+          if (mayGoOn(job)) address(job, candidates, bodies, unreserve);
+          else unreserve.run();
         });
     return true;
   }
 
-  /** A replica that is away may come back with the bodies that could not be read. */
-  private void endPass(long subject, Redrive task, Progress progress) {
-    if (progress.unreadable.isEmpty()) {
-      end(subject, task, Status.COMPLETED);
-    } else if (progress.rereads++ < REREADS) {
-      progress.releaseUnreadable();
-      stepAfter(REREAD_MILLIS, subject);
-    } else {
-      end(subject, task, Status.FAILED_UNREADABLE);
-    }
+  /** Messages may wait behind one in flight, and a dead letter comes back if its move is undone. */
+  private static Outcome whyNone(Job job, boolean wantsMore) {
+    var view = job.view;
+    long through = job.step().through();
+    if (wantsMore && view.hasMoreToSearch()) return Outcome.GOES_ON;
+    if (view.redrivenCount() > 0) return Outcome.HELD_UP;
+    if (!job.search.unreadable.isEmpty()) return Outcome.UNREADABLE;
+    boolean mayYetPick = view.hasVisibleThrough(through) || view.isMovingThrough(through);
+    return wantsMore && mayYetPick ? Outcome.HELD_UP : Outcome.DRAINED;
   }
 
-  /** A batch makes up for the time that the last one took, or slow commits would set the pace. */
-  private long takeAllowance(Progress progress, Redrive task) {
-    long nowMillis = stores.loop().nowMillis();
-    long millis = Math.min(nowMillis - progress.pickedMillis, LONGEST_BATCH_MILLIS);
-    progress.pickedMillis = nowMillis;
-    return Math.max(leastBatch(task), (long) (perSecond(task) * millis / 1000));
-  }
-
-  private static long leastBatch(Redrive task) {
-    return (long) Math.ceil(perSecond(task) * SHORTEST_BATCH_MILLIS / 1000);
-  }
-
-  private void begin(
-      QueueView view,
-      Redrive task,
-      List<Candidate> candidates,
-      List<@Nullable Bytes> bodies,
-      Runnable ended) {
+  private void address(
+      Job job, List<Candidate> candidates, List<@Nullable Bytes> bodies, Runnable unreserve) {
+    var view = job.view;
     var movers = new ArrayList<Candidate>();
     var targets = new ArrayList<Part>();
     boolean hasNoSource = false;
     for (int i = 0; i < candidates.size() && !hasNoSource; i++) {
+      var candidate = candidates.get(i);
       var body = bodies.get(i);
       if (body == null) {
-        setAside(view, candidates.get(i).sequence());
+        setAside(view, job.search, candidate.sequence());
         break;
       }
-      var target = target(view, task, Envelope.open(candidates.get(i).tag(), body));
+      var target = target(job, Envelope.open(candidate.tag(), body));
       if (target == null) {
         hasNoSource = true;
       } else if (!view.shardsAwaitedByRedrive().contains(target.shard())) {
-        movers.add(candidates.get(i));
+        movers.add(candidate);
         targets.add(target);
       } else if (movers.isEmpty()) {
-        running.get(view.subject()).detour.passOver(candidates.get(i).sequence(), target.shard());
+        job.search.detour.passOver(candidate.sequence(), target.shard());
       }
     }
     if (!targets.isEmpty()) {
-      move(view.subject(), task, movers, targets, ended);
+      move(job, movers, targets, unreserve);
       return;
     }
-    ended.run();
-    if (hasNoSource && awaitsMoves(view)) stepAfter(HELD_UP_MILLIS, view.subject());
-    else if (hasNoSource) end(view.subject(), task, Status.FAILED_NO_SOURCE);
-    else stepAfter(WAIT_MILLIS, view.subject());
+    unreserve.run();
+    if (!hasNoSource) end(job, Outcome.GOES_ON);
+    else end(job, view.redrivenCount() > 0 ? Outcome.HELD_UP : Outcome.NO_SOURCE);
   }
 
   /**
-   * The moves and their count win or lose together. So the count is exact, no message overtakes its
-   * group's first, and none moves after a cancellation.
+   * The moves and their record win or lose together. So the count is exact, no message overtakes
+   * its group's first, and none moves under a step that has been spent.
    */
-  private void move(
-      long subject, Redrive task, List<Candidate> candidates, List<Part> targets, Runnable ended) {
-    int count = targets.size();
-    long pauseMillis = pauseMillis(task, Math.min(count, leastBatch(task)));
+  private void move(Job job, List<Candidate> candidates, List<Part> targets, Runnable unreserve) {
+    long subject = job.view.subject();
     stores.state().beginTogether();
     var unheard = WriteListener.of(_ -> {});
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < targets.size(); i++) {
       var candidate = candidates.get(i);
       var moving = candidate.record.move(targets.get(i), /* isRedrive= */ true);
       stores.put(subject, candidate.sequence(), moving, Replica.NO_DEADLINE, unheard);
     }
     stores.putProfile(
         subject,
-        profile -> profile.withRedriveChanged(task.id(), null, count),
-        WriteListener.of(outcome -> {
-          ended.run();
-          stepAfter(outcome instanceof WriteOutcome.Written ? pauseMillis : WAIT_MILLIS, subject);
+        profile -> profile.withTasks(tasks -> job.batch.counting.apply(tasks, targets.size())),
+        WriteListener.of(_ -> {
+          unreserve.run();
+          awaitArrivals(job, stores.loop().nowMillis() + ARRIVAL_PATIENCE_MILLIS);
         }));
     stores.state().endTogether();
   }
 
-  /**
-   * Has the queue's task take over a message that a receive could not read, if it is one of its
-   * own. Waiting polls would otherwise hold it in turns, and the task would wait for it for ever.
-   */
-  void noticeUnreadable(QueueView view, long sequence) {
-    var task = view.profile().activeRedrive();
-    if (task != null && sequence <= task.lastSequence() && running.containsKey(view.subject()))
-      setAside(view, sequence);
+  /** So that the outcome can usually count the batch as moved. */
+  private void awaitArrivals(Job job, long untilMillis) {
+    if (awaitsOnlySilentShards(job.view) || stores.loop().nowMillis() >= untilMillis)
+      end(job, Outcome.GOES_ON);
+    else stores.loop().schedule(ARRIVAL_POLL_MILLIS, () -> awaitArrivals(job, untilMillis));
   }
 
-  private void setAside(QueueView view, long sequence) {
+  private void setAside(QueueView view, Search search, long sequence) {
     view.reserve(sequence);
-    running.get(view.subject()).unreadable.add(() -> view.unreserve(sequence));
+    search.unreadable.add(() -> shard.unreserve(view, sequence));
   }
 
-  /** A wide queue's task has not ended while some part has yet to hear of it. */
-  private void end(long subject, Redrive task, Status status) {
-    boolean allHave =
-        running.get(subject).seenOnAll == task.id() || others(subject, task).allHave(task);
-    if (!allHave && !hasLostAPart(subject, task)) {
-      stepAfter(WAIT_MILLIS, subject);
-      return;
-    }
-    // The queue's next task may begin before this one's end is noticed.
-    running.put(subject, new Progress()).releaseUnreadable();
-    stores.updateProfile(
-        subject,
-        profile -> profile.withRedriveChanged(task.id(), status, 0),
-        _ -> stepAfter(WAIT_MILLIS, subject));
-  }
-
-  private @Nullable Part target(QueueView view, Redrive task, Envelope envelope) {
-    if (task.destination() != null)
-      return Objects.requireNonNullElse(names.heirOf(task.destination()), task.destination());
+  private @Nullable Part target(Job job, Envelope envelope) {
+    var destination = job.step().destination();
+    if (destination != null)
+      return Objects.requireNonNullElse(names.heirOf(destination), destination);
     var origin = envelope.origin();
     return origin == null
         ? null
-        : names.successorOf(origin.source(), envelope.sourceName(), view.subject());
-  }
-
-  /** The parts of a wide queue share the rate by what each has to move, and so end together. */
-  private static double perSecond(Redrive task) {
-    double whole =
-        task.perSecond() <= 0 ? MAX_PER_SECOND : Math.min(task.perSecond(), MAX_PER_SECOND);
-    return task.inAllParts() > task.toMove() ? whole * task.toMove() / task.inAllParts() : whole;
+        : names.successorOf(origin.source(), envelope.sourceName(), job.view.subject());
   }
 }

@@ -21,6 +21,7 @@ final class Shard implements Views.Observer {
   private final DeadLetters deadLetters;
   private final Mover mover;
   private final Redriver redriver;
+  private final TaskCalls tasks;
   private boolean led;
   private boolean closed;
 
@@ -47,7 +48,8 @@ final class Shard implements Views.Observer {
     sweeper = new Sweeper(stores, views, retention, this::lastReleasable);
     deadLetters = new DeadLetters(this);
     mover = new Mover(id, stores, views, courier, names, limits.bodyBytes().moves);
-    redriver = new Redriver(this, courier, names, limits.bodyBytes().moves);
+    redriver = new Redriver(this, limits.bodyBytes().moves);
+    tasks = new TaskCalls(this);
   }
 
   void start() {
@@ -160,6 +162,10 @@ final class Shard implements Views.Observer {
     return redriver;
   }
 
+  TaskCalls tasks() {
+    return tasks;
+  }
+
   Mover mover() {
     return mover;
   }
@@ -179,7 +185,7 @@ final class Shard implements Views.Observer {
     }
     waitingRooms.stir(view);
     mover.notice(view);
-    if (view.isRedriving()) redriver.notice(view);
+    if (view.isRedriving()) tasks.notice(view);
   }
 
   @Override

@@ -54,7 +54,7 @@ class ColdReadRacesTest {
   @Test
   void refusedDeleteLetsNoRedrivenMessageOvertakeItsGroupsFirst() {
     var head = lapsedHead(1);
-    queue.start(new Call.StartRedrive(7, other.part, 0, 0), _ -> {});
+    queue.start(new Call.StartTask(7, other.part, 0), _ -> {});
     shards.simulation.runUntil(() -> shards.coldReads > 0);
 
     assertThat(queue.delete(head)).isEqualTo(Verdict.LAPSED);
@@ -106,7 +106,7 @@ class ColdReadRacesTest {
     parked.forEach(each -> each.send("x".repeat(1 << 20)));
     makeBodiesCold();
 
-    parked.forEach(each -> each.start(new Call.StartRedrive(7, destination.part, 0, 0), _ -> {}));
+    parked.forEach(each -> each.start(new Call.StartTask(7, destination.part, 0), _ -> {}));
     shards.simulation.runFor(20_000);
 
     assertThat(destination.tally().visible()).isEqualTo(40);

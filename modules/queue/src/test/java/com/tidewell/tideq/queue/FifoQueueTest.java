@@ -284,7 +284,7 @@ class FifoQueueTest {
     var destination = shards.queueOn(1, FIFO);
     queue.sendToGroup(1, numbered("m", 5));
     var head = queue.receiveOne(60);
-    queue.call(new Call.StartRedrive(7, destination.part, 0, 0));
+    queue.call(new Call.StartTask(7, destination.part, 0));
     simulation.runFor(30_000);
     assertThat(queue.newestRedrive().status()).isEqualTo(Redrive.Status.RUNNING);
 
@@ -300,7 +300,7 @@ class FifoQueueTest {
     var destination = shards.queueOn(1, FIFO);
     queue.sendToGroup(1, numbered("m", 5));
     var head = queue.receiveOne(60);
-    queue.call(new Call.StartRedrive(7, destination.part, 0, 0));
+    queue.call(new Call.StartTask(7, destination.part, 0));
     queue.sendToGroup(2, numbered("other", 4));
     queue.sendToGroup(1, numbered("later", 2));
     simulation.runFor(10_000);

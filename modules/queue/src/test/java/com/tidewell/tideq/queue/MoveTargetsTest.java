@@ -47,7 +47,7 @@ class MoveTargetsTest {
   void moveToNowhereComesBack() {
     source.send("poison");
 
-    source.call(new Call.StartRedrive(7, Part.NOWHERE, 0, 0));
+    source.call(new Call.StartTask(7, Part.NOWHERE, 0));
 
     shards.simulation.runFor(2_000);
     assertThat(source.drain()).containsExactly("poison");
@@ -103,7 +103,7 @@ class MoveTargetsTest {
     sources.getLast().call(new Call.Drop());
     // The two answers come far apart, so the first ends the task.
     shards.silentShards.add(1);
-    dead.call(new Call.StartRedrive(7, null, 0, 0));
+    dead.call(new Call.StartTask(7, null, 0));
     shards.simulation.runFor(500);
     shards.silentShards.clear();
     shards.simulation.runFor(5_000);
@@ -124,7 +124,7 @@ class MoveTargetsTest {
     }
     shards.silentShards.add(1);
 
-    dead.call(new Call.StartRedrive(7, null, 1, 0));
+    dead.call(new Call.StartTask(7, null, 1));
     shards.simulation.runFor(20_000);
 
     assertThat(source.tally().visible()).isEqualTo(1);
@@ -136,7 +136,7 @@ class MoveTargetsTest {
     var dead = deadLettersInTurns(STANDARD, away, source, 30);
     shards.silentShards.add(1);
 
-    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    dead.call(new Call.StartTask(7, null, 100));
     shards.simulation.runFor(20_000);
 
     assertThat(source.tally().visible()).isEqualTo(300);
@@ -161,12 +161,12 @@ class MoveTargetsTest {
     var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 1);
     shards.silentShards.add(1);
 
-    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    dead.call(new Call.StartTask(7, null, 100));
     shards.simulation.runFor(20_000);
 
     assertThat(dead.newestRedrive())
         .extracting(Redrive::status, Redrive::moved)
-        .containsExactly(Status.RUNNING, 20L);
+        .containsExactly(Status.RUNNING, 10L);
   }
 
   @Test
@@ -176,7 +176,7 @@ class MoveTargetsTest {
     var dead = deadLettersInTurns(FIFO, shards.queueOn(1, FIFO), near, 1);
     shards.silentShards.add(1);
 
-    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    dead.call(new Call.StartTask(7, null, 100));
     shards.simulation.runFor(20_000);
 
     assertThat(near.tally().visible()).isEqualTo(10);
@@ -187,7 +187,7 @@ class MoveTargetsTest {
   void messagesThatWereInFlightAsATaskWentByMoveWhileAnotherSourcesShardIsDown() {
     var dead = deadLettersInTurns(STANDARD, shards.queueOn(1, STANDARD), source, 2);
     shards.silentShards.add(1);
-    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    dead.call(new Call.StartTask(7, null, 100));
     shards.simulation.runFor(200);
 
     // The first ten wait for the silent shard, so these are the other source's.
@@ -198,12 +198,11 @@ class MoveTargetsTest {
   }
 
   @Test
-  @KnownBug("A move task counts messages that a purge took while they waited for a shard")
   void redriveCountsNoMessageThatWasPurgedWhileItWaitedForASilentShard() {
     var away = shards.queueOn(1, STANDARD);
     var dead = deadLettersInTurns(STANDARD, away, source, 1);
     shards.silentShards.add(1);
-    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    dead.call(new Call.StartTask(7, null, 100));
     shards.simulation.runFor(20_000);
 
     dead.purge();

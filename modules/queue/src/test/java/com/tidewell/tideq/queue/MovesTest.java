@@ -295,10 +295,9 @@ class MovesTest {
     deadLetter(other, numbered("b", 150));
     long startMillis = shards.simulation.nowMillis();
 
-    dead.call(new Call.StartRedrive(7, null, 50, 0));
-    assertThat(dead.call(new Call.StartRedrive(8, null, 50, 0)).tasks())
-        .extracting(Redrive::id)
-        .containsExactly(7L);
+    dead.call(new Call.StartTask(7, null, 50));
+    assertThat(dead.call(new Call.StartTask(8, null, 50)).decision())
+        .isEqualTo(Reply.Started.Decision.BUSY);
     shards.simulation.runFor(2000);
     shards.failOver(1);
 
@@ -321,7 +320,7 @@ class MovesTest {
     shards.nodes.network().setWeather(new Weather(40_000, 50_000, 0, 0, 0, 0));
     long startMillis = shards.simulation.nowMillis();
 
-    dead.call(new Call.StartRedrive(7, null, 100, 0));
+    dead.call(new Call.StartTask(7, null, 100));
 
     assertThat(awaitRedrive().moved()).isEqualTo(1000);
     assertThat(shards.simulation.nowMillis() - startMillis).isBetween(9_900L, 13_000L);
@@ -332,7 +331,7 @@ class MovesTest {
     createQueues(1, STANDARD, 1);
     deadLetter(source, numbered("m", 50));
     var destination = shards.queue(STANDARD);
-    dead.call(new Call.StartRedrive(7, destination.part, 10, 0));
+    dead.call(new Call.StartTask(7, destination.part, 10));
     shards.simulation.runFor(1000);
     dead.call(new Call.CancelRedrive(7));
 
@@ -351,7 +350,7 @@ class MovesTest {
     dead.send(List.of("before", "unreadable", "after"));
     shards.unreadable.add(2L);
     shards.restartAll();
-    dead.call(new Call.StartRedrive(7, destination.part, 0, 0));
+    dead.call(new Call.StartTask(7, destination.part, 0));
     shards.simulation.runFor(5_000);
     assertThat(destination.drain()).containsExactly("before", "after");
 
@@ -376,7 +375,7 @@ class MovesTest {
     keepPolling(received);
     keepPolling(received);
     shards.simulation.runFor(1_000);
-    dead.call(new Call.StartRedrive(7, destination.part, 0, 0));
+    dead.call(new Call.StartTask(7, destination.part, 0));
     shards.simulation.runFor(5_000);
 
     if (isBack) shards.unreadable.clear();
@@ -406,7 +405,7 @@ class MovesTest {
     shards.statePages = 1;
     shards.restartAll();
     shards.courierDelayMillis = 2_000;
-    dead.call(new Call.StartRedrive(7, null, 0, 0));
+    dead.call(new Call.StartTask(7, null, 0));
     shards.simulation.runFor(1_000);
 
     var leaving = shards.local(shards.leader(1), 1);
@@ -439,14 +438,14 @@ class MovesTest {
     createQueues(1, STANDARD, 1);
     deadLetter(source, List.of("poison"));
     source.call(new Call.Drop());
-    dead.call(new Call.StartRedrive(7, null, 0, 0));
+    dead.call(new Call.StartTask(7, null, 0));
     assertThat(awaitRedrive())
         .extracting(Redrive::status, Redrive::moved)
         .containsExactly(Status.FAILED_DESTINATION_GONE, 0L);
     assertThat(dead.drain()).containsExactly("poison");
 
     dead.send("sent straight here");
-    dead.call(new Call.StartRedrive(8, null, 0, 0));
+    dead.call(new Call.StartTask(8, null, 0));
     assertThat(awaitRedrive().status()).isEqualTo(Status.FAILED_NO_SOURCE);
     assertThat(dead.drain()).containsExactly("sent straight here");
   }

@@ -8,8 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Redrive.Start;
 import com.tidewell.tideq.api.Redrive.Status;
+import com.tidewell.tideq.api.Reply.Started;
+import com.tidewell.tideq.api.Reply.Started.Decision;
 import com.tidewell.tideq.api.Rules;
-import com.tidewell.tideq.simkit.KnownBug;
+import com.tidewell.tideq.api.TaskRequest;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,7 +29,7 @@ class RedriveScopeTest {
     var jobs = shards.queueOn(1, dead.rules);
     long group = fifo ? 1 : 0;
     dead.sendToGroup(group, numbered("old", 10));
-    dead.call(new Call.StartRedrive(7, jobs.part, 1, 0));
+    dead.call(new Call.StartTask(7, jobs.part, 1));
     shards.simulation.runFor(500);
 
     dead.drain();
@@ -51,8 +55,6 @@ class RedriveScopeTest {
   }
 
   @Test
-  @KnownBug(
-      "After a step of the clocks, a retried start under a doubtful ID begins a second move task")
   void aRetriedStartUnderADoubtfulIdTakesNoNewerMessageAfterAStepOfTheClocks() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);
@@ -66,21 +68,59 @@ class RedriveScopeTest {
   }
 
   @Test
-  void aFloodOfTasksIsNotRefusedAndIsForgottenOnceNoRetryCanCome() {
+  void aRetriedStartUnderADoubtfulIdGetsTheEarlierTaskIfNothingIsLeftToMove() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);
-    for (long id = 1; id <= 260; id++) runNarrowTask(dead, jobs, id, 0);
-    assertThat(dead.newestRedrive().id()).isEqualTo(260);
-    assertThat(dead.call(new Call.ListRedrives()).tasks()).hasSize(256);
+    dead.send("old");
+    runNarrowTask(dead, jobs, 1, 99);
 
+    assertThat(start(dead, jobs, 2, 99)).isEqualTo(new Started(Decision.STARTED, 1));
+    assertThat(dead.call(new Call.ListRedrives()).tasks()).hasSize(1);
+  }
+
+  @Test
+  void aStartThatMayNotBeginFindsOnlyItsOwnTask() {
+    var dead = shards.queueOn(0, STANDARD);
+    dead.call(new Call.StartTask(1, null, 0));
+
+    var answers =
+        Stream.of(1, 2)
+            .map(id ->
+                dead.call(new Call.StartTask(new TaskRequest(id), null, "", 0, List.of(), false)));
+
+    assertThat(answers)
+        .map(Started::decision)
+        .containsExactly(Decision.STARTED, Decision.MAY_BE_RETRY);
+  }
+
+  @Test
+  void aFloodOfTasksIsRefusedAndNoneIsForgottenWhileARetryCanCome() {
+    var dead = shards.queueOn(0, STANDARD);
+    var jobs = shards.queueOn(1, STANDARD);
+    for (long id = 1; id <= TaskRequests.MOST; id++)
+      assertThat(start(dead, jobs, id, 0).decision()).isEqualTo(Decision.STARTED);
+    dead.send("new");
+    shards.simulation.runFor(1_800_000);
+
+    assertThat(start(dead, jobs, -1, 0).decision()).isEqualTo(Decision.TOO_MANY);
+    assertThat(start(dead, jobs, 1, 0).decision()).isEqualTo(Decision.STARTED);
     shards.simulation.runFor(315_000);
-    runNarrowTask(dead, jobs, 261, 0);
+    assertThat(dead.tally().visible()).isOne();
 
+    runNarrowTask(dead, jobs, -1, 0);
+    assertThat(jobs.drain()).containsExactly("new");
     assertThat(dead.call(new Call.ListRedrives()).tasks()).hasSize(10);
   }
 
+  /** It is signed by the nodes' clock. */
+  private Started start(TestQueue dead, TestQueue jobs, long id, long doubtfulCall) {
+    long signedSeconds = shards.local(1, 0).loop().wallMillis() / 1000;
+    var request = new TaskRequest(id, doubtfulCall, signedSeconds);
+    return dead.call(new Call.StartTask(request, jobs.part, "jobs", 0, List.of(), true));
+  }
+
   private void runNarrowTask(TestQueue dead, TestQueue jobs, long id, long doubtfulCall) {
-    dead.call(new Call.StartRedrive(id, jobs.part, 0, 0, new Start(doubtfulCall, 0, 1, "jobs")));
+    var _ = start(dead, jobs, id, doubtfulCall);
     shards.simulation.runFor(1_000);
   }
 
@@ -95,7 +135,7 @@ class RedriveScopeTest {
     assertThat(retry.receive(1, 0)).isEmpty();
     retry.send(numbered("job", 20));
 
-    retry.call(new Call.StartRedrive(7, jobs.part, 0, 0));
+    retry.call(new Call.StartTask(7, jobs.part, 0));
     shards.simulation.runFor(3_000);
 
     assertThat(jobs.tally().visible()).isEqualTo(20);
@@ -112,7 +152,7 @@ class RedriveScopeTest {
     shards.silentShards.add(1);
     retry.send(numbered("job", 3));
     assertThat(retry.receive(3, 0)).hasSize(3);
-    retry.call(new Call.StartRedrive(7, jobs.part, 1, 0));
+    retry.call(new Call.StartTask(7, jobs.part, 1));
     shards.simulation.runFor(300);
     assertThat(retry.receive(3, 0)).isEmpty();
     shards.simulation.runFor(5_000);
@@ -125,11 +165,11 @@ class RedriveScopeTest {
   }
 
   @Test
-  void aPartWithASmallShareOfTheRateDoesNotSleepOnOnceItIsEmpty() {
+  void aLegacyPartWithASmallShareOfTheRateDoesNotSleepOnOnceItIsEmpty() {
     var dead = shards.queueOn(0, STANDARD);
     var jobs = shards.queueOn(1, STANDARD);
     dead.send(numbered("old", 2));
-    dead.call(new Call.StartRedrive(7, jobs.part, 1, 1_000));
+    dead.call(new Call.StartRedrive(7, jobs.part, 1, 1_000, Start.UNKNOWN));
     shards.simulation.runFor(3_000);
     assertThat(jobs.tally().visible()).isOne();
 
@@ -146,7 +186,7 @@ class RedriveScopeTest {
     var jobs = shards.queueOn(1, STANDARD);
     dead.send(numbered("old", 3_000));
     shards.simulation.runFor(65_000);
-    dead.call(new Call.StartRedrive(7, jobs.part, 0, 0));
+    dead.call(new Call.StartTask(7, jobs.part, 0));
     shards.simulation.runFor(runMillis);
 
     dead.configure(new Rules(false, 60, STANDARD.maxInFlight(), null));

@@ -2,13 +2,12 @@ package com.tidewell.tideq.gateway.actions;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.tidewell.tideq.api.AttemptStamp;
 import com.tidewell.tideq.api.Call;
 import com.tidewell.tideq.api.Queue;
 import com.tidewell.tideq.api.Redrive;
-import com.tidewell.tideq.api.Refusal;
-import com.tidewell.tideq.api.RefusedException;
-import com.tidewell.tideq.api.WideRedrives;
+import com.tidewell.tideq.api.Reply;
+import com.tidewell.tideq.api.WideCalls;
+import com.tidewell.tideq.base.ClusterVersion;
 import com.tidewell.tideq.gateway.message.Handles;
 import com.tidewell.tideq.gateway.settings.QueueName;
 import com.tidewell.tideq.gateway.wire.Params;
@@ -17,6 +16,7 @@ import com.tidewell.tideq.gateway.wire.SqsError;
 import com.tidewell.tideq.gateway.wire.SqsException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +55,11 @@ final class MoveTasks {
         named(exchange.params(), "SourceArn"),
         "SourceArn",
         queue ->
-            WideRedrives.list(exchange, queue)
+            exchange
+                .call(queue, queue.parts().getFirst(), new Call.ListRedrives())
+                .thenCompose(first -> LegacyMoveTasks.list(exchange, queue, first, max))
                 .thenApply(all -> {
-                  var tasks =
-                      all.stream().limit(max).map(task -> describe(exchange, queue, task)).toList();
+                  var tasks = all.stream().map(task -> describe(exchange, queue, task)).toList();
                   return out -> out.structures("Results", "ListMessageMoveTasksResultEntry", tasks);
                 }));
   }
@@ -79,12 +80,19 @@ final class MoveTasks {
         "TaskHandle",
         queue -> {
           if (Routes.partOf(queue, subject) == null) throw notFound("TaskHandle");
-          return WideRedrives.cancel(exchange, queue, id)
-              .thenApply(cancelled -> {
-                var task = cancelled.orElseThrow(() -> notFound("TaskHandle").conclusively());
-                return out -> out.number("ApproximateNumberOfMessagesMoved", task.moved());
-              });
+          return exchange
+              .call(queue, queue.parts().getFirst(), new Call.CancelRedrive(id))
+              .thenCompose(first -> LegacyMoveTasks.cancel(exchange, queue, first, id))
+              .thenApply(task -> cancelled(task.orElseThrow(() -> notFound("TaskHandle"))));
         });
+  }
+
+  /** Only a task that has completed proves that no attempt has cancelled it. */
+  private static Result cancelled(Redrive task) {
+    if (task.status().isCancelled())
+      return out -> out.number("ApproximateNumberOfMessagesMoved", task.moved());
+    var refusal = notFound("TaskHandle");
+    throw task.status() == Redrive.Status.COMPLETED ? refusal.conclusively() : refusal;
   }
 
   private static CompletableFuture<Result> start(
@@ -101,42 +109,47 @@ final class MoveTasks {
                   if (!hasSource)
                     throw Params.invalid(
                         "SourceArn", "The queue must be the dead-letter queue of another.");
-                  var keys = exchange.context().keys();
-                  var order =
-                      new WideRedrives.Order(
-                          keys.moveTask(queue.parts().getFirst().subject(), exchange.invocation()),
-                          keys.doubtfulMoveTask(queue, exchange.invocation()),
-                          destination,
-                          perSecond);
-                  return checkOrder(exchange, queue, order)
-                      .thenCompose(_ -> WideRedrives.start(exchange, queue, order))
-                      .thenApply(tasks -> started(exchange, queue, order, tasks));
+                  return begin(exchange, queue, destination, perSecond)
+                      .thenApply(reply -> started(exchange, queue, reply));
                 }));
   }
 
+  private static CompletableFuture<Reply.Started> begin(
+      Exchange exchange, Queue queue, @Nullable Queue destination, int perSecond) {
+    var first = queue.parts().getFirst();
+    var others = queue.parts().subList(1, queue.parts().size());
+    var request = exchange.context().keys().moveTask(first.subject(), exchange.invocation());
+    var part = destination == null ? null : destination.parts().getFirst();
+    String name = destination == null ? "" : destination.name();
+    BiFunction<List<Reply.Extent>, Boolean, Call.StartTask> call =
+        (extents, mayBegin) ->
+            new Call.StartTask(request, part, name, perSecond, extents, mayBegin);
+    if (!exchange.context().backend().version().isCurrent()) {
+      if (exchange.directory().lastDeletion(queue.account(), queue.name()) != null)
+        throw SqsError.REJECTED.because(
+            "A move task cannot start on a queue that was created again in the last 30 minutes. "
+                + ClusterVersion.REMEDY);
+      return LegacyMoveTasks.start(exchange, queue, call.apply(List.of(), true));
+    }
+    return recordUnderName(exchange, queue)
+        .thenCompose(isNew ->
+            WideCalls.onEach(exchange, queue, others, new Call.Measure())
+                .thenCompose(extents -> exchange.call(queue, first, call.apply(extents, isNew))));
+  }
+
   /**
-   * A task goes with its queue. So a retry leaves its number with the shard, as a receive's does,
-   * and an attempt that it has overtaken starts nothing on the name's next queue.
+   * A task's record goes with its queue. So a start also leaves the record by name that a purge
+   * does, through a purge that may not begin. Gives false if a deleted queue may have had the call.
    */
-  private static CompletableFuture<?> checkOrder(
-      Exchange exchange, Queue queue, WideRedrives.Order order) {
-    if (!exchange.invocation().unique()) return completedFuture(false);
-    long stamp = AttemptStamp.of(0, exchange.invocation().attempt());
-    var keys = exchange.context().keys();
+  private static CompletableFuture<Boolean> recordUnderName(Exchange exchange, Queue queue) {
+    if (!exchange.invocation().hasId()) return completedFuture(true);
+    var key = exchange.context().keys().moveTaskByName(queue, exchange.invocation());
+    var record = new Call.Purge(key, key, /* mayBegin= */ false);
     return exchange
         .directory()
-        .wasRetriedOnFormer(
-            queue.account(),
-            queue.name(),
-            subject -> keys.moveTask(subject, exchange.invocation()),
-            stamp)
-        .thenCompose(overtaken -> {
-          if (overtaken) throw new RefusedException(Refusal.OVERTAKEN, /* inDoubt= */ false);
-          if (!exchange.invocation().isRetry()) return CompletableFuture.allOf();
-          return exchange
-              .call(queue, queue.parts().getFirst(), new Call.FindClaim(order.id(), stamp))
-              .thenAccept(_ -> {});
-        });
+        .mayHavePurgedFormer(queue.account(), queue.name(), _ -> key, key)
+        .thenCompose(
+            met -> exchange.call(queue, queue.parts().getFirst(), record).thenApply(_ -> !met));
   }
 
   /** Only the catalog can say no. If it is silent, this node's copy can say yes. */
@@ -163,16 +176,18 @@ final class MoveTasks {
   }
 
   /** Nothing records a refusal, so none says anything of the call's other attempts. */
-  private static Result started(
-      Exchange exchange, Queue queue, WideRedrives.Order order, List<Redrive> tasks) {
-    if (tasks.stream().anyMatch(task -> task.id() == order.id()))
-      return out -> out.text("TaskHandle", handle(exchange, queue, order.id()));
-    if (order.doubtfulCall() != 0
-        && tasks.stream().anyMatch(task -> task.start().doubtfulCall() == order.doubtfulCall()))
-      throw SqsError.UNAVAILABLE.because(
-          "A task was started under this amz-sdk-invocation-id, perhaps by another attempt at this call."
-              + " See ListMessageMoveTasks.");
-    throw Params.invalid("SourceArn", "The queue has an active move task already.");
+  private static Result started(Exchange exchange, Queue queue, Reply.Started reply) {
+    return switch (reply.decision()) {
+      case STARTED -> out -> out.text("TaskHandle", handle(exchange, queue, reply.task()));
+      case MAY_BE_RETRY ->
+          throw SqsError.UNAVAILABLE.because(
+              "A task may have been started under this amz-sdk-invocation-id, perhaps by another attempt at this call."
+                  + " See ListMessageMoveTasks.");
+      case BUSY -> throw Params.invalid("SourceArn", "The queue has an active move task already.");
+      case TOO_MANY ->
+          throw SqsError.THROTTLED.because(
+              "The queue has had too many move tasks in the last 35 minutes.");
+    };
   }
 
   private static CompletableFuture<Result> onSource(

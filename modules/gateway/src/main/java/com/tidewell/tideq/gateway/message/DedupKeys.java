@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.tidewell.tideq.api.CallStamp;
 import com.tidewell.tideq.api.DedupKey;
 import com.tidewell.tideq.api.Queue;
+import com.tidewell.tideq.api.TaskRequest;
 import com.tidewell.tideq.base.AttemptTag;
 import com.tidewell.tideq.base.Bytes;
 import com.tidewell.tideq.base.Encoder;
@@ -29,7 +30,8 @@ public final class DedupKeys {
     GROUP,
     MOVE_TASK,
     CHANGE,
-    PURGE_BY_NAME
+    PURGE_BY_NAME,
+    MOVE_TASK_BY_NAME
   }
 
   private final Hmac mac;
@@ -90,7 +92,16 @@ public final class DedupKeys {
 
   /** For a purge with an ID. It is the same in every queue of that name. */
   public DedupKey purgeByName(Queue queue, Invocation invocation) {
-    start(Purpose.PURGE_BY_NAME, queue.account(), invocation, true).text(queue.name());
+    return byName(Purpose.PURGE_BY_NAME, queue, invocation);
+  }
+
+  /** The same for a move task's start. */
+  public DedupKey moveTaskByName(Queue queue, Invocation invocation) {
+    return byName(Purpose.MOVE_TASK_BY_NAME, queue, invocation);
+  }
+
+  private DedupKey byName(Purpose purpose, Queue queue, Invocation invocation) {
+    start(purpose, queue.account(), invocation, true).text(queue.name());
     var key = new SendKey();
     finish(invocation.purgeTag(), key);
     return key.toRecord();
@@ -118,16 +129,12 @@ public final class DedupKeys {
     return notZero();
   }
 
-  public long moveTask(long firstSubject, Invocation invocation) {
+  public TaskRequest moveTask(long firstSubject, Invocation invocation) {
     start(Purpose.MOVE_TASK, firstSubject, invocation, invocation.unique());
-    return notZero();
-  }
-
-  /** What the attempts at a start share if their ID is too doubtful for its own. Else 0. */
-  public long doubtfulMoveTask(Queue queue, Invocation invocation) {
-    if (invocation.unique() || !invocation.hasId()) return 0;
-    start(Purpose.MOVE_TASK, queue.parts().getFirst().subject(), invocation, true);
-    return notZero();
+    long id = notZero();
+    if (invocation.unique() || !invocation.hasId()) return new TaskRequest(id);
+    start(Purpose.MOVE_TASK, firstSubject, invocation, true);
+    return new TaskRequest(id, notZero(), invocation.signedSeconds());
   }
 
   /** The same in every queue, since a message keeps its group when it is moved. */

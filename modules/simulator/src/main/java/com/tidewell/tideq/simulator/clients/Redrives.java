@@ -161,7 +161,7 @@ public final class Redrives {
         .wire()
         .call(
             dead,
-            new Call.StartRedrive(id, destination, dice.anyScale(100), 0),
+            new Call.StartTask(id, destination, dice.anyScale(100)),
             _ -> {
               if (dice.oneIn(3))
                 client.within(
