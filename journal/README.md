@@ -13,6 +13,7 @@ Start with [The API is Amazon SQS's](the-sqs-api.md), [Two groups a shard, and t
 - [Matching what AWS was recorded to answer](recorded-sqs-answers.md)
 - [Every send has a dedup key](implicit-dedup-keys.md)
 - [A late retry destroys nothing](late-retries.md)
+- [A retry undoes nothing newer](a-retry-undoes-nothing.md)
 - [A retried receive must get its claim back](retried-receives.md)
 - [Refusals after a repeat](refusals-after-a-repeat.md)
 - [Suspended machines](suspended-machines.md)

@@ -1,6 +1,6 @@
 # The AWS CLI retried a purge just as its lock-out ended
 
-**Fixed in part:** for the clients whose defaults did it. For a client that sends no ID and waits longer than its lock-out, no fix is possible.
+**Fixed** for the clients whose defaults did it. A client that sends no ID and waits longer than its lock-out meets one of the [limits](../docs/guarantees.md#retries).
 
 **Found by** an independent reviewer of the promises. The manual had it as a limit. `DeleteQueue` and a shorter retention had the same lock-out.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Those clients, known by `User-Agent`, are locked out for 315 s. They use a reserved attempt number, so older log entries apply as they did.
 
-**What cannot be fixed.** A retry with no ID is the same bytes as a new call. If every such call were refused for ever, a queue could be purged only once. `LatePurgeTest.aRetryWithNoIdSparesNewerMessagesAfterItsLockOut` is expected to fail.
+**What cannot be fixed.** A retry with no ID is the same bytes as a new call. If every such call were refused for ever, a queue could be purged only once. `LatePurgeTest.aPurgeWithNoIdIsANewCallAfterItsLockOut` shows it.
 
 **Test.** `RetriesTest.aLockOutWithNoIdOutlastsTheClientsOwnRetries` failed for all three before.
 

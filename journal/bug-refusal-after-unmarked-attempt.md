@@ -1,7 +1,7 @@
 # A refusal can follow an unmarked attempt that took effect
 
-**Fixed** for visibility changes, and for a send under a unique ID to a narrow queue that was deleted. **Impossible** with no ID, a dedup ID or a lost key, and for other calls to a deleted queue: a repeat and a new call meet the same state.
-**Open** for a send to a deleted wide queue, or after a lost right.
+**Fixed** for visibility changes, and for a send with an invocation ID whose queue or grant has gone. The last cases came with [the rework](a-retry-undoes-nothing.md), which overtook the tables below for wide queues, doubtful IDs and lost rights.
+With no ID, a dedup ID or a lost key, and for other calls to a deleted queue, it is one of the [limits](../docs/guarantees.md#retries): a repeat and a new call meet the same state.
 
 **Found by** ourselves, in [refusals after a repeat](refusals-after-a-repeat.md). We later showed it for a send on real processes.
 
@@ -13,7 +13,7 @@ Before a send is told that there is no queue, the name's last queue is asked for
 
 **What cannot be fixed.** With no ID, a repeat and a new call are the same bytes, and only the new call may be refused.
 
-**What is open.** A repeat with an ID whose queue, right or key has gone in between. To answer 503 to every such call would hide "no such queue" from all clients, so the call's own trace must be found.
+**What 0.2.0 left open.** A repeat with an ID whose queue, right or key has gone in between. To answer 503 to every such call would hide "no such queue" from all clients, so the call's own trace must be found.
 
 | What has gone | Is there a trace? |
 |---|---|
@@ -25,8 +25,8 @@ Before a send is told that there is no queue, the name's last queue is asked for
 
 **Tried for a wide queue.** We put all parts into the note, and asked those that the send's keys pick. `SendToDeletedQueueTest.aWideQueueTellsOfTheSendsInAllItsParts` passed.
 But a full row of deleted names grew from 4.5 KB to 13 KB at 8 parts and 77 KB at 64. A row is written whole for any tenant's change that falls into it, and 1,024 of them are kept with no budget.
-That is too much to turn a true "no such queue" into a 503. We took it out, and the test is expected to fail.
+That is too much to turn a true "no such queue" into a 503. We took it out, until the number of such notes was bounded.
 
-**Tests.** `LateChangeTest.unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused` and `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue` failed before. `SendToDeletedQueueTest` has the shard's side. `RetriesTest.norIsOneWithNoId` is expected to fail.
+**Tests.** `LateChangeTest.unmarkedRepeatOfAChangeThatLetAnotherWorkerInIsNotRefused` and `RetriesTest.anUnmarkedRepeatOfAStoredSendIsNotToldThatThereIsNoQueue` failed before. `SendToDeletedQueueTest` has the shard's side.
 
 **Cost.** Up to 23 bytes stay in the record of a message whose visibility was changed. For 315 s after a deletion, a send's refusal can take one more commit.

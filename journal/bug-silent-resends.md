@@ -1,6 +1,6 @@
 # The SDKs for PHP and Kotlin stored a send twice when a node died
 
-**Fixed** for PHP 8.2 or later, and for Kotlin outside Lambda. For the rest no fix is possible.
+**Fixed** for PHP 8.2 or later, and for Kotlin outside Lambda. The rest is one of the [limits](../docs/guarantees.md#retries).
 
 **Found by** an independent tester of the clients, with the real SDKs behind the shipped HAProxy: duplicates in 3 of 4 kills.
 
@@ -13,7 +13,7 @@ Both SDKs' IDs counted as doubtful, and under a doubtful ID two first attempts a
 |---|---|---|
 | PHP 8.2 and later | MD5 of the host, the microsecond and `uniqid`'s entropy. Under `strace`, 100 calls made 103 `getrandom` calls on 8.2.37 and 105 on 8.5.9, and three forks of 8.2.37 drew different values. | Unique |
 | PHP before 8.2 | The same, but one `getrandom` in all on 7.4.27 and 8.1.13: the entropy comes from a generator in the process. | Doubtful |
-| Kotlin (smithy-kotlin 1.6.12) | `kotlin.random.Random`. A JVM does not fork, but a checkpoint copies that generator. | Trusted for sends, purges and changes. Never for a receive, whose key has no content to tell clones apart. |
+| Kotlin (smithy-kotlin 1.6.12) | `kotlin.random.Random`. A JVM does not fork, but a checkpoint copies that generator. | Trusted for sends alone, [since 0.3.0](a-retry-undoes-nothing.md). |
 | Kotlin on Lambda | The same, and SnapStart starts many processes from one checkpoint. | Doubtful |
 | Java 1 (1.12.780) | One `java.util.Random` for each client. Its HTTP client makes no silent repeat. | Doubtful, as before |
 
@@ -25,7 +25,7 @@ The released manual told all these users to set a dedup ID, which avoids both.
 
 **Wrong guess.** We took `uniqid` to have used the kernel since PHP 8.1, the SDK's minimum, and nearly trusted every PHP. Running it showed otherwise.
 
-**Tests.** `RetriesTest.aSendThatItsHttpClientRepeatsAsAFirstAttemptIsOneSend` failed for both before. `clonesOfAKotlinProcessEachStoreTheirEqualMessage` is expected to fail.
+**Tests.** `RetriesTest.aSendThatItsHttpClientRepeatsAsAFirstAttemptIsOneSend` failed for both before.
 The tester's script, which has libcurl repeat each SDK's headers, passes. The real SDKs were not run again.
 
 **Cost.** Every receive of PHP now looks for an earlier claim first, as [.NET's](bug-dotnet-unnumbered-repeats.md) does.

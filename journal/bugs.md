@@ -6,7 +6,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 
 - [A tenant's ordinary busy queue was paced for minutes](bug-busy-queue-paced.md)
 - [`accept-loss catalog` took a copy that was older than the joins](bug-catalog-older-than-joins.md)
-- [A Kotlin clone's change of a queue got 200 and did nothing](bug-clones-change-did-nothing.md)
 - [A copy of a cluster talked to the original](bug-copy-reaches-original.md)
 - [A deletion that got 503 took sends of 45 s later](bug-cut-off-deletion.md)
 - [A source whose shard is down held up a move task that returns messages to several](bug-dead-source-holds-up-a-task.md)
@@ -21,11 +20,9 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Replicas that were named as gone served their old state](bug-gone-replicas-served.md)
 - [What the harness and the simulator left out](bug-harness-blind-spots.md)
 - [With no invocation ID, a change that the network held undid a newer one](bug-held-change-with-no-id.md)
-- [A request that was held for over five minutes was taken for a new call](bug-held-past-its-key.md)
 - [A deletion that was given up ran 40 s later](bug-late-catalog-write.md)
 - [A late packet from a restarted node failed a call in a sound cluster](bug-late-first-frame-makes-a-gap.md)
 - [A late receive claimed jobs for nobody](bug-late-receive-claimed-for-nobody.md)
-- [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [Markers of deleted queues stay for ever](bug-markers-stay.md)
 - [Starting a move task needed the catalog's majority](bug-move-task-needed-the-catalog.md)
 - [With a `ReceiveRequestAttemptId`, a late first attempt claimed for nobody](bug-named-receive-has-no-order.md)
@@ -33,18 +30,14 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A new leader of the catalog let a full tenant send again](bug-new-leader-cleared-a-full-mark.md)
 - [Sequence numbers can fall after a cold restore](bug-numbers-after-a-restore.md)
 - [Pages could take every open file](bug-pages-took-the-open-files.md)
-- [A refusal can follow an unmarked attempt that took effect](bug-refusal-after-unmarked-attempt.md)
-- [After a restart, new purges of an often reused name are refused](bug-restart-refuses-purges.md)
 - [After one step of all clocks, every restart of a node failed calls on the others](bug-restarts-after-a-clock-step.md)
 - [A restore revived revoked keys, and missed a page that was cut out](bug-restore-revived-keys.md)
 - [A machine that is restored with its memory can lose sends](bug-restored-with-memory.md)
 - [The retry of a cancellation that took effect got 404](bug-retried-cancellation-refused.md)
 - [A retried start of a move task began a second task](bug-retried-start-began-a-second-task.md)
 - [A late receive claimed for nobody after a failover](bug-retries-forgotten-at-a-failover.md)
-- [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
 - [After `accept-loss` on disks under their reserve, no queue ever opened](bug-salvage-under-the-reserve.md)
 - [A second loss took messages that its survivor held](bug-second-loss-undid-the-copy.md)
-- [The SDKs for PHP and Kotlin stored a send twice when a node died](bug-silent-resends.md)
 - [With no ID, a slow client's change gets 503 after a faster client made the same one](bug-slow-clock-change-refused.md)
 - [Five failures of earlier builds that were never explained](bug-stalls-of-earlier-builds.md)
 - [Stalls on starved machines, and when a zone returns](bug-starved-machines.md)
@@ -52,7 +45,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Calls that reach no shard were not slowed](bug-unrouted-calls-took-no-turns.md)
 - [A queue that was widened unasked needs all its shards](bug-widened-queue-needs-all-shards.md)
 - [`accept-loss catalog` preferred a survivor's uncommitted writes to newer copies](bug-uncommitted-tail-outranked-the-copies.md)
-- [On a FIFO queue, an unmarked repeat of a release got a final 400](bug-fifo-repeat-of-a-release.md)
 - [After a step of the clocks, a retried start began a second move task](bug-move-task-after-a-clock-step.md)
 - [A move task counted messages that a purge had taken](bug-task-counted-purged-messages.md)
 - [A dead letter that arrived after its source was created again failed every move task](bug-nameless-dead-letter.md)
@@ -85,6 +77,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Sends stayed refused after a limit was lowered, or a device enlarged](bug-changed-room-went-unused.md)
 - [Thousands of pending changes on dead shards kept the catalog's leader from all others](bug-chores-starved.md)
 - [Two commands failed for want of a count, and the example worker could call AWS](bug-cli-needed-counts.md)
+- [A Kotlin clone's change of a queue got 200 and did nothing](bug-clones-change-did-nothing.md)
 - [A second press of Purge in the console took newer messages](bug-console-purged-twice.md)
 - [A node away from the catalog kept old routes, and beside a busy one old keys](bug-copy-not-borrowed.md)
 - [A node cut from a shard's three replicas refused its calls](bug-cut-from-all-replicas.md)
@@ -110,6 +103,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A FIFO receive claimed messages for nobody](bug-fifo-claimed-for-nobody.md)
 - [A FIFO move task completed with nothing moved](bug-fifo-redrive-completed-early.md)
 - [A FIFO redrive moved messages past their group's first](bug-fifo-redrive-overtook.md)
+- [On a FIFO queue, an unmarked repeat of a release got a final 400](bug-fifo-repeat-of-a-release.md)
 - [The survivor of an earlier acceptance overwrote that of a later one](bug-first-survivor-outranked-the-second.md)
 - [The copy of the catalog's first survivor looked newer than the second one's catalog](bug-first-survivors-copy-looked-newer.md)
 - [A disk that came back was trusted by a follower that had helped to replace it](bug-follower-missed-the-empty-run.md)
@@ -123,6 +117,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A restoration that lost its donor left a mixture of two catalogs](bug-half-restored-catalog.md)
 - [A client with no key shut out every tenant's sends](bug-half-sent-bodies.md)
 - [The shipped HAProxy file never recovered from a burst of connections](bug-haproxy-collapsed.md)
+- [A request that was held for over five minutes was taken for a new call](bug-held-past-its-key.md)
 - [A held refusal kept a copy of its request](bug-held-refusal-kept-its-request.md)
 - [A hold stopped a queue and its workers for as long as a link was cut](bug-hold-outlasted-a-cut.md)
 - [A leader's last entry was lost though a follower had told it of that](bug-holder-died-before-it-could-win.md)
@@ -146,6 +141,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [The smallest node refused a legal message for ever](bug-legal-message-never-fitted.md)
 - [One listing had an ID twice](bug-listed-twice-in-a-cycle.md)
 - [A message that went round a cycle during its own move was listed twice](bug-listed-twice-while-moving.md)
+- [The AWS CLI retried a purge just as its lock-out ended](bug-lock-out-ended-as-the-cli-retried.md)
 - [A command's log lines broke its JSON](bug-log-lines-in-output.md)
 - [A restarted leader set log time back](bug-log-time-lost-at-a-restart.md)
 - [A node exited with "log time would fall"](bug-loop-clock-fell.md)
@@ -184,6 +180,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [Two racing move tasks on a wide queue both started](bug-racing-move-tasks.md)
 - [A node back from a long cut was ready while it refused every call](bug-ready-while-refusing.md)
 - [A redrive said that its source did not exist](bug-redrive-to-recreated-source.md)
+- [A refusal can follow an unmarked attempt that took effect](bug-refusal-after-unmarked-attempt.md)
 - [A shorter retention that the catalog had no room for stopped its queue for 2.5 s](bug-refused-change-left-its-hold.md)
 - [A refused purge of a wide queue took newer messages](bug-refused-wide-purge-took-messages.md)
 - [CreateQueue took another region in an ARN for other settings](bug-region-made-settings-differ.md)
@@ -197,6 +194,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A replayed receive hid a message for over 12 hours](bug-replay-past-twelve-hours.md)
 - [After a change of scope, a resend got another message's ID](bug-resend-got-another-groups-id.md)
 - [The resend of a stored message was refused](bug-resend-refused.md)
+- [After a restart, new purges of an often reused name are refused](bug-restart-refuses-purges.md)
 - [Records were retired late](bug-retired-late.md)
 - [A replaced node deleted the last good copy of a body on its return](bug-returning-node-deleted-last-copy.md)
 - [Sends under one invocation ID froze every replica](bug-reused-invocation-id.md)
@@ -211,6 +209,7 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [A loss that was accepted twice brought back a message that had moved](bug-second-acceptance-revived-messages.md)
 - [`tideq send` exited with 0, having mangled an attribute or sent nothing](bug-send-command-mangled.md)
 - [A short poll seemed up to 20 s younger than it was](bug-short-poll-seemed-young.md)
+- [The SDKs for PHP and Kotlin stored a send twice when a node died](bug-silent-resends.md)
 - [A suspended node woke to a restarted peer, and ran its old calls](bug-sleeper-met-a-restarted-node.md)
 - [With commits of over 3 s, receives claimed messages and got 503](bug-slow-commits-failed-receives.md)
 - [A deleter's slow clock let a repeated purge empty the next queue](bug-slow-deleter-unguarded-purge.md)
@@ -246,5 +245,6 @@ Each has a file that opens with its state. Look for new bugs elsewhere, or in wh
 - [`join --replaces` cannot reuse the dead node's address in a cluster of three](bug-join-at-a-dead-nodes-address.md)
 - [Long walks in the queue engine, and two leads apart](bug-long-walks.md)
 - [Two statements that the engine did not keep to the letter](bug-past-max-receive-count.md)
+- [Three retries that no node can recognise](bug-retries-that-no-header-tells.md)
 - [Three pages of the manual left a case out](bug-three-pages-said-too-little.md)
 - [Two failures of the fault harness that nobody had judged](bug-unjudged-harness-failures.md)

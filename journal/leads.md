@@ -6,7 +6,6 @@ Suspicions that nobody has followed to an end. Most come from reading, or were s
 
 - Nobody has tried two dead shards during a move task's detour.
 - A replica with no room prunes originals before it has their copies, which a second loss could expose.
-- A refusal for passing the limit of a lease may have the gap of [a repeated release](bug-fifo-repeat-of-a-release.md).
 
 ## Stalls and refusals
 

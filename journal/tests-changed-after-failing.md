@@ -297,3 +297,15 @@ Both failed once each creation of a queue drew one random number, for its ID. No
 |---|---|---|
 | `BalancingTest.tradesFollowAGrowthWithoutARest` | It counted on the growth leaving five rounds of trades to do. This time it left six, which came 6 s apart as before. | Each round must lighten the busiest node within 7 s, until the load is even. |
 | `RoomForMovesTest.moveToANodeThatFillsUpGoesToAnother` | The move went to the other node, but the full one had [no room for the sync](bug-device-with-no-room.md) that comes before a drop. | **Weaker in one point:** the move must end while that node is full, and its replica must go within 5 s of its having room. |
+
+## Tests of retries
+
+These demanded rules that [were replaced](a-retry-undoes-nothing.md). Nobody but their author has judged the changes yet.
+
+| Change | Why | Now |
+|---|---|---|
+| `RetriedChangeTest`: a second attempt 1 at a deletion, under a doubtful ID | It demanded "no such queue" for what may be a proxy's repeat. | It succeeds. |
+| `RetriedChangeTest`: a Kotlin clone's equal change | It demanded that the change be made, which would undo a newer one if it is a repeat. | It gets 503. An overtaken attempt's refusal is now `OVERTAKEN`, which is a 503 too. |
+| `LatePurgeTest`: an old queue's shard, and a flood of deletions | They demanded that a purge forget a deleted queue after 320 s, while its signature lasts. | They wait 2,120 s, and the second also demands that it is remembered at 1,300 s. |
+| `SendToDeletedQueueTest`: a shard that is down | It demanded "not stored" from a shard that had not answered, and for all but eight callers at once. | All are left in doubt, within the same 2.1 s. |
+| Six tests that were marked as known bugs, in `RetriesTest`, `SharedKeyTest` and `LatePurgeTest`, and one in `WideningTest` | They demanded what are now stated [limits](../docs/guarantees.md#retries). | Five state what happens or its remedy, and two have gone. |
